@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >
     Salvos and status of a live-production routing fabric. Every replica serves all of this. Routers and nodes
-    serve /api/v1, /metrics, /healthz and /readyz. docs/api.md explains the meanings.
+    serve /api/v1, /metrics, /healthz, /readyz, and GET of /api/v1/admin/plant and its lineage.
+    docs/api.md explains the meanings.
 paths:
   /api/v1:
     get:
@@ -418,7 +419,7 @@ paths:
   /api/v1/admin/plant:
     get:
       operationId: getPlantFile
-      summary: The plant file that this replica runs
+      summary: The plant file that this process runs
       responses:
         "200":
           description: With or without a quorum
@@ -448,7 +449,7 @@ paths:
   /api/v1/admin/plant/lineage:
     get:
       operationId: getLineage
-      summary: Which edition this replica runs, for a host to compare with its own
+      summary: Which edition this process runs, for a host to compare with its own
       responses:
         "200":
           description: With or without a quorum. Times are TAI nanoseconds

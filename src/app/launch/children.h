@@ -32,6 +32,7 @@ class Children {
   void dismiss(const std::string& name, std::optional<std::chrono::seconds> grace);
 
   bool runs(const std::string& name) const;
+  bool empty() const { return running_.empty(); }
 
   struct Ending {
     std::string account;  // who ended, how, and its last words

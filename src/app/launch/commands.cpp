@@ -18,7 +18,7 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
   command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
   command.add_option("--join", options.join,
-                     "On a host that is new to a running plant: the URL of any replica");
+                     "On a host that is new to a running plant: the URL of any of its processes");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }

@@ -6,10 +6,13 @@
 
 #include <set>
 
+#include "app/launch/logging.h"
 #include "app/launch/lookout.h"
+#include "app/launch/signals.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/system.h"
+#include "host/runtime/true_clock.h"
 #include "host/security/durable_file.h"
 #include "host/store/store.h"
 #include "plant/change.h"
@@ -35,6 +38,17 @@ Descriptor lock_edition(const fs::path& dir) {
   return lock;
 }
 
+fs::path former_path(const fs::path& dir) { return dir / "edition.former"; }
+
+// Then the others have the routes, and the plant may well have replaced this host's replica on air.
+bool keeps_most_replicas(const Plant& former, const Plant& plant) {
+  const auto stays = [&](ProcessId old) {
+    return std::ranges::any_of(
+        plant.replicas, [&](ProcessId id) { return plant.processes[id].name == former.processes[old].name; });
+  };
+  return 2 * std::ranges::count_if(former.replicas, stays) > std::ssize(former.replicas);
+}
+
 }  // namespace
 
 std::string read_kept_edition(const fs::path& dir) {
@@ -43,9 +57,13 @@ std::string read_kept_edition(const fs::path& dir) {
 
 void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
   const Descriptor lock = lock_edition(dir);
-  if (!replace) {
-    const std::vector<std::uint64_t> kept = digests_in(read_kept_edition(dir));
-    if (kept == plant.edition.digests || follows(kept, plant.edition)) return;
+  const std::string record = read_kept_edition(dir);
+  const std::vector<std::uint64_t> kept = digests_in(record);
+  if (!replace && (kept == plant.edition.digests || follows(kept, plant.edition))) return;
+  if (plant.edition.number() > 0) {
+    forget_former_edition(dir);
+  } else if (!kept.empty() && kept != plant.edition.digests && !fs::exists(former_path(dir))) {
+    security::write_durably(former_path(dir), record, fs::perms{0644}, dir);
   }
   security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644}, dir);
 }
@@ -53,6 +71,20 @@ void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
 void keep_restart(const fs::path& dir, PlantTime time) {
   const Descriptor lock = lock_edition(dir);
   security::write_durably(restart_path(dir), fmt::format("{}\n", epoch_ns(time)), fs::perms{0644}, dir);
+}
+
+std::shared_ptr<const Plant> former_edition(const PlantOptions& options, const Plant& first) try {
+  const std::string record = fs::exists(former_path(options.dir)) ? read_text_file(former_path(options.dir))
+                                                                  : read_kept_edition(options.dir);
+  return record.empty() || digests_in(record) == first.edition.digests ? nullptr
+                                                                       : read_record(record, options.seed);
+} catch (const std::exception&) {
+  return nullptr;  // another process has just forgotten it, or another release wrote it
+}
+
+void forget_former_edition(const fs::path& dir) {
+  std::error_code ignored;
+  fs::remove(former_path(dir), ignored);
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
@@ -74,25 +106,53 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
     plant->edition.started_with = std::ranges::count(plant->edition.digests, own[1]) != 0 ? own[1] : own[0];
     return plant;
   };
-  if (includes_file(kept)) return resume(kept);
-  if (!ask && options.join.empty()) return file;
+  const bool resumes = includes_file(kept);
+  if (resumes) file = resume(kept);
+  if (!ask && (resumes || options.join.empty())) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
-  if (!options.join.empty()) {
+  if (!resumes && !options.join.empty()) {
     const std::string record =
         ask_for_record(options.join, access_as(security::Rank::admin, credentials), kTimeToJoin);
     if (includes_file(record) || digests_in(record) == file->edition.digests) return resume(record);
     throw PlantError(
         record.empty()
-            ? fmt::format("cannot join: no replica at {} answered and took these credentials", options.join)
+            ? fmt::format("cannot join: no process at {} answered and took these credentials", options.join)
             : fmt::format("cannot join: the plant at {} has never run {}; apply it first", options.join,
                           options.plant_file.string()));
   }
-  const std::string record = Lookout(*file, options, credentials).look_ahead(*file);
-  return record.empty() ? file : resume(record);
+  const Lookout::Sighting sighting = Lookout(*file, options, credentials).look(*file, Lookout::Later::any);
+  // Giving up a kept edition is left to the lookout, which also replaces it in the folder.
+  return sighting.record.empty() || (resumes && sighting.must_move) ? file : resume(sighting.record);
 }
 
-void check_no_log_is_left(const fs::path& dir, const Plant& plant, const std::vector<ProcessId>& starting) {
+std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const PlantOptions& options,
+                                          const std::function<bool(const Plant&)>& has_place) {
+  if (has_place(*plant) || plant->edition.number() == 0) return plant;
+  if (!options.as_kept && !has_place(load_plant(options.plant_file, options.seed))) return plant;
+  const sigset_t stop_signals = block_stop_signals();
+  const Herald herald(options.json);
+  Lookout lookout(*plant, options, credentials_for(*plant, {}, options.credentials));
+  for (bool first = true;; first = false) {
+    const Lookout::Sighting sighting = lookout.look(*plant, Lookout::Later::any);
+    if (!sighting.record.empty()) {
+      plant = read_record(sighting.record, options.seed);
+      keep_edition(options.dir, *plant, sighting.must_move);
+    }
+    if (has_place(*plant)) return plant;
+    if (sighting.confirmed) break;
+    if (first)
+      herald.trouble("waiting", "Waiting: a change removed this, and no quorum says whether it is back");
+    const timespec pause = runtime::to_timespec(lookout.pause());
+    if (sigtimedwait(&stop_signals, nullptr, &pause) >= 0) return nullptr;
+  }
+  herald.news("removed", fmt::format("A change has removed this from {}, so it stops.", plant->name));
+  return nullptr;
+}
+
+void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
+                          const std::vector<ProcessId>& starting) {
+  const fs::path& dir = options.dir;
   const auto has_log = [&](const std::string& name) { return store::has_log(runtime::data_path(dir, name)); };
   const auto empty = std::ranges::find_if(starting, [&](ProcessId id) {
     return plant.processes[id].role == Role::registry && !has_log(plant.processes[id].name);
@@ -112,6 +172,8 @@ void check_no_log_is_left(const fs::path& dir, const Plant& plant, const std::ve
     }
   }
   if (left.size() <= in_use) return;
+  if (const auto former = former_edition(options, plant); former && keeps_most_replicas(*former, plant))
+    return;
   throw PlantError(fmt::format(
       "\"{}\" would start empty, while {} holds the routes of a replica that the plant file no longer names. "
       "Rename that folder to {} to keep them, or move it out of {} to do without",

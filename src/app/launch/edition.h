@@ -17,13 +17,24 @@ void keep_edition(const std::filesystem::path& dir, const Plant& plant, bool rep
 
 void keep_restart(const std::filesystem::path& dir, PlantTime time);  // for last_restart
 
+// What this host ran before it took a file for the `first` edition of a plant, until a quorum has borne that
+// out. Null if there is none.
+std::shared_ptr<const Plant> former_edition(const PlantOptions& options, const Plant& first);
+void forget_former_edition(const std::filesystem::path& dir);
+
 // The plant file, unless it is one of the editions of a plant that has been changed: then that plant's
-// latest. The host's folder may know of one, and with `ask` so may a running replica.
+// latest. The host's folder may know of one, and with `ask` so may a running process.
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask);
 
+// For a host or process that a change may have removed, and another put back. Returns an edition that
+// `has_place` for it, as soon as one is known. Null once a quorum confirms that there is none, or if asked to
+// stop. An edition is returned as it is if the file has no such place either.
+std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const PlantOptions& options,
+                                          const std::function<bool(const Plant&)>& has_place);
+
 // A log is found by its replica's name. Throws if a file with other names would leave most of this host's
-// unused.
-void check_no_log_is_left(const std::filesystem::path& dir, const Plant& plant,
+// unused, and most of the registry's.
+void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting);
 
 // The node's own, and those of the destinations that later editions gave it.

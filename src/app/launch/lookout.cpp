@@ -1,42 +1,21 @@
 #include "app/launch/lookout.h"
 
-#include <boost/algorithm/hex.hpp>
-#include <boost/json.hpp>
 #include <fstream>
 
 #include "app/launch/edition.h"
 #include "host/runtime/layout.h"
+#include "host/runtime/true_clock.h"
 #include "plant/record.h"
-#include "web/api/plant_text.h"
 
 namespace fabric::launch {
 namespace {
 
-constexpr auto kTimeToAnswer = 500ms;
 constexpr auto kTimeToFetch = 10s;
 
-std::optional<boost::json::value> fetch(const std::string& url, const char* target,
-                                        const http::Access& access, std::chrono::milliseconds timeout) {
-  const http::Result result = http::BlockingClient(url, access).send({"GET", target}, timeout);
-  if (!result.response || result.response->status != 200) return std::nullopt;
-  return boost::json::parse(result.response->body);
-}
-
-// Under another file, the port may be any server's.
-std::optional<Lineage> ask_for_lineage(const std::string& url, const http::Access& access) try {
-  const auto body = fetch(url, api::kLineagePath, access, kTimeToAnswer);
-  if (!body) return std::nullopt;
-  const auto time = [&](const char* key) { return PlantTime{Nanos{body->at(key).as_int64()}}; };
-  Lineage lineage{.made = time("made_ns"),
-                  .recovered = time("recovered_ns"),
-                  .name = value_to<std::string>(body->at("name"))};
-  for (const boost::json::value& digest : body->at("digests").as_array())
-    lineage.digests.push_back(std::stoull(value_to<std::string>(digest), nullptr, 16));
-  if (!body->at("confirmed_ns").is_null()) lineage.confirmed = time("confirmed_ns");
-  return lineage.digests.empty() ? std::nullopt : std::optional(lineage);
-} catch (const std::exception&) {
-  return std::nullopt;
-}
+// Processes other than the replicas have media to move, so few are asked at a time.
+constexpr std::size_t kOthersAtFirst = 48;
+constexpr std::size_t kOthersAtOnce = 8;
+constexpr auto kPauseForOthers = 1s;
 
 bool is_on_course(const Edition& own, const Lineage& theirs) {
   return theirs.digests == own.digests || follows(theirs.digests, own);
@@ -63,50 +42,66 @@ PlantTime last_restart(const std::filesystem::path& dir) {
   return PlantTime{Nanos{time}};
 }
 
-std::string ask_for_record(const std::string& url, const http::Access& access,
-                           std::chrono::milliseconds timeout) {
-  const auto body = fetch(url, api::kPlantFilePath, access, timeout);
-  return body ? boost::algorithm::unhex(value_to<std::string>(body->at("record"))) : "";
-}
-
 Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& credentials)
     : options_(std::move(options)),
       tls_(credentials.has_value()),
       access_(access_as(security::Rank::admin, credentials)),
       file_(plant.edition.started_with.value_or(plant.edition.digests.back())) {}
 
-std::string Lookout::look(const Plant& running) { return look(running, false); }
-
 // A change may have been on its way into the log just as the first edition was confirmed.
 void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
   if (theirs.digests.size() > 1 && theirs.made < own.last_restart) keep_restart(options_.dir, theirs.made);
   if (theirs.digests.size() == 1 && !joined_) keep_restart(options_.dir, *theirs.confirmed);
-  joined_ = true;
+  if (std::exchange(joined_, true)) return;
+  forget_former_edition(options_.dir);
+  others_ = {};
 }
 
-std::string Lookout::look(const Plant& running, bool starting) {
+Lookout::Sighting Lookout::look(const Plant& running, Later later) {
   const runtime::PortLayout layout(running, options_.base_port);
   const Standing own{running.edition, file_, last_restart(options_.dir), joined_, running.name};
+  std::vector<std::string> replicas;
+  if (!options_.join.empty() && !joined_) replicas.push_back(options_.join);
+  for (const ProcessId replica : running.replicas) replicas.push_back(layout.url(running, replica, tls_));
+  Sighting sighting = ask(replicas, own, later);
+  const bool may_be_a_guess = !joined_ && running.edition.number() == 0;
+  if (sighting.confirmed || !sighting.record.empty() || !may_be_a_guess) return sighting;
+  // If the file is a first edition after all, the replicas judge which later ones still stand.
+  return ask(next_others(running), own, std::min(later, Later::confirmed));
+}
+
+Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing& own, Later later) {
   const auto is_wanted = [&](const Lineage& theirs) {
-    return must_move(own, theirs) || (starting && follows(theirs.digests, own.edition) &&
-                                      (theirs.confirmed || theirs.made > own.last_restart));
+    if (must_move(own, theirs)) return true;
+    if (!follows(theirs.digests, own.edition)) return false;
+    return theirs.confirmed ? later != Later::none : later == Later::any && theirs.made > own.last_restart;
   };
-  std::optional<std::pair<std::string, Lineage>> best;
-  for (const ProcessId replica : running.replicas) {
-    const std::string url = layout.url(running, replica, tls_);
-    const std::optional<Lineage> theirs = ask_for_lineage(url, access_);
-    if (!theirs) continue;
-    if (is_wanted(*theirs)) {
-      best = {url, *theirs};
-      if (theirs->confirmed) break;
-    } else if (theirs->confirmed) {
-      if (!starting && is_on_course(own.edition, *theirs)) note_joined(own, *theirs);
-      return {};
-    }
-  }
-  if (!best) return {};
-  std::string record = ask_for_record(best->first, access_, kTimeToFetch);
-  return digests_in(record) == best->second.digests ? record : "";
+  const auto weight = [&](const std::optional<Lineage>& theirs) {
+    return theirs && (theirs->confirmed || is_wanted(*theirs))
+               ? std::optional(std::pair(theirs->confirmed.has_value(), theirs->made))
+               : std::nullopt;
+  };
+  const std::vector<std::optional<Lineage>> answers = ask_for_lineages(urls, access_);
+  const auto best = std::ranges::max_element(answers, {}, weight);
+  if (best == answers.end() || !weight(*best)) return {};
+  const Lineage& theirs = **best;
+  Sighting sighting{.must_move = must_move(own, theirs), .confirmed = theirs.confirmed.has_value()};
+  if (later != Later::any && sighting.confirmed && !sighting.must_move && is_on_course(own.edition, theirs))
+    note_joined(own, theirs);
+  if (!is_wanted(theirs)) return sighting;
+  sighting.record = ask_for_record(urls[best - answers.begin()], access_, kTimeToFetch);
+  return digests_in(sighting.record) == theirs.digests ? sighting : Sighting{};
+}
+
+// The registry may be lost, or at other ports than the file's, while the rest of the plant plays.
+std::vector<std::string> Lookout::next_others(const Plant& file) {
+  if (runtime::true_now() < ask_others_at_) return {};
+  ask_others_at_ = runtime::true_now() + kPauseForOthers;
+  const bool first = others_.empty();
+  if (first) others_ = likely_urls(file, former_edition(options_, file).get(), options_.base_port, tls_);
+  const std::size_t count = std::min(first ? kOthersAtFirst : kOthersAtOnce, others_.size());
+  const auto asked = std::ranges::rotate(others_, others_.begin() + static_cast<std::ptrdiff_t>(count));
+  return {asked.begin(), asked.end()};
 }
 
 }  // namespace fabric::launch

@@ -1,20 +1,12 @@
 // A host that was away may have started on an edition that the plant does not run, and then hears nothing
-// from it. This asks the replicas' web servers, which answer whatever file the asker has.
+// from it. This finds that out.
 #pragma once
 
 #include "app/launch/access.h"
 #include "app/launch/process.h"
+#include "app/launch/witnesses.h"
 
 namespace fabric::launch {
-
-// What one replica says of the edition that it runs.
-struct Lineage {
-  std::vector<std::uint64_t> digests;
-  PlantTime made;
-  PlantTime recovered;                 // by force, or restored, when that last happened
-  std::optional<PlantTime> confirmed;  // by a quorum
-  std::string name;
-};
 
 // What this host runs, and knows.
 struct Standing {
@@ -25,31 +17,34 @@ struct Standing {
   std::string name;
 };
 
-// Whether the host must start again, on the replica's edition.
+// Whether the host must start again, on the other's edition.
 bool must_move(const Standing& own, const Lineage& theirs);
 
 // When a quorum last confirmed, to this host, that the plant ran its first edition. Older editions have
 // ended.
 PlantTime last_restart(const std::filesystem::path& dir);
 
-// Empty if the replica gives none.
-std::string ask_for_record(const std::string& url, const http::Access& access,
-                           std::chrono::milliseconds timeout);
-
 class Lookout {
  public:
+  // Which later editions of its own the caller wants, beside any that it must move to.
+  enum class Later : std::uint8_t { none, confirmed, any };
+
+  struct Sighting {
+    std::string record;      // of an edition that is wanted, or nothing
+    bool must_move = false;  // to it
+    bool confirmed = false;  // a quorum has answered
+  };
+
   Lookout(const Plant& plant, PlantOptions options, const Credentials& credentials);
 
-  // The record of the edition to start again on, or nothing. It may block for a second or two.
-  std::string look(const Plant& running);
-
-  // Before starting on the file, it is also worth having a later edition of it.
-  std::string look_ahead(const Plant& file) { return look(file, true); }
+  // It may block for a second or two. `Later::any` is for a host that has yet to start.
+  Sighting look(const Plant& running, Later later);
 
   Nanos pause() const { return joined_ ? 5s : Nanos{250ms}; }  // between looks
 
  private:
-  std::string look(const Plant& running, bool starting);
+  Sighting ask(std::span<const std::string> urls, const Standing& own, Later later);
+  std::vector<std::string> next_others(const Plant& file);
   void note_joined(const Standing& own, const Lineage& theirs);
 
   PlantOptions options_;
@@ -57,6 +52,8 @@ class Lookout {
   http::Access access_;
   std::uint64_t file_;
   bool joined_ = false;
+  std::vector<std::string> others_;  // in the order in which they are next asked
+  TrueTime ask_others_at_;
 };
 
 }  // namespace fabric::launch

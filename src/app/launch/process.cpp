@@ -147,8 +147,8 @@ std::jthread look_out(Lookout lookout, const editions::Editions& editions,
         for (std::condition_variable_any never; !stop.stop_requested();
              never.wait_for(lock, stop, lookout.pause(), [] { return false; })) {
           try {
-            if (const std::string record = lookout.look(*editions.latest()); !record.empty())
-              return move(record);
+            const Lookout::Sighting sighting = lookout.look(*editions.latest(), Lookout::Later::none);
+            if (sighting.must_move) return move(sighting.record);
           } catch (const std::exception& error) {
             spdlog::warn("cannot check the plant's edition: {}", error.what());
           }
@@ -173,11 +173,14 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   start_log(options.name, options.plant.json);
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
-  std::shared_ptr<Plant> first = starting_edition(options.plant, true);
+  std::shared_ptr<Plant> first =
+      edition_with_place(starting_edition(options.plant, !options.take_over), options.plant,
+                         [&](const Plant& edition) { return edition.process_ids.contains(options.name); });
+  if (!first) return false;
   const ProcessId self = find_self(*first, options);
   const Credentials credentials = credentials_for(*first, {self}, options.plant.credentials);
   if (credentials) check_certificate(*credentials, first->processes[self]);
-  check_no_log_is_left(options.plant.dir, *first, {self});
+  check_no_log_is_left(options.plant, *first, {self});
   if (routes_between_hosts(*first, self) && !options.insist_on_real_time) options.real_time = false;
   keep_what_is_needed(*first, self);
   if (loading) first = packed(*first);

@@ -20,7 +20,7 @@ struct PlantOptions {
   bool test_signal = false;
   bool json = false;                  // for all that is printed or logged
   bool as_kept = false;               // run the edition that `dir` holds, whatever the file says by now
-  std::string join;                   // the URL of a replica that has the edition to start on
+  std::string join;                   // the URL of a process that has the edition to start on
   std::filesystem::path credentials;  // needed to listen beyond loopback
 };
 

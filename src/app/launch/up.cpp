@@ -33,6 +33,7 @@ using runtime::true_now;
 
 constexpr auto kLookInterval = 100ms;
 constexpr auto kTimeToTell = 10s;
+constexpr auto kPauseWhenEmpty = 500ms;  // between looks, with no process running here
 constexpr auto kTimeToSucceed = 1s;
 constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 
@@ -70,8 +71,6 @@ std::vector<ProcessId> processes_on(const Plant& plant, const std::string& host)
   for (const ProcessId id : present(plant.processes)) {
     if (host.empty() || plant.processes[id].host == host) ids.push_back(id);
   }
-  if (ids.empty())
-    throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", host));
   return ids;
 }
 
@@ -106,7 +105,7 @@ class Supervisor {
         janitor_([this] { tidy(); }) {}
 
   void start() {
-    check_no_log_is_left(options_.dir, *plant_, here_);
+    check_no_log_is_left(options_, *plant_, here_);
     tidy();
     for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
@@ -152,6 +151,7 @@ class Supervisor {
 
   void announce() {
     announced_ = true;
+    if (!spans_hosts_) forget_former_edition(options_.dir);
     write_listing();
     const std::string logs = options_.dir / "logs";
     const std::string console = url_of(plant_->replicas[0]) + '/';
@@ -173,7 +173,7 @@ class Supervisor {
   }
 
   // The edition to start again on, once it has stopped for that.
-  const std::shared_ptr<const Plant>& right_edition() const { return right_edition_; }
+  const std::shared_ptr<Plant>& right_edition() const { return right_edition_; }
 
   // Whether all that still ran stopped cleanly.
   bool stop() {
@@ -224,13 +224,20 @@ class Supervisor {
     return endings;
   }
 
-  // Only a host of a larger plant can have missed a change.
+  // Only a host of a larger plant can have missed a change. It may have no process left to hear of one.
   bool is_astray() try {
-    if (!spans_hosts_ || true_now() < next_look_) return false;
-    const std::string record = lookout_.look(*plant_);
-    next_look_ = true_now() + std::max(lookout_.pause(), readiness_interval(*plant_));
-    if (record.empty()) return false;
-    right_edition_ = read_record(record, options_.seed);
+    if (!spans_hosts_) return false;
+    const Nanos pause = children_.empty() ? kPauseWhenEmpty : lookout_.pause();
+    if (true_now() < last_look_ + std::max(pause, look_interval_)) return false;
+    const Lookout::Sighting sighting = lookout_.look(*plant_, Lookout::Later::confirmed);
+    last_look_ = true_now();
+    if (sighting.record.empty()) return false;
+    const std::shared_ptr<Plant> edition = read_record(sighting.record, options_.seed);
+    if (!sighting.must_move) {
+      keep_edition(options_.dir, *edition);
+      return false;
+    }
+    right_edition_ = edition;
     herald_.trouble("astray",
                     "The plant runs another edition than this host, which starts again on that one.");
     return true;
@@ -411,8 +418,9 @@ class Supervisor {
   std::vector<ProcessId> here_;
   Credentials credentials_;
   Lookout lookout_{*plant_, options_, credentials_};
-  TrueTime next_look_;
-  std::shared_ptr<const Plant> right_edition_;
+  Nanos look_interval_ = readiness_interval(*plant_);  // at least
+  TrueTime last_look_;
+  std::shared_ptr<Plant> right_edition_;
   std::vector<std::pair<Children::Ending, TrueTime>> awaiting_successor_;
   std::vector<ProcessId> unheard_;   // of those that it began with: they have yet to answer
   std::vector<ProcessId> to_start_;  // once their forerunners of the same name have gone
@@ -433,9 +441,14 @@ class Supervisor {
 int run_up(const UpOptions& options) {
   // Now, for the link names no file once a later release has taken its place.
   const fs::path program = fs::read_symlink("/proc/self/exe");
-  std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
+  std::shared_ptr<Plant> plant = starting_edition(options.plant, !options.host.empty());
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
+  const auto has_place = [&](const Plant& edition) { return !processes_on(edition, options.host).empty(); };
   while (true) {
+    plant = edition_with_place(plant, options.plant, has_place);
+    if (!plant) return 0;
+    if (!has_place(*plant))
+      throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", options.host));
     Supervisor supervisor(program, plant, options);
     supervisor.start();
     if (supervisor.await_playing()) {

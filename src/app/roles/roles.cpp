@@ -33,6 +33,10 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
 
 using editions::Editions;
 
+web::Handler handler_of(api::Router routes, const Plant& edition) {
+  return api::make_handler(editions::with_own_edition(std::move(routes), edition), edition);
+}
+
 void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
                    RunningRole& role) {
   auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
@@ -72,7 +76,7 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
                               std::bind_front(&Station::take_edition, &node)});
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
-    return api::make_handler(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
+    return handler_of(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
   });
   if (options.web_context == nullptr) return;
   role.web = nmos_node::serve(
@@ -80,11 +84,15 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
       std::move(role.web));
 }
 
-void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, RunningRole& role) {
+void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
+                  RunningRole& role) {
   auto router = std::make_unique<RouterRole>(plant, self, io, now);
   role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, router.get())});
   router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
-  role.web = api::process_handler(view_of(plant, self, io, *router));
+  role.web =
+      per_edition(*role.editions, options.web_context, [self, &io, &station = *router](const Plant& edition) {
+        return handler_of(api::process_routes(view_of(edition, self, io, station)), edition);
+      });
   role.machine = std::move(router);
 }
 
@@ -95,7 +103,7 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
   RunningRole role{std::make_unique<Editions>(plant, self, io, options.hooks)};
   if (plant.processes[self].role == Role::registry) start_replica(plant, self, io, now, options, role);
   if (plant.processes[self].role == Role::node) start_node(plant, self, io, now, options, role);
-  if (plant.processes[self].role == Role::router) start_router(plant, self, io, now, role);
+  if (plant.processes[self].role == Role::router) start_router(plant, self, io, now, options, role);
   return role;
 }
 

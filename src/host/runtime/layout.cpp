@@ -114,8 +114,11 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plan
 }
 
 std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) const {
-  return fmt::format("{}://{}:{}", tls ? "https" : "http", plant.processes[process].address,
-                     http_port(process));
+  return url_at(plant.processes[process].address, http_port(process), tls);
+}
+
+std::string url_at(const std::string& address, std::uint16_t port, bool tls) {
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", address, port);
 }
 
 void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,

@@ -39,6 +39,8 @@ class PortLayout {
   std::vector<std::size_t> link_sets_;
 };
 
+std::string url_at(const std::string& address, std::uint16_t port, bool tls);
+
 // Throws, naming the port, if another program has one of this process's. It may hold some sets already.
 void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,
                       std::size_t sets_held = 0);

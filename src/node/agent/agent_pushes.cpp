@@ -137,6 +137,8 @@ bool Agent::enter_era(const pb::Push& push) {
     return false;
   }
   begin_era(era);
+  // At once, since the routes may take several turns, and streams would stop meanwhile.
+  for (const pb::Setting& setting : push.settings()) keep(setting);
   return true;
 }
 

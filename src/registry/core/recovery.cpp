@@ -26,6 +26,15 @@ FrameNumber last_due(const Context& context, DestinationId id) {
   return first_due(context.plant.destinations[id], context.time()) - 1;
 }
 
+// For an empty disk. With the nodes' lineage, the other replicas' logs are just those of an earlier epoch.
+std::uint64_t lineage_to_begin(const Context& context) {
+  Era latest;
+  for (const auto& [process, of] : context.gleanings.all()) {
+    if (const Era era = of.reported.first; era.lineage != 0 && era.epoch >= latest.epoch) latest = era;
+  }
+  return latest.lineage != 0 ? latest.lineage : context.io.random() | 1U;
+}
+
 // Entries not known to be committed count too: any of them may have been acknowledged.
 State salvage(Context& context) {
   State state;
@@ -42,7 +51,7 @@ State salvage(Context& context) {
     pb::Entry entry = new_entry();
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_thorough(true);
-    entry.mutable_catalog()->set_lineage(context.io.random() | 1U);
+    entry.mutable_catalog()->set_lineage(lineage_to_begin(context));
     state.apply(entry);
   }
   adoption.apply_to(state);

@@ -136,8 +136,8 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
   }
 }
 
-// Only a forced recovery that is under way may replace a log of another lineage. An empty replica may have
-// its epoch from a stranger.
+// Only a forced recovery may replace a log of another lineage, while it is under way or has a quorum. An
+// empty replica may have its epoch from a stranger.
 bool Raft::is_kin(const pb::Message& message) {
   const Lineage own = lineage_.of(local_, commit_);
   const bool later = message.epoch() > local_.ballot().epoch;
@@ -193,7 +193,8 @@ pb::Message Raft::message_to(Peer& to) {
   message.set_unproven(unproven_);
   message.set_damaged(unproven_ && !local_.damage().empty());
   if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
-  message.set_forced(alone_ && roster_.voters.size() > 1);
+  const bool prevails = to.stranger && role_ == Role::leader && has_quorum(now_, timing_.election);
+  message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);
   return message;
 }
 

@@ -45,6 +45,23 @@ SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bo
   return owners;
 }
 
+// The audio delays of sources that are now on another node, for that node.
+std::vector<pb::Setting> moved_delays(const Settings& settings, const SettingOwners& were,
+                                      const pb::Catalog& catalog) {
+  std::map<std::string_view, std::string_view> nodes;  // by key
+  for (const auto& [node, key, id] : were) nodes[key] = node;
+  std::vector<pb::Setting> moved;
+  for (const auto& source : catalog.sources()) {
+    const std::string key = setting_key::delay(source.name());
+    const auto was = nodes.find(key);
+    if (was == nodes.end() || std::cmp_greater_equal(source.node(), catalog.processes_size())) continue;
+    const std::string& node = catalog.processes(static_cast<int>(source.node()));
+    if (node == was->second) continue;
+    moved.emplace_back(*settings.of(std::string(was->second)).by_key.at(key)).set_node(node);
+  }
+  return moved;
+}
+
 }  // namespace
 
 std::string State::apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry,
@@ -92,6 +109,7 @@ void State::clear_settings(const pb::Catalog& before, bool ids_stay) {
   if (settings_.nodes().empty()) return;
   const SettingOwners was = owners_of(settings_, before, ids_stay);
   const SettingOwners is = owners_of(settings_, catalog(), ids_stay);
+  std::vector<pb::Setting> moved = moved_delays(settings_, was, catalog());
   SettingOwners changed;
   std::ranges::set_symmetric_difference(was, is, std::inserter(changed, changed.end()));
   for (const auto& [node, key, id] : changed) {
@@ -100,6 +118,10 @@ void State::clear_settings(const pb::Catalog& before, bool ids_stay) {
     cleared.set_key(key);
     cleared.set_revision(revision_);
     settings_.put(std::move(cleared));
+  }
+  for (pb::Setting& setting : moved) {
+    setting.set_revision(revision_);
+    settings_.put(std::move(setting));
   }
 }
 

@@ -43,8 +43,4 @@ Router node_routes(const ProcessView& process, Agent& agent);
 // Adds the index of endpoints, and the guard against other sites' pages.
 web::Handler make_handler(Router router, const Plant& plant);
 
-inline web::Handler process_handler(const ProcessView& process) {
-  return make_handler(process_routes(process), process.plant);
-}
-
 }  // namespace fabric::api

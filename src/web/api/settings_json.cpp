@@ -78,9 +78,14 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
 
 std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
                                        std::vector<std::string>& skipped) {
+  std::map<std::string, ProcessId> delays;  // by key: the node that its source is on now
+  for (const SourceId id : present(plant.sources))
+    delays[setting_key::delay(plant.sources[id].name)] = plant.sources[id].node;
   std::vector<pb::Setting> settings;
   for (const boost::json::value& each : Field(list, "settings").array()) {
     pb::Setting setting = read_setting(Field(each, "settings[]"));
+    if (const auto delay = delays.find(setting.key()); delay != delays.end())
+      setting.set_node(plant.processes[delay->second].name);
     if (plant.process_ids.contains(setting.node())) {
       settings.push_back(std::move(setting));
     } else {

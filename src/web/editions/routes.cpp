@@ -138,13 +138,13 @@ web::Response write_file(const Plant& plant) {
 }
 
 // `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
-web::Response write_lineage(const Plant& plant, std::uint64_t epoch, std::optional<PlantTime> confirmed_at) {
+web::Response write_lineage(const Plant& plant, PlantTime recovered, std::optional<PlantTime> confirmed_at) {
   const Edition& edition = plant.edition;
   JsonText json;
   json.open('{').key("name").text(plant.name).key("digests").open('[');
   for (const std::uint64_t digest : edition.digests) json.plain(fmt::format("{:016x}", digest));
   json.close(']').key("made_ns").number(epoch_ns(edition.made));
-  json.key("recovered_ns").number(epoch_ns(registry::start_of_epoch(epoch))).key("confirmed_ns");
+  json.key("recovered_ns").number(epoch_ns(recovered)).key("confirmed_ns");
   confirmed_at ? json.number(epoch_ns(*confirmed_at)) : json.null();
   return json.close('}').finish();
 }
@@ -155,7 +155,7 @@ void show_lineage(const Front& front, const Call& /*call*/, const web::Reply& re
     const registry::Context& context = front.registry.wake(now);
     const auto answer = [&context, reply](bool confirmed) {
       confirmed = confirmed && !registry::nodes_are_estranged(context);
-      reply(web::Ready{write_lineage(context.plant, context.log->epoch(),
+      reply(web::Ready{write_lineage(context.plant, registry::start_of_epoch(context.log->epoch()),
                                      confirmed ? std::optional(context.time()) : std::nullopt)});
     };
     context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)
@@ -189,14 +189,26 @@ web::Response write_edition(const Plant& plant, const StatusSnapshot& status) {
   return api::finish(json.close('}'), status);
 }
 
+void add_file_route(api::Router& router, const Plant& plant) {
+  router.add({"GET", api::kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
+    reply([&plant] { return write_file(plant); });
+  });
+}
+
 }  // namespace
+
+api::Router with_own_edition(api::Router router, const Plant& plant) {
+  add_file_route(router, plant);
+  router.add({"GET", api::kLineagePath}, [&plant](const Call&, const web::Reply& reply) {
+    reply(web::Ready{write_lineage(plant, {}, std::nullopt)});
+  });
+  return router;
+}
 
 void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
   const Plant& plant = front.names->plant();
   router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, hooks));
-  router.add({"GET", api::kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
-    reply([&plant] { return write_file(plant); });
-  });
+  add_file_route(router, plant);
   front.add(router, {"GET", api::kLineagePath}, show_lineage);
   router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {
     front.show(std::bind_front(write_edition, std::cref(plant)), reply);

@@ -53,6 +53,7 @@ class Hosts(unittest.TestCase):
         self.addCleanup(claim.close)
         self.port = claim_ports(claim)
         self.program = FABRIC
+        self.addresses: dict[str, str] = {}
         self.running: dict[str, "subprocess.Popen[bytes]"] = {}
         self.addCleanup(self.stop_all)
 
@@ -86,7 +87,7 @@ class Hosts(unittest.TestCase):
         return (self.folder / f"{key}.out").read_text()
 
     def url(self, name: str = "r1") -> str:
-        return f"http://127.0.0.1:{self.port + 3 * list(ROLES).index(name)}"
+        return f"http://{self.addresses.get(name, '127.0.0.1')}:{self.port + 3 * list(ROLES).index(name)}"
 
     def get(self, target: str, name: str = "r1") -> Any:
         try:
@@ -174,6 +175,118 @@ class MissedChange(Hosts):
         wait_until(lambda: self.edition_of("r3") == 0, "it has started on the file")
         self.alone("main", "r1", "hub", "in", "out")
         wait_until(lambda: self.edition_of("r3") == 1, "it runs the plant's edition")
+
+
+class LostRegistry(Hosts):
+    """The hosts that are left have only a file that came in by `apply`."""
+
+    def recover_on(self, name: str) -> None:
+        wait_until(lambda: self.fabric("recover", "--confirm", via=name).returncode == 0, "it recovers")
+        row = "/api/v1/destinations/mon1"
+        wait_until(lambda: self.get(row, name).get("active") == {"video": "cam0"}, "mon1 plays on")
+        self.assertEqual(self.edition_of(name), 1)
+
+    def change(self, text: str) -> None:
+        self.apply(with_cam0(text))
+        self.must("take", "mon1", "cam0")
+        self.await_live("mon1", "cam0")
+
+    def test_an_empty_machine_takes_the_edition_from_the_other_processes(self) -> None:
+        text = on_host("a", "r1", "r2", "r3")
+        self.start(text, "main", "a")
+        self.change(text)
+        self.stop("a")
+        shutil.rmtree(self.folder / "a")
+        self.up("a")
+        self.recover_on("r1")
+
+    def test_so_does_a_replica_that_missed_the_change(self) -> None:
+        text = on_host("b", "r3", text=on_host("a", "r1", "r2"))
+        self.start(text, "main", "a", "b")
+        self.stop("b")
+        self.change(text)
+        self.stop("a")
+        self.up("b")
+        self.recover_on("r3")
+
+
+class ComingBack(Hosts):
+    def voters(self) -> Any:
+        return self.get("/api/v1/admin/log").get("voters")
+
+    def remove_the_van(self, while_off: bool = False) -> str:
+        text = PLANT.replace('{ name = "out" }]', '{ name = "out" }, { name = "van", host = "van" }]')
+        text = text.replace("in,out}", "in,out,van}")
+        self.start(text, "main", "van")
+        if while_off:
+            self.stop("van")
+        self.apply(PLANT)
+        wait_until(lambda: self.edition_of("r1") == 1, "the change is made")
+        if not while_off:
+            wait_until(lambda: b"van" not in (self.folder / "van/edition").read_bytes(), "it is kept")
+            self.stop("van")
+        self.file.write_text(text)
+        return text
+
+    def test_a_host_that_was_removed_is_added_again_and_starts_first(self) -> None:
+        self.apply(self.remove_the_van())
+        wait_until(lambda: b"van" in (self.folder / "main/edition").read_bytes(), "it is kept")
+        self.stop("main")
+        self.up("van")
+        wait_until(lambda: "Waiting" in self.said("van"), "it waits for the registry")
+        self.up("main")
+        self.assertEqual(list(self.listed("van")), ["van"])
+
+    def test_what_was_removed_while_it_was_off_exits_with_0(self) -> None:
+        self.remove_the_van(while_off=True)
+        self.up("van")
+        self.assertEqual(self.running["van"].wait(PATIENCE_S), 0, self.said("van"))
+        self.launch("van", "van", "node", "--name", "van")
+        self.assertEqual(self.running["van"].wait(PATIENCE_S), 0, self.said("van"))
+        self.launch("van", "van", "node", "--name", "vam")
+        self.assertEqual(self.running["van"].wait(PATIENCE_S), 1)
+
+    def test_up_starts_the_successor_of_its_only_process(self) -> None:
+        text = on_host("c", "r3")
+        self.start(text, "main", "c")
+        os.kill(self.listed("c")["r3"]["pid"], signal.SIGKILL)
+        self.apply(text.replace("r3", "r4"))
+        wait_until(lambda: self.voters() == ["r1", "r2", "r4"], "r4 votes")
+
+    def test_a_host_that_missed_its_replicas_replacement_starts_first(self) -> None:
+        text = on_host("c", "r3")
+        self.start(text, "main", "c")
+        self.stop("c")
+        self.apply(text.replace("r3", "r4"))
+        wait_until(lambda: self.voters() == ["r1", "r2"], "r3 has left")
+        others = [self.pid_of(name) for name in ROLES if name != "r3"]
+        for pid in others:
+            os.kill(pid, signal.SIGSTOP)
+        self.up("c")
+        wait_until(lambda: "r4" in self.said("c") or (self.folder / "c/data/r4").exists(), "it has decided")
+        for pid in others:
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: self.voters() == ["r1", "r2", "r4"], "r4 votes")
+
+    def test_a_host_finds_replicas_whose_ports_are_not_in_the_files_order(self) -> None:
+        def text(*replicas: str) -> str:
+            rows = ", ".join(f'{{ name = "{name}", address = "127.0.1.{name[1]}" }}' for name in replicas)
+            plant = re.sub("registry = .*", f"registry = [{rows}]", on_host("away", "out"))
+            return plant.replace("r1,r2,r3", ",".join(replicas))
+
+        self.addresses["r2"] = "127.0.1.2"
+        self.file.write_text(text("r1", "r2", "r3"))
+        self.up("main", "away")
+        self.listed("away")
+        self.stop("away")
+        self.file.write_text(text("r2", "r3", "r4"))
+        apply = ("apply", str(self.file), "--no-wait")
+        wait_until(lambda: self.fabric(*apply, via="r2").returncode == 0, "the change is made")
+        for _ in ("with its folder", "as a new machine"):
+            self.up("away")
+            self.listed("away")
+            self.stop("away")
+            shutil.rmtree(self.folder / "away")
 
 
 class Restarts(Hosts):

@@ -171,5 +171,59 @@ TEST_F(ForcedRecovery, APreviewListsNoRemovedDestination) {
   EXPECT_EQ(preview(survivor).at("differences"), json::array());
 }
 
+// A large node takes its routes in over several turns, and acts on its settings between them.
+TEST_F(ForcedRecovery, ANodeIsNeverWithoutASettingThatStays) {
+  struct Watcher : AgentWatcher {
+    void on_setting(const std::string&) override {}
+    void on_takes(DestinationId) override { look(); }
+    void on_loans() override {}
+    std::function<void()> look;
+  } watcher;
+  submit({.id = "set", .settings = {{"out1", "stream", "A"}}});
+  run(1s);
+  std::set<std::string> seen;
+  watcher.look = [&] { seen.insert(setting("stream")); };
+  agent(process("out1")).watch(watcher);
+  lose_the_others();
+  recover();
+  sim.kill(process("out1"), true);
+  EXPECT_THAT(seen, testing::ElementsAre("A"));
+}
+
+class RecoveryFromAnEmptyDisk : public ForcedRecovery {
+ protected:
+  void recover_with_one_other() {
+    sim.kill(survivor, true);
+    sim.disk(survivor).erase();
+    lose_the_others();
+    on(survivor, [this](LocalTime now) { registry(survivor).start_epoch(now, nullptr, [](bool) {}); });
+    run(3s);
+    sim.start(first);
+    run(4s);
+    ASSERT_FALSE(registry(survivor).log().status().alone);
+  }
+};
+
+TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaJoinsThoughNoNodeRememberedThePlant) {
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.kill(id, true);
+  for (const ProcessId id : present(plant.processes)) {
+    if (plant.processes[id].role != Role::registry) sim.start(id);
+  }
+  recover_with_one_other();
+  sim.start(second);
+  run(4s);
+  sim.kill(first, true);
+  run(2s);
+  cut(second, "mon1", "cam2");
+}
+
+TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaJoinsAfterAPowerCut) {
+  recover_with_one_other();
+  for (const ProcessId id : {survivor, first}) sim.kill(id, true);
+  for (const ProcessId id : plant.replicas) sim.start(id);
+  run(5s);
+  cut(second, "mon1", "cam2");
+}
+
 }  // namespace
 }  // namespace fabric::test

@@ -120,5 +120,19 @@ TEST_F(NodeSettings, ASourceThatIsAddedAgainHasNoneOfItsOldSettings) {
   EXPECT_EQ(held("in", setting_key::delay("cam1")), "480");
 }
 
+TEST_F(NodeSettings, AnAudioDelayFollowsItsSourceToAnotherNode) {
+  const std::string delay = setting_key::delay("guest");
+  set("out2", delay, "480");
+  const json::value backup = get("/api/v1/admin/backup");
+  set("out2", delay, "960");
+  ASSERT_EQ(apply({{R"("guest", node = "out2")", R"("guest", node = "in")"}}), "\"accepted\"");
+  run(1s);
+  EXPECT_EQ(held("in", delay), "960");
+  EXPECT_EQ(held("out2", delay), "");
+  restore(backup);
+  EXPECT_EQ(held("in", delay), "480");
+  EXPECT_EQ(held("out2", delay), "");
+}
+
 }  // namespace
 }  // namespace fabric::test
