@@ -91,6 +91,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   if (request.frame) out.set_frame(request.frame->value);
   out.set_require_all(request.require_all);
   out.set_force(request.force);
+  out.set_forces_only_spares(request.forces_only_spares);
   out.set_dry_run(request.dry_run);
   for (const RouteRequest& route : request.routes) {
     if (!route.refusal.empty()) {
@@ -117,6 +118,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .override_locks = request.intent().override_locks(),
                    .fingerprint = request.intent().fingerprint(),
                    .former_fingerprint = request.intent().former_fingerprint()};
+  out.forces_only_spares = request.forces_only_spares();
   if (request.has_edition()) out.edition = request.edition();
   if (request.has_until()) out.patience.until = decode_time(request.until());
   out.seen_locks.assign(request.intent().seen_locks().begin(), request.intent().seen_locks().end());

@@ -50,6 +50,8 @@ struct Patience {
   Nanos left() const { return timing::kRequestLife - (age ? age() : 0ns); }
 };
 
+// For a cancel, it has the id and who. If it has settings too, only those are withdrawn, with the levels that
+// its routes do not keep.
 struct SalvoRequest {
   std::string id;                    // a resend with the same id gets the first answer
   std::optional<FrameNumber> frame;  // at the house rate; none means as soon as all can make it
@@ -72,6 +74,9 @@ struct SalvoRequest {
   Patience patience;
 
   std::string refusal;  // the registry's own, of the whole request
+
+  bool forces_only_spares = false;  // `force` then holds only for receivers' spare inputs
+  bool forces_all() const { return force && !forces_only_spares; }
 };
 
 bool is_seen(const auto& seen_locks, std::int64_t since) {

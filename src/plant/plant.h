@@ -213,6 +213,9 @@ struct Plant {
   Edition edition;
 
   const Source& source_of(FlowId flow) const { return sources[flow_sources[flow]]; }
+
+  // One that IS-05 gives its streams, and not a source that takes a registered sender.
+  bool is_open_spare(FlowId flow) const { return flows[flow].spare && source_of(flow).sender.empty(); }
 };
 
 // For whatever may outlast the plant's edition. Null for a plant that outlives its process.

@@ -50,6 +50,13 @@ std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
   return nodes;
 }
 
+// Returns whether the message has one. A process that is on air opens its own.
+bool keep_socket(runtime::LocalSocket::Message& message, bool wanted = true) {
+  const auto name = words::after(words::kSocket, message.text);
+  if (name && wanted) runtime::tenure::add_to_bequest({*name, std::move(message.file)});
+  return name.has_value();
+}
+
 }  // namespace
 
 HandOverHooks hooks_of(runtime::Loop& loop) {
@@ -74,22 +81,27 @@ Inheritance::Inheritance(const ProcessOptions& options, Origin& origin)
   runtime::checked(fallocate(file.get(), 0, 0, words::kRelayBytes), "cannot have memory for the hand-over");
   memory_ = std::make_unique<runtime::Mapping>(words::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
   predecessor_->send(words::say(words::kSucceed, std::to_string(Relay::kVersion)), file.get());
-  std::vector<runtime::tenure::NamedSocket> sockets;
   while (auto message = predecessor_->receive(kTimeToWelcome)) {
     if (const auto cause = words::after(words::kRefused, message->text))
       throw std::runtime_error("cannot take over: " + *cause);
-    if (const auto name = words::after(words::kSocket, message->text))
-      sockets.push_back({*name, std::move(message->file)});
+    keep_socket(*message);
     if (message->text == words::kGuardian) origin.guardian = std::move(message->file);
     if (const auto started = words::after(words::kWelcome, message->text)) {
       started_ns_ = std::stoll(*started);
       runtime::tenure::set_on_air(false);
-      runtime::tenure::bequest(std::move(sockets));
       return;
     }
   }
   throw std::runtime_error(
       "cannot take over: the running node does not answer, or is handing over to another");
+}
+
+bool Inheritance::hear_last_word(Nanos patience) {
+  while (!heard_last_word_ && runtime::is_readable(predecessor_->descriptor(), patience)) {
+    auto message = predecessor_->receive(patience);
+    heard_last_word_ = !message || !keep_socket(*message, !runtime::tenure::on_air());
+  }
+  return heard_last_word_;
 }
 
 std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
@@ -109,7 +121,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
           [this, &loop] {
             memory_.reset();
             loop.drop_stand_ins();
-            runtime::tenure::bequest({});
+            runtime::tenure::end_bequest();
           },
           {});
     });
@@ -120,7 +132,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
   watcher_ = std::jthread([this, &loop](const std::stop_token& stop) {
     runtime::run_in_turn();
     while (!stop.stop_requested() && !runtime::tenure::on_air()) {
-      if (!runtime::is_readable(predecessor_->descriptor(), kWatchLook)) continue;
+      if (!hear_last_word(kWatchLook)) continue;
       return loop.post([this, &loop](LocalTime) {
         if (runtime::tenure::on_air() || !failure_.empty()) return;
         failure_ = "the running node has ended, or called the hand-over off";
@@ -136,7 +148,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
 void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
   watcher_ = {};
   // It has given up the node, so it can only be in the way by now.
-  if (!runtime::is_readable(predecessor_->descriptor(), kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
+  if (!hear_last_word(kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
   // A server that has been stopped keeps its port for a moment.
   for (Nanos waited{0};; waited += kPortLook) try {
       return open();

@@ -38,7 +38,12 @@ class Inheritance {
   void once_web_port_is_free(const std::function<void()>& open);
 
  private:
+  // Takes the sockets that the old process has opened since. Returns whether it has said anything else, or
+  // ended.
+  bool hear_last_word(Nanos patience);
+
   std::optional<runtime::LocalSocket> predecessor_;
+  bool heard_last_word_ = false;
   std::unique_ptr<runtime::Mapping> memory_;
   std::int64_t started_ns_ = 0;
   std::string failure_;

@@ -39,6 +39,12 @@ pid_t spawn(const Origin& origin) {
   return pid;
 }
 
+bool pass_new_sockets(const runtime::LocalSocket& successor) {
+  return std::ranges::all_of(runtime::tenure::copy_new(), [&](const runtime::tenure::NamedSocket& each) {
+    return successor.send(words::say(words::kSocket, each.name), each.socket.get());
+  });
+}
+
 template <class Value>
 bool is_ready(const std::future<Value>& future, Nanos patience = kDoorLook) {
   return future.wait_for(patience) == std::future_status::ready;
@@ -85,6 +91,7 @@ void Door::serve(const std::stop_token& stop) {
       throw std::runtime_error("a node that may carry pictures of 200 Mbit/s or more cannot hand over");
     caller->send(request->text == words::kRestart ? restart(stop) : hand_over(stop, *caller, *request));
   } catch (const std::exception& error) {
+    runtime::tenure::end_bequest();
     spdlog::warn("did not hand over, and plays on: {}", error.what());
     caller->send(words::say(words::kRefused, error.what()));
   }
@@ -113,10 +120,7 @@ std::string Door::restart(const std::stop_token& stop) {
 }
 
 void Door::welcome(const runtime::LocalSocket& successor) const {
-  for (const auto& [name, socket] : runtime::tenure::copy_all()) {
-    if (!successor.send(words::say(words::kSocket, name), socket.get()))
-      throw std::runtime_error("the successor did not take the sockets");
-  }
+  if (!pass_new_sockets(successor)) throw std::runtime_error("the successor did not take the sockets");
   if (around_.origin.guardian.get() >= 0) successor.send(words::kGuardian, around_.origin.guardian.get());
   successor.send(words::say(words::kWelcome, std::to_string(around_.started_ns)));
 }
@@ -155,6 +159,7 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
       Relay(ending->memory.bytes()).close();
       return words::say(words::kRefused, "it was stopped");
     }
+    pass_new_sockets(successor);  // as for a foreign stream that has just been connected
     if (gone || !(gone = runtime::is_readable(successor.descriptor()))) continue;
     loop.post([ending](LocalTime) {
       if (const auto front = ending->predecessor.lock()) front->abandon("the successor ended: see its log");

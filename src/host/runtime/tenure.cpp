@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <utility>
 
 namespace fabric::runtime::tenure {
 namespace {
@@ -14,6 +15,7 @@ struct Bound {
   std::string name;
   int number = -1;
   ino_t inode = 0;  // tells it from whatever has that number after it is closed
+  bool copied = false;
 };
 
 std::atomic<bool> is_on_air = true;
@@ -37,19 +39,28 @@ void note_bound(std::string name, int socket) {
   bound_sockets.push_back({std::move(name), socket, inode_of(socket)});
 }
 
-std::vector<NamedSocket> copy_all() {
+std::vector<NamedSocket> copy_new() {
   const std::lock_guard lock(lists_mutex);
   std::vector<NamedSocket> copies;
-  for (const Bound& each : bound_sockets) {
+  for (Bound& each : bound_sockets) {
+    if (std::exchange(each.copied, true)) continue;
     Descriptor copy(fcntl(each.number, F_DUPFD_CLOEXEC, 0));
-    if (inode_of(copy.get()) == each.inode) copies.push_back({each.name, std::move(copy)});
+    if (inode_of(copy.get()) != each.inode) continue;
+    bequeathed.push_back({each.name, Descriptor(fcntl(copy.get(), F_DUPFD_CLOEXEC, 0))});
+    copies.push_back({each.name, std::move(copy)});
   }
   return copies;
 }
 
-void bequest(std::vector<NamedSocket> sockets) {
+void add_to_bequest(NamedSocket socket) {
   const std::lock_guard lock(lists_mutex);
-  bequeathed = std::move(sockets);
+  bequeathed.push_back(std::move(socket));
+}
+
+void end_bequest() {
+  const std::lock_guard lock(lists_mutex);
+  bequeathed.clear();
+  for (Bound& each : bound_sockets) each.copied = false;
 }
 
 Descriptor claim(const std::string& name) {

@@ -20,10 +20,14 @@ struct NamedSocket {
 };
 
 void note_bound(std::string name, int socket);
-std::vector<NamedSocket> copy_all();  // that are still open
 
-// They are kept until the next bequest, since a port is often tried, closed and then opened for good.
-void bequest(std::vector<NamedSocket> sockets);
+// Those that are open, and were not copied before. They join this process's own bequest too, since the other
+// process then holds their ports.
+std::vector<NamedSocket> copy_new();
+
+// They are kept until the hand-over ends, since a port is often tried, closed and then opened for good.
+void add_to_bequest(NamedSocket socket);
+void end_bequest();
 Descriptor claim(const std::string& name);  // not open, if none of that name is free
 
 }  // namespace fabric::runtime::tenure

@@ -186,6 +186,7 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   }
   contacts_.on_grant(now, from, grant);
   if (grant.lease()) registry_founded_ = decode_time(grant.founded());
+  if (grant.lease()) nothing_stored_ = grant.nothing_stored();
   if (!grant.lease() || std::ranges::equal(lent_, grant.lent())) return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;
@@ -251,10 +252,9 @@ void Agent::submit(LocalTime now, const SalvoRequest& request, SalvoCallback don
   activations_.send(now, std::move(message), std::move(done));
 }
 
-void Agent::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+void Agent::cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done) {
   pb::Request message;
-  message.set_id(std::move(id));
-  message.set_who(std::move(who));
+  encode(request, message);
   message.set_cancel(true);
   activations_.send(now, std::move(message), std::move(done));
 }

@@ -51,7 +51,10 @@ class Agent final : public Switcher {
 
   // An activation that arrived at this node. Without a lease it is rejected at once.
   void submit(LocalTime now, const SalvoRequest& request, SalvoCallback done);
-  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+  void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+    cancel(now, {.id = std::move(id), .who = std::move(who)}, std::move(done));
+  }
 
   // Whether the node has two-way contact with a replica that has a quorum.
   bool has_lease(LocalTime now) const { return contacts_.lessor(now) != nullptr; }
@@ -60,7 +63,7 @@ class Agent final : public Switcher {
   const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }
   const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
 
-  bool is_informed() const { return revision_ > 0; }  // of its routes and settings
+  bool is_informed() const { return revision_ > 0 || nothing_stored_; }  // of its routes and settings
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
@@ -171,6 +174,7 @@ class Agent final : public Switcher {
   PlantTime registry_founded_;  // its time
   PlantTime late_before_;       // a frame that was due before this, and is written at that time, is late
   bool locked_ = false;
+  bool nothing_stored_ = false;
 
   TakeCounts takes_;
   std::uint64_t malformed_ = 0;

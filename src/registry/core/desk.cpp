@@ -93,8 +93,7 @@ void Desk::confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Na
   });
 }
 
-void Desk::cancel(std::string id, std::string who, SalvoCallback done, Patience patience) {
-  SalvoRequest request{.id = std::move(id), .who = std::move(who), .patience = std::move(patience)};
+void Desk::cancel(SalvoRequest request, SalvoCallback done) {
   if (std::string flaw = check_request(request, true); !flaw.empty()) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
   }
@@ -236,7 +235,7 @@ void Desk::on_applied(const pb::Entry& entry) {
       courier_.revoke_hints(record->result);
     if (entry.has_cancel()) {
       const bool near = entry.cancel().near();
-      stopping_.push_back({waiting, key, near, !near && is_past_stopping(request.id)});
+      stopping_.push_back({waiting, key, near, !near && is_past_stopping(request)});
     } else if (waiting.errand.call == entry.salvo().call() && verb_of(request.intent) == Verb::lock) {
       stopping_.push_back({waiting, key});
     } else if (waiting.errand.call == entry.salvo().call()) {

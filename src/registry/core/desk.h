@@ -17,7 +17,7 @@ class Desk {
       : context_(context), planner_(planner), courier_(courier), leader_(leader), contacts_(contacts) {}
 
   void submit(SalvoRequest request, SalvoCallback done);
-  void cancel(std::string id, std::string who, SalvoCallback done, Patience patience = {});
+  void cancel(SalvoRequest request, SalvoCallback done);
   void lookup(std::string id, SalvoCallback done);
 
   // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
@@ -72,7 +72,7 @@ class Desk {
   std::shared_ptr<const SalvoResult> answer_resend(const SalvoRequest& request) const;
   std::shared_ptr<const SalvoResult> answer_cancel(const Stopping& cancel) const;
   std::shared_ptr<const SalvoResult> with_levels(const std::string& id) const;
-  bool is_past_stopping(const std::string& id) const;
+  bool is_past_stopping(const SalvoRequest& cancel) const;
   bool awaits_nodes(const Stopping& stopping) const;
   bool awaits_node(const RouteResult& route) const;
   bool is_unheard(const RouteResult& route) const;

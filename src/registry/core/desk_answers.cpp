@@ -58,10 +58,11 @@ std::shared_ptr<const SalvoResult> Desk::answer_resend(const SalvoRequest& reque
 }
 
 // The leader judges a cancel before it is committed, and a pause or a slow disk can then hold it up.
-bool Desk::is_past_stopping(const std::string& id) const {
-  const auto salvo = on_record(id);
+bool Desk::is_past_stopping(const SalvoRequest& cancel) const {
+  const auto salvo = on_record(cancel.id);
   const PlantTime now = context_.time() + context_.clock.rough_bound(context_.now);
-  if (salvo->routes.empty()) return now + context_.transit.to_farthest_node(context_.self) > salvo->time;
+  if (salvo->routes.empty() || !cancel.settings.empty())
+    return now + context_.transit.to_farthest_node(context_.self) > salvo->time;
   return now + timing::kRelayLead > salvo->time &&
          std::ranges::any_of(salvo->routes, [](const RouteResult& route) {
            return route.state == TakeState::cancelled && route.destination == kNoDestination;
@@ -112,6 +113,8 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
   const auto any_is = [&](TakeState state) {
     return any([=](const RouteResult& route) { return route.state == state; });
   };
+  // The node that cancels a part of its own salvo sees for itself that it has gone.
+  if (!cancel.waiting.errand.request->settings.empty()) result.routes.clear();
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
       only_settings ? !cancel.near : any([](const RouteResult& route) { return is_called_off(route.state); });

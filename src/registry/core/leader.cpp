@@ -17,6 +17,19 @@ namespace {
 constexpr std::size_t kRecentCancels = 4096;
 constexpr std::size_t kMostDeferred = 4096;
 
+void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
+  for (const SettingChange& change : request.settings)
+    encode({change.node, change.key}, *entry.add_settings());
+  for (const RouteRequest& route : request.routes) {
+    for (std::uint32_t level = 0; level < route.flows.size(); ++level) {
+      if (route.flows[level] == kKeepFlow) continue;
+      pb::CancelEntry::Level& named = *entry.add_levels();
+      named.set_destination(route.destination);
+      named.set_level(level);
+    }
+  }
+}
+
 }  // namespace
 
 // Its client has given up, and would not expect it to start now. Plant time counts too, since a step back can
@@ -89,9 +102,12 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   salvo.set_repair(repair);
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
+  const auto is_spare = [&](FlowId flow) { return is_flow(flow) && context_.plant.is_open_spare(flow); };
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+    if (request.forces_only_spares && std::ranges::none_of(request.routes[i].flows, is_spare))
+      salvo.add_unforced(salvo.awaited_size());
     if (request.force) salvo.add_awaited(repair ? kAllLevels : checker_.expected_levels(request.routes[i]));
   }
   for (const SettingChange& change : request.settings) {
@@ -136,6 +152,7 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
+  name_part(*errand.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
       handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())

@@ -12,7 +12,7 @@ namespace fabric::registry {
 // A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
 // it.
 struct Errand {
-  std::shared_ptr<const SalvoRequest> request;  // for a cancel, only the id and who
+  std::shared_ptr<const SalvoRequest> request;
   bool cancel = false;
   std::uint64_t call = 0;
   std::optional<PlantTime> asked;

@@ -54,7 +54,7 @@ void Registry::lookup(LocalTime now, std::string id, SalvoCallback done) {
 
 void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
   replica_->wake(now);
-  replica_->desk.cancel(std::move(id), std::move(who), std::move(done));
+  replica_->desk.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
 }
 
 void Registry::read_status(LocalTime now, StatusCallback done) {

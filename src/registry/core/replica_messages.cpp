@@ -107,6 +107,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
   }
   if (has_quorum) loans_.tell(context.plant, context.state, context.era(), from, *answer.mutable_grant());
+  answer.mutable_grant()->set_nothing_stored(has_quorum && courier_.has_nothing_for(from));
   context.channel.send(from, answer);
   if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;
   if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
@@ -162,8 +163,7 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
   if (!ticket || context.steady() - *ticket > timing::kContact) return;
   const Nanos left = end_of_life(context.evidence.clock(), message).value_or(*ticket) - context.steady();
   request.patience.age = [left] { return timing::kRequestLife - left; };
-  message.cancel() ? desk.cancel(request.id, request.who, answer, request.patience)
-                   : desk.submit(std::move(request), answer);
+  message.cancel() ? desk.cancel(std::move(request), answer) : desk.submit(std::move(request), answer);
 }
 
 }  // namespace fabric::registry

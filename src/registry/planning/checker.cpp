@@ -103,7 +103,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     }
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
     if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
-    if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
+    if (refusal.empty() && with_evidence) refusal = check_evidence(request, route, plan, result.reason);
     if (refusal.empty() && !(roughly && passes_roughly(route, flows, plan.fetch[place], result.reason)))
       refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
     if (!refusal.empty()) {
@@ -257,7 +257,7 @@ bool Checker::is_past_taking(DestinationId destination) const {
          std::ranges::none_of(seen.active, is_absent);
 }
 
-std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan& plan,
+std::string Checker::check_evidence(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                                     std::string& warning) const {
   const Timeline& timeline = context_.state.timeline(route.destination);
   if (timeline.takes.size() + timeline.withdrawn.size() + under_way_.takes(route.destination) >= kMaxTakes) {
@@ -269,6 +269,7 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
     plan.undecided = plan.undecided || !evidence.silent_for(node, timing::kContact);
     return fmt::format("the registry has no contact with its node, \"{}\"", plant_.processes[node].name);
   }
+  const bool force = request.forces_all();
   if (!force && context_.is_drained(node))
     return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
   if (!force && is_past_taking(route.destination))
@@ -280,7 +281,8 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
     return fmt::format("{}; see the log of \"{}\"", kNodeIsBehind, plant_.processes[node].name);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
-    if (std::string cause = check_source(context_, flow, force, warning); !cause.empty()) return cause;
+    const bool forced = plant_.is_open_spare(flow) ? request.force : force;
+    if (std::string cause = check_source(context_, flow, forced, warning); !cause.empty()) return cause;
   }
   return {};
 }
@@ -351,7 +353,7 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
   }
   fetch = time_for(admitted.fetch);
   if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
-  if (admitted.unreachable && request.force) add_warning(warning, std::exchange(admitted.refusal, {}));
+  if (admitted.unreachable && request.forces_all()) add_warning(warning, std::exchange(admitted.refusal, {}));
   if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())

@@ -43,7 +43,8 @@ class Checker {
   bool passes_lock(const SalvoRequest& request, const RouteRequest& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   bool is_past_taking(DestinationId destination) const;
-  std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
+  std::string check_evidence(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+                             std::string& warning) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             Backfill& backfill, std::string& warning);
   bool passes_roughly(const RouteRequest& route, std::size_t flows, Nanos& fetch, std::string& warning);

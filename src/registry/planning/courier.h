@@ -40,6 +40,7 @@ class Courier {
   SteadyTime poll();
 
   // Sends a node what its report shows that it lacks.
+  bool has_nothing_for(ProcessId node) const { return revisions_[node] == 0; }
   void catch_up(ProcessId node, const pb::Report& report);
 
   void probe(ProcessId node);

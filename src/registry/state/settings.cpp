@@ -32,14 +32,17 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
 }
 
 void Settings::cancel(SalvoKey salvo, Revision revision) {
-  for (const SettingPtr& old : all()) {
-    const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
-    if (value == old->values().end() || is_input(*old)) continue;
-    pb::Setting setting = *old;
-    setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
-    setting.set_revision(revision);
-    put(std::move(setting));
-  }
+  for (const SettingPtr& old : all()) cancel(salvo, revision, old);
+}
+
+void Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) {
+  if (!old || is_input(*old)) return;
+  const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
+  if (value == old->values().end()) return;
+  pb::Setting setting = *old;
+  setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
+  setting.set_revision(revision);
+  put(std::move(setting));
 }
 
 void Settings::put(pb::Setting setting) {

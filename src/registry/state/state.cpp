@@ -131,7 +131,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
               .frame = route.frame,
               .named_by = revision_,
               .flows = decode_flows(flows.first(levels)),
-              .force = entry.force(),
+              .force = entry.force() && !std::ranges::binary_search(entry.unforced(), changed.size()),
               .repair = entry.repair(),
               .immediate = entry.immediate(),
               .awaited = awaited & kAllLevels,

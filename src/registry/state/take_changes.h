@@ -39,6 +39,7 @@ class TakeChanges {
   Changed commit();
 
   Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
+  void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
   void set_closing(const Record& record, RouteResult& route, bool closing);

@@ -71,10 +71,35 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
+  if (!entry.settings().empty()) {
+    if (!entry.near()) cancel_part(entry, *record, cause);
+    return commit();
+  }
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
   record->closes_whole = record->result.require_all;
   if (!entry.near()) drop_settings_if_void(*record);
   return commit();
+}
+
+void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause) {
+  for (const pb::CancelEntry::Level& named : entry.levels()) {
+    RouteResult* route = drafts_.take(record.key, named.destination());
+    const Take* take =
+        route != nullptr && is_pending(route->state) ? schedule_.find(*route, record.entry) : nullptr;
+    if (take == nullptr || named.level() >= take->flows.size()) continue;
+    Flows rest = take->flows;
+    rest[named.level()] = kKeepFlow;
+    if (keeps_all(rest)) {
+      withdraw(record, *route, cause);
+    } else {
+      change_take(*route, record.entry, [&](Timeline&, auto changed) {
+        changed->flows = rest;
+        changed->named_by = revision_;
+      });
+    }
+  }
+  for (const pb::SettingChange& named : entry.settings())
+    settings_.cancel(record.key, revision_, find_setting(settings_.of(named.node()).by_key, named.key()));
 }
 
 // For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.

@@ -160,33 +160,19 @@ class Job : public std::enable_shared_from_this<Job> {
     finish_step();
   }
 
-  // The log cancels whole salvos, so what is to remain of this one is first asked for again.
+  // The rest of a bulk keeps its entry, and so its frame and its place among other takes.
   void cancel(const std::string& id, const Items& items) {
-    const Record withdrawn = *items.front()->end->pending;
-    SalvoBuilder rest(service_, who_);
-    rest.order.at = withdrawn.time;
-    for (End& end : service_.mirror().ends()) {
-      if (end.removed) continue;
-      if (!end.pending || end.pending->salvo != withdrawn.salvo ||
-          std::ranges::count(items, &end, &Item::end) != 0)
-        continue;
-      if (std::exchange(end.busy, true))
-        return refuse(items, 423, "another change to its bulk request is on its way");
-      borrowed_.push_back(&end);
-      rest.add(end, end.pending->connection, choice_of(service_, end.pending->connection));
+    const SalvoKey key = digest(id);
+    const auto waits = [key](const End& end) {
+      return !end.removed && end.pending && end.pending->salvo == key;
+    };
+    SalvoBuilder part(service_, who_);
+    part.order.request.id = id;
+    if (std::ranges::count_if(service_.mirror().ends(), waits) > std::ssize(items)) {
+      for (const Item* item : items) part.add(*item->end, {}, {});
     }
-    if (rest.order.request.settings.empty()) return withdraw(id, items);
-    rest.order.or_at_once = false;
-    rest.order.request.require_all = true;
-    service_.submit(std::move(rest.order), [self = shared_from_this(), id, items](const Result& result) {
-      if (result->outcome == Outcome::accepted) return self->withdraw(id, items);
-      for (Item* item : items) fail_with(*result, *item);
-      self->finish_step();
-    });
-  }
-
-  void withdraw(const std::string& id, const Items& items) {
-    service_.cancel(id, who_, [self = shared_from_this(), items, key = digest(id)](const Result& result) {
+    service_.cancel(std::move(part.order.request), [self = shared_from_this(), items,
+                                                    key](const Result& result) {
       for (Item* item : items) fail_with(*result, *item);
       const Item& first = *items.front();
       self->service_.await([&first, key] { return first.failed() || !first.end->has_record(key); }, kPatience,
@@ -199,11 +185,6 @@ class Job : public std::enable_shared_from_this<Job> {
     });
   }
 
-  void refuse(const Items& items, int status, const std::string& cause) {
-    for (Item* item : items) item->fail(status, cause);
-    finish_step();
-  }
-
   // An activation with no verdict may yet fire, and must not then find another stream on its spare.
   void release_spare(const Item& item) {
     if (!item.claim) return;
@@ -214,7 +195,6 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void finish_step() {
     if (--open_ > 0) return;
-    for (End* end : borrowed_) end->busy = false;
     for (Item& item : items_) {
       if (item.locks) item.target->busy = false;
       release_spare(item);
@@ -227,7 +207,6 @@ class Job : public std::enable_shared_from_this<Job> {
   std::function<void(const std::vector<PatchOutcome>&)> done_;
   std::vector<Item> items_;
   std::map<DestinationId, std::optional<SourceId>> spare_sources_;
-  std::vector<End*> borrowed_;  // the rest of a salvo that is being cancelled
   std::size_t open_ = 0;
 };
 

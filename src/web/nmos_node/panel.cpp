@@ -10,7 +10,6 @@ namespace fabric::nmos_node {
 namespace {
 
 constexpr Nanos kBindAgain = 1s;
-constexpr Nanos kCatchUp = 1s;
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
   DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
@@ -67,11 +66,7 @@ void Panel::poll(LocalTime now) {
   if (time >= next_binding_) bind_spares(time);
   for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
     changed_settings_.insert(coming_.begin()->second);
-  if (!current_ && clock_.locked()) {
-    if (!first_lease_ && agent_.has_lease(now)) first_lease_ = now;
-    const bool has_nothing = node_->destinations.empty() && first_lease_ && now - *first_lease_ > kCatchUp;
-    if (agent_.is_informed() || has_nothing) current_ = publish_due_ = true;
-  }
+  if (!current_ && clock_.locked() && agent_.is_informed()) current_ = publish_due_ = true;
   if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
     publish(time);
   changed_settings_.clear();
@@ -198,8 +193,8 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   if (order.after)
     order.at =
         frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate), plant_->house_rate);
-  if (order.at) request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
-  if (!order.at || !order.or_at_once) return agent_.submit(now, request, done);
+  if (!order.at) return agent_.submit(now, request, done);
+  request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
 
   const auto kept = std::make_shared<SalvoRequest>(std::move(request));
   agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
@@ -210,8 +205,8 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   });
 }
 
-void Panel::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
-  agent_.cancel(now, std::move(id), std::move(who), std::move(done));
+void Panel::cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done) {
+  agent_.cancel(now, request, std::move(done));
 }
 
 }  // namespace fabric::nmos_node

@@ -46,8 +46,7 @@ struct Order {
   SalvoRequest request;
   std::optional<PlantTime> at;  // the first frame that starts then or later, and that can be made
   std::optional<Nanos> after;   // the frame in which this time runs out
-  bool or_at_once = true;
-  std::vector<Probe> probes;  // a route is refused if its ports cannot be had
+  std::vector<Probe> probes;    // a route is refused if its ports cannot be had
 };
 
 class Panel final : private AgentWatcher {
@@ -64,7 +63,7 @@ class Panel final : private AgentWatcher {
   void subscribe(std::function<void(Update)> publish);
 
   void submit(LocalTime now, Order order, const SalvoCallback& done);
-  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+  void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
 
  private:
   enum class Use : std::uint8_t { sender, input, delay };
@@ -97,7 +96,6 @@ class Panel final : private AgentWatcher {
 
   std::function<void(Update)> publish_;
   bool publish_due_ = false;
-  std::optional<LocalTime> first_lease_;
   bool current_ = false;
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;

@@ -23,7 +23,8 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
   request.settings.back().route = route->second;
   if (!choice.binding) return route->second;
 
-  request.force = true;  // a receiver is connected whether or not its stream has begun
+  // A receiver is connected whether or not its stream has begun.
+  request.force = request.forces_only_spares = true;
   if (choice.running) return route->second;
   if (!choice.stored)  // the age of an input tells an undo, or a saved salvo, that its stream is the same
     request.settings.push_back(

@@ -78,9 +78,10 @@ void Service::submit(Order order, SalvoCallback done) {
   });
 }
 
-void Service::cancel(std::string id, std::string who, SalvoCallback done) {
-  with_.io.post([this, id = std::move(id), who = std::move(who), done = back_here(std::move(done))](
-                    LocalTime now) { with_.panel.cancel(now, id, who, done); });
+void Service::cancel(SalvoRequest request, SalvoCallback done) {
+  with_.io.post([this, request = std::move(request), done = back_here(std::move(done))](LocalTime now) {
+    with_.panel.cancel(now, request, done);
+  });
 }
 
 void Service::call_device(const std::string& url, web::Request request,

@@ -42,7 +42,7 @@ class Service {
 
   std::string new_salvo_id() const;
   void submit(Order order, SalvoCallback done);
-  void cancel(std::string id, std::string who, SalvoCallback done);
+  void cancel(SalvoRequest request, SalvoCallback done);
 
   // To an address that a device has named, and so only within the allowed networks. `url` includes the path.
   void call_device(const std::string& url, web::Request request,

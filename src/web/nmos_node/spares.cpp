@@ -91,12 +91,4 @@ Choice choose_flow(Service& service, const End& receiver, pb::Connection& connec
   return choice;
 }
 
-Choice choice_of(Service& service, const pb::Connection& connection) {
-  Mirror& mirror = service.mirror();
-  const FlowId flow = flow_of(mirror.plant(), connection);
-  if (flow == kNoFlow || mirror.flow_of(connection.peer()) != kNoFlow) return {flow};
-  const edge::Binding binding = binding_of(connection, mirror.node());
-  return {flow, binding, fit_of(service, flow, binding, {}) == Fit::running};
-}
-
 }  // namespace fabric::nmos_node

@@ -17,7 +17,4 @@ struct Choice {
 Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection,
                    std::optional<SourceId> beside);
 
-// The choice that was made for a stored activation.
-Choice choice_of(Service& service, const pb::Connection& connection);
-
 }  // namespace fabric::nmos_node

@@ -3,7 +3,7 @@ import os
 import signal
 from typing import Any
 
-from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, request, with_file
+from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, free_port, request, with_file
 from schemas import check_schema, run_tests
 from running_plant import wait_until
 
@@ -91,6 +91,33 @@ class Receivers(PlantTest):
         self.plant.wait_for("mon2", audio="cam2")
         self.assertEqual(self.activation("mon2 audio")["requested_time"], "4:0")
         self.assertEqual(self.plant.wanted()["mon1"]["audio"], "cam1")
+
+    def test_a_cancel_leaves_the_rest_in_its_place_among_other_takes(self) -> None:
+        frame = self.plant.get("/api/v1/plant")["frame"] + 25 * 6
+        when = {"mode": "activate_scheduled_absolute", "requested_time": f"{frame // 25}:{frame % 25 * 40_000_000}"}
+        labels = ("mon1 video", "mon1 audio", "mon2 video")
+        items = [(each, self.to("cam2" + each[4:], when)) for each in labels]
+        self.assertEqual(self.bulk(*items), [202] * 3)
+        self.plant.post({"id": "later", "frame": frame, "routes": [{"destination": "mon2", "source": "cam1"}]})
+        self.patch(self.receiver("mon1 audio"), CANCEL)
+        self.assertIsNone(self.activation("mon1 audio", "staged")["mode"])
+        self.plant.wait_for("mon1", video="cam2", audio="cam1")
+        self.assertEqual(self.plant.wanted()["mon2"], {"video": "cam1", "audio": "cam1"})
+
+    def test_a_foreign_stream_forces_nothing_else_in_its_bulk(self) -> None:
+        foreign = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)
+        self.addCleanup(self.patch, self.receiver("speaker audio"), self.to(None))
+        wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it is absent")
+        self.assertEqual(self.bulk(("speaker audio", foreign), ("mon1 audio", self.to("guest audio"))), [200, 500])
+
+    def test_senders_of_a_bulk_are_cancelled_one_by_one(self) -> None:
+        ends = [self.sender(f"small {level}") for level in ("video", "audio")]
+        body = [{"id": end.rsplit("/", 1)[1], "params": {"activation": after(3600)}} for end in ends]
+        results = request("POST", f"{self.url('in')}{CONNECTION}/bulk/senders", body)[1]
+        self.assertEqual([each["code"] for each in results], [202, 202])
+        for end in ends:
+            self.assertEqual(self.get(end + "/staged")["activation"]["requested_time"], "3600:0")
+            self.assertIsNone(self.patch(end, CANCEL)["activation"]["mode"])
 
     def test_a_sender_can_be_scheduled_and_cancelled(self) -> None:
         end = self.sender("cam2 video")
