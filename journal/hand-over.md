@@ -60,5 +60,5 @@ host is held up, and it is not the switch that loses them. I guessed that taking
 ## Left open
 
 - Big pictures. Their datagrams go to other threads' sockets and straight into the ring's slots, and copying them would double gigabits of traffic. Such a node refuses.
-- Doubt that is older than the rehearsal, of a plane or a link, is forgotten, as in any restart.
-- `MAINPID` was checked against a mock socket, and never under systemd. Multicast inputs, and two different releases, were never tried.
+- What the clock has learnt of its links before the rehearsal is forgotten, as in any restart.
+- `MAINPID` was checked against a mock socket, and never under systemd. Two different releases were never tried.

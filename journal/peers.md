@@ -163,11 +163,11 @@ test whether that is the whole cause.
 | RFC 8331 | A marked data level sent whatever its buffer last held as length and count. The test counted those packets and did not read them. | zeros |
 | RFC 8331 | A frame of data that had lost its first packet, or the end of its second field, was played as whole. | its start is checked against the frame before, and its last packet must have the marker |
 | RFC 8331 | The invalid field value 01 was taken. | malformed |
-| RFC 8331 | An interlaced frame's two fields leave in one packet. | **not fixed**: a data level does not know its picture's raster |
+| RFC 8331 | An interlaced frame's two fields leave in one packet. | [a packet for each field](bugs/interlaced-data-leaves-in-one-packet.md) |
 | RFC 4175 | Rows of a second field were drawn into a progressive picture, so ffmpeg's interlaced stream played scrambled and unmarked. | malformed |
 | RFC 8285 | An element with id 0 and a length was skipped as padding. | it ends the walk |
 | RFC 3550 | All of a node's sender reports left at one moment, each second. | at random intervals |
-| RFC 3550 | No BYE is sent when a node stops. | **not fixed** |
+| RFC 3550 | No BYE is sent when a node stops. | [kept, since ffmpeg ends at one](bugs/no-bye-when-a-node-stops.md) |
 | GSO | It needs equal sizes, and 1080-line packets differed by a row header, so they left one or two to a call. | four equal packets to a row, twelve to a call |
 | GRO | Inputs did not ask for it. | they do |
 | epoll | A wake-up read at most 256 inputs. | all |

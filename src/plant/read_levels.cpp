@@ -60,16 +60,17 @@ void read_format(LevelSpec& level) {
   }
 }
 
-// The other section of a DUP group, unless it is sent to a host outside the plant.
+// The other section of a DUP group, unless it is sent to a host outside the plant, if that is given.
 std::optional<EdgeAddress> second_leg(std::span<const SdpMedia> sections, const SdpMedia& first,
-                                      const Plant& plant) {
+                                      const Plant* plant) {
   for (const SdpMedia& other : sections) {
     if (&other == &first || first.duplicates.empty() || other.duplicates != first.duplicates) continue;
     const std::string& address = other.address.address;
     const auto listens = [&](const Process& process) {
       return interface_in(process, Plane::blue).address == address;
     };
-    if (is_multicast(address) || std::ranges::any_of(plant.processes, listens)) return other.address;
+    if (plant == nullptr || is_multicast(address) || std::ranges::any_of(plant->processes, listens))
+      return other.address;
   }
   return std::nullopt;
 }
@@ -88,8 +89,8 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
     }
     level.format = format;
     level.edge = media->address;
+    level.second_edge = second_leg(sections, *media, level.fields.has("input") ? nullptr : &plant);
     if (level.fields.has("input")) return;
-    level.second_edge = second_leg(sections, *media, plant);
     for (const auto& leg : {level.edge, level.second_edge}) {
       if (leg) parse_edge_address(fmt::format("{}:{}", leg->address, leg->port));
     }
@@ -103,10 +104,12 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
 void read_legs(std::string_view key, LevelSpec& level) try {
   const std::vector<std::string> legs = level.fields.names(key);
   if (legs.size() > 2) level.fields.fail(key, "give one address, or two: red's and then blue's");
-  const EdgeAddress described =
+  const EdgeAddress first =
       level.edge.value_or(EdgeAddress{.payload_type = usual_payload_type(level.format.essence)});
+  const EdgeAddress second = std::exchange(level.second_edge, {}).value_or(first);
   for (std::size_t leg = 0; leg < legs.size(); ++leg) {
     EdgeAddress& given = (leg == 0 ? level.edge : level.second_edge).emplace(parse_edge_address(legs[leg]));
+    const EdgeAddress& described = leg == 0 ? first : second;
     given.payload_type = described.payload_type;
     given.epoch_timestamp = described.epoch_timestamp;
   }

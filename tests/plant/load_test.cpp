@@ -104,6 +104,22 @@ TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
   std::filesystem::remove(file);
 }
 
+TEST(PlantFile, AnSdpsSecondLegKeepsItsOwnPayloadTypeAndOffset) {
+  const std::string file = testing::TempDir() + "fabric-legs-" + std::to_string(getpid()) + ".sdp";
+  std::ofstream(file) << "v=0\nc=IN IP4 127.0.0.1\na=group:DUP a b\n"
+                         "m=audio 5004 RTP/AVP 101\na=rtpmap:101 L24/48000/2\na=mid:a\n"
+                         "m=audio 5006 RTP/AVP 102\na=rtpmap:102 L24/48000/2\na=mid:b\na=mediaclk:direct=7\n";
+  const std::string source = "source = [{ name = 'a', audio.sdp = '" + file + "'";
+  for (const char* input : {"", ", audio.input = ['127.0.0.1:6000', '127.0.0.1:6002']"}) {
+    const EdgeAddress leg =
+        small_plant(source + input + " }]").flows.back().second_input.value_or(EdgeAddress{});
+    EXPECT_EQ(leg.payload_type, 102);
+    EXPECT_EQ(leg.epoch_timestamp, 7);
+  }
+  EXPECT_FALSE(small_plant(source + ", audio.input = 6000 }]").flows.back().second_input);
+  std::filesystem::remove(file);
+}
+
 TEST(PlantFile, TheTickIsPartOfAHouseFrameWhateverTheLinkOffsets) {
   const std::string tight =
       "source = [{ name = 'a' }]\ndestination = [{ name = 'tight', link_offset = '5ms' }]";

@@ -178,6 +178,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                          [&](const Plant& edition) { return edition.process_ids.contains(options.name); });
   if (!first) return false;
   const ProcessId self = find_self(*first, options);
+  if (options.take_over) check_succession(options, first->processes[self].address);
   const Credentials credentials = credentials_for(*first, {self}, options.plant.credentials);
   if (credentials) check_certificate(*credentials, first->processes[self]);
   check_no_log_is_left(options.plant, *first, {self});

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/json.hpp>
 #include <csignal>
 #include <fstream>
@@ -73,6 +74,23 @@ Origin::Origin() : argv(command_line_of("self")), cpus(runtime::allowed_cpus()) 
   if (std::ranges::count(argv, words::kTakeOverFlag) == 0) argv.emplace_back(words::kTakeOverFlag);
   if (int signal = 0; prctl(PR_GET_PDEATHSIG, &signal) == 0 && signal != 0)
     guardian = runtime::watch_process(getppid());
+}
+
+void check_succession(const ProcessOptions& options, const std::string& web_address) {
+  // It would replace the node's ring and socket with its own, which the node's user could not open.
+  if (const uid_t user = knock(options.plant.dir, options.name).peer_user(); user != geteuid()) {
+    throw std::runtime_error(
+        fmt::format("cannot take over: the node runs as user {}; start the successor as that user, or use "
+                    "`fabric restart`",
+                    user));
+  }
+  try {
+    boost::asio::io_context context;
+    const boost::asio::ip::tcp::acceptor trial(context, {boost::asio::ip::make_address(web_address), 0});
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot take over: its API cannot listen on {}: {}", web_address,
+                                         error.code().message()));
+  }
 }
 
 Inheritance::Inheritance(const ProcessOptions& options, Origin& origin)

@@ -22,6 +22,9 @@ struct Origin {
 
 HandOverHooks hooks_of(runtime::Loop& loop);  // all but the outcome's
 
+// Throws, with the cause, if this process could take the node over but not carry on as it does.
+void check_succession(const ProcessOptions& options, const std::string& web_address);
+
 // The successor's side. Making it turns the process off air, and gives it the running node's sockets.
 class Inheritance {
  public:

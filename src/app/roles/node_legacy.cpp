@@ -67,6 +67,7 @@ void NodeRole::bequeath(LocalTime now, pb::Legacy& out) const {
     sender.set_capturing(capture_.capturing(flow));
   }
   agent_.bequeath(now, out);
+  feeds_.bequeath(out);
   edges_.bequeath(clock().plant_time(now), out);
   out.set_write_ahead_used(playout_.write_ahead().used().count());
   out.set_write_ahead_promised(playout_.write_ahead().promised().count());
@@ -96,7 +97,9 @@ std::string NodeRole::inherit(LocalTime now, const pb::Legacy& old) {
     playout_.set_next_frame(destinations[at], {old.outputs(at).next_frame()});
   playout_.resume();
   playout_.write_ahead().inherit(Nanos{old.write_ahead_used()}, Nanos{old.write_ahead_promised()});
+  feeds_.inherit(old);
   agent_.inherit(now, old);
+  edges_.rehearse_sending(old);
   const std::optional<FlowId> misplaced = edges_.inputs().inherit(clock().plant_time(now), old);
   return misplaced ? fmt::format("\"{}\" would slip", plant_->source_of(*misplaced).name) : "";
 }

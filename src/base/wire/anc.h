@@ -3,6 +3,7 @@
 //   upper half of the sequence number | length 16 | count 8 | field 2, zeros 22 | ancillary packets
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/io/bytes.h"
@@ -20,6 +21,11 @@ struct AncPayload {
   Bytes packets;
 };
 
+// Of the ancillary packet that `rest` begins with, which must have 8 bytes.
+inline std::size_t anc_packet_bytes(Bytes rest) {
+  return (72 + 10 * (get32(&rest[4]) >> 2 & 0xFF) + 31) / 32 * 4;
+}
+
 // Nothing unless the ancillary packets fill the payload exactly as its header says.
 inline std::optional<AncPayload> parse_anc(Bytes payload) {
   if (payload.size() < kAncHeaderBytes || kAncHeaderBytes + get16(&payload[2]) != payload.size())
@@ -28,18 +34,45 @@ inline std::optional<AncPayload> parse_anc(Bytes payload) {
   std::size_t at = 0;
   for (int left = anc.count; left > 0; --left) {
     if (at + 8 > anc.packets.size()) return std::nullopt;
-    const std::size_t words = get32(&anc.packets[at + 4]) >> 2 & 0xFF;
-    at += (72 + 10 * words + 31) / 32 * 4;
+    at += anc_packet_bytes(anc.packets.subspan(at));
   }
   if (at != anc.packets.size() || anc.field == AncField::invalid) return std::nullopt;
   return anc;
 }
 
-// For a whole frame's packets, of `bytes` in all.
-inline void write_anc_header(std::uint8_t* out, std::uint8_t count, std::size_t bytes) {
+// For packets of `bytes` in all.
+inline void write_anc_header(std::uint8_t* out, std::uint8_t count, std::size_t bytes,
+                             AncField field = AncField::unstated) {
   put16(out, 0);
   put16(out + 2, bytes);
-  put32(out + 4, std::uint32_t{count} << 24);
+  put32(out + 4, std::uint32_t{count} << 24 | static_cast<std::uint32_t>(field) << 22);
+}
+
+// The line on which an interlaced picture's second field begins, in its SDI raster.
+constexpr std::uint32_t second_field_line(std::uint32_t height) {
+  return height > 576 ? 564 : height > 486 ? 313 : 266;
+}
+
+// Writes the payload for one field of a frame's, and returns its size. A packet that names no line goes with
+// the one before it.
+inline std::size_t write_anc_field(Bytes frame, std::uint32_t second_line, AncField field,
+                                   std::uint8_t* out) {
+  constexpr std::uint32_t kLastLine = 0x7FC;
+  std::uint8_t count = 0;
+  std::size_t bytes = 0;
+  AncField in = AncField::first;
+  for (Bytes rest = parse_anc(frame).value_or(AncPayload{}).packets; !rest.empty();) {
+    const Bytes packet = rest.first(anc_packet_bytes(rest));
+    rest = rest.subspan(packet.size());
+    if (const std::uint32_t line = get32(packet.data()) >> 20 & 0x7FF; line <= kLastLine)
+      in = line < second_line ? AncField::first : AncField::second;
+    if (in != field) continue;
+    std::ranges::copy(packet, out + kAncHeaderBytes + bytes);
+    bytes += packet.size();
+    ++count;
+  }
+  write_anc_header(out, count, bytes, field);
+  return kAncHeaderBytes + bytes;
 }
 
 }  // namespace fabric::wire

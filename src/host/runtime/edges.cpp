@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxPacketBytes = 9216;  // more than ST 2110-10's extended limit
 constexpr int kMaxBatchesAtOnce = 64;
+constexpr std::uint64_t kScatter = 0x9E37'79B9'7F4A'7C15;  // 2^64 over the golden ratio
 
 auto& outlet_of(auto& sender, const EdgeAddress& to) {
   return to.plane == Plane::red ? sender.front() : sender.back();
@@ -55,8 +56,9 @@ int Edges::join(UdpSocket& socket, const EdgePort& at) const {
 
 EdgeSocket Edges::listen(const EdgePort& at) {
   const Address address(at.address, at.port);
-  const SocketOptions options = options_at(
+  SocketOptions options = options_at(
       process_, address.multicast() ? interface_in(process_, at.plane).address : at.address, dscp_.media);
+  if (address.multicast()) options.membership = (at.plane == Plane::red ? " red " : " blue ") + at.source;
   UdpSocket socket(address, options);
   const int error = address.multicast() ? join(socket, at) : 0;
   if (error != 0 && !(error == ENODEV && options.may_be_absent))
@@ -69,8 +71,8 @@ EdgeSocket Edges::listen(const EdgePort& at) {
   if (address.multicast()) groups_[next_] = at;
   if (error != 0) unjoined_[next_] = at;
   // A group may be joined on each plane, and from more than one sender.
-  const std::uint64_t sender = at.source.empty() ? 0 : ntohl(Address(at.source, 0).host()) & 0x7FFF;
-  names_[next_] = address.key() << 16 | sender << 1 | static_cast<std::uint64_t>(at.plane);
+  const std::uint64_t sender = at.source.empty() ? 0 : ntohl(Address(at.source, 0).host());
+  names_[next_] = (address.key() << 16 | static_cast<std::uint64_t>(at.plane)) + sender * kScatter;
   named_[names_[next_]] = next_;
   sockets_.emplace(next_, std::move(socket));
   events_.resize(sockets_.size());

@@ -105,6 +105,8 @@ std::optional<LocalSocket::Message> LocalSocket::receive(Nanos patience) const {
   return Message{std::move(text), Descriptor(file)};
 }
 
+uid_t LocalSocket::peer_user() const { return credentials_of(socket_.get()).uid; }
+
 pid_t LocalSocket::peer() const { return credentials_of(socket_.get()).pid; }
 
 bool is_readable(int file, Nanos patience) {

@@ -27,6 +27,7 @@ class LocalSocket {
   bool send(std::string_view text, int file = -1) const;
   std::optional<Message> receive(Nanos patience) const;  // none if the peer has gone, or is silent that long
 
+  uid_t peer_user() const;
   pid_t peer() const;
   int descriptor() const { return socket_.get(); }
 

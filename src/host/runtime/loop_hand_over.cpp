@@ -47,6 +47,7 @@ std::string Loop::bequeath() {
   std::ostringstream out;
   out << epoch_ns(now) << ' ' << epoch_ns(oscillator_.read(now));
   for (const security::Seal& seal : links_.seals()) seal.save(out);
+  if (!links_.seals().empty()) out << ' ' << links_.seals().front().key_mark();
   return out.str();
 }
 
@@ -59,6 +60,9 @@ std::string Loop::inherit(const std::string& legacy) {
     return "the successor's simulated oscillator differs: it has another --seed, or the node's was given a "
            "fault";
   for (security::Seal& seal : links_.seals()) seal.restore(in);
+  if (std::uint64_t mark = 0;
+      !links_.seals().empty() && in >> mark && mark != links_.seals().front().key_mark())
+    return "the successor has another link.key than the running node, so its neighbours would not hear it";
   return in && in.eof() ? "" : "only one of the two processes has credentials";
 }
 

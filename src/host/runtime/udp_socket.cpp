@@ -132,7 +132,9 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
 }
 
 UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
-    : options_(options), name_(twin ? "" : address.text() + ' ' + options.interface), shares_port_(twin) {
+    : options_(options),
+      name_(twin ? "" : address.text() + ' ' + options.interface + options.membership),
+      shares_port_(twin) {
   if (!twin) socket_ = tenure::claim(name_);
   const bool inherited = socket_.get() >= 0;
   if (!inherited) socket_ = open_udp();

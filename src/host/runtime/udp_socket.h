@@ -69,6 +69,7 @@ struct SocketOptions {
   std::uint32_t dscp = 0;
   bool may_be_absent = false;  // the host need not have the address yet
   bool reports_drops = false;  // a send fails if the interface's queue is full, or an ICMP error came lately
+  std::string membership;  // tells it from others at a group's address, which hear other senders or planes
 };
 
 class UdpSocket {

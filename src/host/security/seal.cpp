@@ -88,6 +88,8 @@ Seal::Verdict Seal::open(std::size_t channel, Bytes datagram) {
   return Verdict::fresh;
 }
 
+std::uint64_t Seal::key_mark() { return endian::load_big_u64(tag_of(self_, kChannels, {}).data()); }
+
 void Seal::save(std::ostream& out) const {
   out << ' ' << first_counter_ << ' ' << next_counter_ << ' ' << echo_ << ' ' << met_;
   for (const auto& [echo, counter] : newest_) out << ' ' << echo << ' ' << counter;

@@ -41,6 +41,7 @@ class Seal {
   // For a process that carries on in another's life.
   void save(std::ostream& out) const;
   void restore(std::istream& in);
+  std::uint64_t key_mark();  // the same only under the same key
 
  private:
   using Tag = std::array<std::uint8_t, 32>;

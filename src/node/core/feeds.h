@@ -76,6 +76,8 @@ class Feeds {
   void miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset);
   bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
   void count(const CounterSink& sink) const;
+  void bequeath(pb::Legacy& out) const { trust_.bequeath(out); }
+  void inherit(const pb::Legacy& old) { trust_.inherit(old); }
 
  private:
   static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/legacy.pb.h"
+
 namespace fabric {
 namespace {
 
@@ -42,6 +44,26 @@ bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, 
     const Standing& standing = links_[link];
     return !standing.suspect && (whole_for >= kFirstProof || is_within(kProof, standing.vouched_at, now));
   });
+}
+
+void PlaneTrust::bequeath(pb::Legacy& out) const {
+  for (const auto& [way, time] : lossy_at_) {
+    pb::LossyPlaneLegacy& lossy = *out.add_lossy_planes();
+    lossy.set_origin(way.first);
+    lossy.set_plane(static_cast<std::uint32_t>(way.second));
+    lossy.set_at(epoch_ns(time));
+  }
+  for (const auto& [link, standing] : links_) {
+    if (standing.suspect) out.add_suspect_links(link);
+  }
+}
+
+void PlaneTrust::inherit(const pb::Legacy& old) {
+  for (const pb::LossyPlaneLegacy& lossy : old.lossy_planes()) {
+    PlantTime& time = lossy_at_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
+    time = std::max(time, PlantTime{Nanos{lossy.at()}});
+  }
+  for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }
 
 void PlaneTrust::count(const CounterSink& sink) const {

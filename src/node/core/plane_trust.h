@@ -10,6 +10,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Legacy;
+}
+
 // A leg that has come whole for long enough is proven, and vouches for the links that it crosses, so that a
 // take over the same links is protected from its first frame. Any other leg must first show itself.
 class PlaneTrust {
@@ -34,6 +38,10 @@ class PlaneTrust {
 
   // Only of a leg that is delivering.
   bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);
+
+  // For a hand-over. The successor earns its own trust, but keeps the old process's doubt.
+  void bequeath(pb::Legacy& out) const;
+  void inherit(const pb::Legacy& old);
 
   void count(const CounterSink& sink) const;
 

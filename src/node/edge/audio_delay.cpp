@@ -5,6 +5,7 @@
 namespace fabric::edge {
 
 constexpr Nanos kLongestPacket = 10ms;
+constexpr Nanos kHeardLate = 200ms;  // a node may hear of a setting after its frame
 
 AudioDelay::AudioDelay(Input& input, const Format& format)
     : input_(input), line_(make_buffer(format, kMaxAudioDelay + 2 * kLongestPacket)) {}
@@ -13,11 +14,15 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   // Capture may be behind the oldest value that the registry still keeps.
   if (const std::int64_t* delay = value_at(schedule_, sample_time(first))) delay_ = *delay;
   if (schedule_.empty()) delay_ = 0;
+  if (!began_) {
+    began_ = first;
+    is_first_ = schedule_.empty() || schedule_.begin()->first > sample_time(first) - kHeardLate;
+  }
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
   if (line_->fetch(first.value - delay_, out) > 0) return true;
   std::ranges::fill(out, 0);
-  return present;
+  return present && is_first_ && first - delay_ < *began_;
 }
 
 }  // namespace fabric::edge

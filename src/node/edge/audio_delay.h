@@ -9,8 +9,8 @@ namespace fabric::edge {
 
 inline constexpr Nanos kMaxAudioDelay = 500ms;
 
-// A longer delay repeats what was just heard, and a shorter one skips. There is silence where the line has
-// nothing, as when it is new.
+// A longer delay repeats what was just heard, and a shorter one skips. The first starts with silence.
+// Whatever else the line lacks is lost.
 class AudioDelay final : public Input {
  public:
   AudioDelay(Input& input, const Format& format);
@@ -28,6 +28,8 @@ class AudioDelay final : public Input {
   std::unique_ptr<Buffer> line_;
   Schedule<std::int64_t> schedule_;
   std::int64_t delay_ = 0;
+  std::optional<SampleNumber> began_;
+  bool is_first_ = false;  // it began for the first delay, and not for a node that has started again
 };
 
 }  // namespace fabric::edge

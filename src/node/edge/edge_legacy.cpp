@@ -4,6 +4,16 @@
 
 namespace fabric {
 namespace edge {
+namespace {
+
+void encode(const Identity& sender, pb::InputLegacy::Sender& out) {
+  out.set_ssrc(sender.ssrc);
+  out.set_peer(sender.peer);
+}
+
+Identity decode(const pb::InputLegacy::Sender& sender) { return {sender.ssrc(), sender.peer()}; }
+
+}  // namespace
 
 // In frames or samples from the epoch.
 std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
@@ -13,24 +23,85 @@ std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
 }
 
 void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
+  if (const std::optional<Identity> sender = impostor()) encode(*sender, *out.mutable_impostor());
   if (!active(now)) return;
   out.set_timestamp(first_timestamp_ + static_cast<std::uint32_t>(last_ticks_));
   out.set_place(place_of(last_ticks_));
+  pb::InputLegacy::Numbering& numbering = *out.mutable_numbering();
+  for (const Leg& leg : legs_) {
+    pb::InputLegacy::Leg& to = *numbering.add_legs();
+    if (leg.sender) encode(*leg.sender, *to.mutable_sender());
+    to.set_first_timestamp(leg.first_timestamp);
+    to.set_failed(epoch_ns(leg.failed));
+  }
+  numbering.set_first_timestamp(first_timestamp_);
+  numbering.set_last_ticks(last_ticks_);
+  numbering.set_phase_ticks(phase_ticks_);
+  numbering.set_bridged(bridged_);
+  numbering.set_bridged_at(bridged_at_);
+  numbering.set_origin(epoch_ns(origin()));
+  numbering.set_arrival_origin(epoch_ns(arrival_origin_));
+  numbering.set_locked_origin(epoch_ns(locked_origin_));
+  numbering.set_disturbed(epoch_ns(disturbed_));
+  numbering.set_doubted_until(epoch_ns(doubted_until_));
+  numbering.set_has_stepped(has_stepped_);
+}
+
+// By itself it may have settled on another sender, and it has seen none of the earlier steps.
+void ForeignStream::take_numbering(PlantTime now, const pb::InputLegacy& legacy) {
+  const pb::InputLegacy::Numbering& old = legacy.numbering();
+  if (std::cmp_not_equal(old.legs_size(), legs_.size())) return;
+  const auto sender_of = [](const pb::InputLegacy::Leg& leg) {
+    return leg.has_sender() ? std::optional(decode(leg.sender())) : std::nullopt;
+  };
+  if (!active(now) || first_timestamp_ != old.first_timestamp() || phase_ticks_ != old.phase_ticks() ||
+      !std::ranges::equal(legs_, old.legs(), {}, &Leg::sender, sender_of)) {
+    forget_content();
+    running_ = true;
+    started_ = last_arrival_ = now;
+    first_timestamp_ = old.first_timestamp();
+    last_ticks_ = surveyed_to_ = old.last_ticks();
+    phase_ticks_ = old.phase_ticks();
+    arrival_origin_ = PlantTime{Nanos{old.arrival_origin()}};
+    placement_.set_phase(time_of(phase_ticks_));
+    placement_.put(PlantTime{Nanos{old.origin()}});
+    for (int index = 0; Leg & leg : legs_) {
+      const pb::InputLegacy::Leg& from = old.legs(index++);
+      if (from.has_sender()) join(leg, decode(from.sender()));
+      leg.first_timestamp = from.first_timestamp();
+      leg.heard = now;
+    }
+  }
+  for (int index = 0; Leg & leg : legs_) leg.failed = PlantTime{Nanos{old.legs(index++).failed()}};
+  bridged_ = old.bridged();
+  bridged_at_ = old.bridged_at();
+  locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
+  disturbed_ = PlantTime{Nanos{old.disturbed()}};
+  doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
+  has_stepped_ = old.has_stepped();
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputLegacy& old) {
+  if (old.has_impostor() && legs_.size() > 1) {
+    rival_ = {decode(old.impostor()), {}, now};
+    if (!old.has_place() && !legs_[0].sender && legs_[1].sender == impostor()) {
+      forget_content();
+      running_ = false;
+    }
+  }
   if (!old.has_place()) return true;
+  take_numbering(now, old);
   if (!active(now)) return false;
   const std::int64_t ticks = unwrap(old.timestamp() - first_timestamp_, RtpTicks{last_ticks_}).value;
   const std::int64_t by = old.place() - place_of(ticks);
-  if (by == 0) return placement_.settled(now - flow_.lag);
+  if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
   placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
   read_by_ = {};
   return false;
 }
 
 LipSync& ForeignSource::sync_of(const ForeignStream& stream) {
-  return std::ranges::find(members_, &stream, [](const Member& each) { return each.stream.get(); })->sync;
+  return std::ranges::find(members_, &stream, &Member::stream)->sync;
 }
 
 void Inputs::bequeath(PlantTime now, pb::Legacy& out) const {
@@ -59,6 +130,19 @@ void Packetizer::bequeath(pb::StreamLegacy& out) const {
   out.set_sequence(sequence_);
   out.set_due(epoch_ns(due_));
   out.set_frames(frames_.size());
+  if (format_.essence == Essence::audio && next_sample_.value != 0) out.set_next_sample(next_sample_.value);
+}
+
+// Where a frame is not a whole number of packets, their boundaries depend on the frame that came first.
+void Packetizer::cut_like(const pb::StreamLegacy& old) {
+  if (!old.has_next_sample() || due_ == PlantTime::max()) return;
+  const std::size_t samples = ring_slot(old.next_sample() - next_sample_.value, format_.samples_per_packet);
+  const std::size_t bytes = samples * format_.instant_bytes();
+  const std::size_t carried = std::min(bytes, carried_.size());
+  carried_.erase(carried_.begin(), carried_.begin() + static_cast<std::ptrdiff_t>(carried));
+  frames_.front().content = frames_.front().content.subspan(bytes - carried);
+  next_sample_ = next_sample_ + static_cast<std::int64_t>(samples);
+  find_next();
 }
 
 bool Packetizer::inherit(const pb::StreamLegacy& old) {
@@ -96,6 +180,11 @@ void Edges::bequeath(PlantTime now, pb::Legacy& out) const {
     if (output.paced() == nullptr && output.pictures())
       output.pictures()->bequeath((*out.mutable_flow_streams())[flow]);
   }
+}
+
+void Edges::rehearse_sending(const pb::Legacy& old) {
+  if (std::cmp_not_equal(old.streams_size(), outputs_.size())) return;
+  for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].cut_like(old.streams(static_cast<int>(i)));
 }
 
 bool Edges::take_up_sending(const pb::Legacy& old) {

@@ -50,6 +50,7 @@ class Edges {
   // output has come to the old process's next packet.
   bool has_threads() const;
   void bequeath(PlantTime now, pb::Legacy& out) const;
+  void rehearse_sending(const pb::Legacy& old);
   bool take_up_sending(const pb::Legacy& old);
 
  private:

@@ -19,6 +19,8 @@ Nanos sender_delay(const Plant& plant, const Flow& flow) {
 FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts,
                        std::unique_ptr<Paced> paced)
     : format_(plant.flows[flow].format),
+      second_line_(
+          second_line_of(plant.source_of(flow).flows, [&](FlowId id) { return plant.flows[id].format; })),
       outbox_(paced ? paced->outbox() : outbox),
       counts_(paced ? paced->counts() : counts),
       paced_(std::move(paced)) {
@@ -55,11 +57,25 @@ void FlowOutput::take(PlantTime captured, wire::RtpHeader header, Bytes payload)
   const Legs* legs = legs_at(captured);
   if (legs == nullptr) return;
   header.payload_type = legs->front().payload_type;
+  if (format_.essence != Essence::data || second_line_ == 0) return send_plain(*legs, header, payload);
+  for (const bool second : {false, true}) {
+    const auto number =
+        static_cast<std::uint32_t>(2 * frame_at(captured, format_.rate).value + (second ? 1 : 0));
+    header.sequence = static_cast<std::uint16_t>(number);
+    std::array<std::uint8_t, wire::kMaxRtpBytes> field;
+    const std::size_t size =
+        pack_data_field(payload, second_line_, second, format_.rate, header, field.data());
+    wire::put16(field.data(), number >> 16);
+    send_plain(*legs, header, {field.data(), size});
+  }
+}
+
+void FlowOutput::send_plain(const Legs& legs, const wire::RtpHeader& header, Bytes payload) {
   std::array<std::uint8_t, wire::kMaxRtpBytes> plain;
   const std::size_t header_bytes = wire::write_rtp_header(plain.data(), header);
   std::ranges::copy(payload, &plain[header_bytes]);
-  for (const EdgeAddress& leg : *legs) outbox_.send_alone(leg, {plain.data(), header_bytes + payload.size()});
-  counts_.sent += legs->size();
+  for (const EdgeAddress& leg : legs) outbox_.send_alone(leg, {plain.data(), header_bytes + payload.size()});
+  counts_.sent += legs.size();
 }
 
 void FlowOutput::take_picture(FrameNumber frame, Bytes picture) {

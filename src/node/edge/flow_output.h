@@ -42,9 +42,11 @@ class FlowOutput final : public Tap {
     return paced_ ? std::unique_lock(*paced_) : std::unique_lock<Paced>();
   }
   const Legs* legs_at(PlantTime captured) const;
+  void send_plain(const Legs& legs, const wire::RtpHeader& header, Bytes payload);
   void send_frame(std::optional<PlantTime> now);
 
   Format format_;
+  std::uint32_t second_line_;
   Outbox& outbox_;
   Counts& counts_;
   Schedule<Legs> schedule_;

@@ -14,8 +14,6 @@ namespace {
 constexpr Nanos kDoubtfullyEarly = 1ms;
 constexpr Nanos kImpossiblyEarly = 5ms;
 
-constexpr Nanos kReorderWindow = 250ms;
-
 bool is_second_field(const Format& format, Bytes payload) {
   if (format.essence == Essence::data)
     return wire::parse_anc(payload).value_or(wire::AncPayload{}).field == wire::AncField::second;
@@ -66,7 +64,7 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
     ++counts_.malformed;
     return Event::none;
   }
-  if (flow_.locked_within && !keeps_plant_time(*piece)) return Event::none;
+  if (flow_.locked_within && !keeps_plant_time(*piece, stranger)) return Event::none;
 
   if (running_ && may_join(leg, *piece)) {
     join(leg, sender);
@@ -138,6 +136,9 @@ void ForeignStream::locate(Piece& piece, const Leg& leg) const {
   }
   piece.jump = leg.sequence.jump(piece.place);
   piece.punctual_origin = piece.arrived - time_of(ticks);
+  piece.earliness = leg.origin.value_or(arrival_origin_) - piece.punctual_origin;
+  piece.counted = leg.sequence.is_next(header.sequence);
+  if (!piece.counted) count_across_gap(piece, leg);
 }
 
 // Of plant time's frame grid, or of the stream's own.
@@ -146,40 +147,20 @@ std::int64_t ForeignStream::off_grid(std::int64_t ticks) const {
 }
 
 // A locked sender's declaration is checked as far as its packets allow.
-bool ForeignStream::keeps_plant_time(const Piece& piece) {
+bool ForeignStream::keeps_plant_time(Piece& piece, bool stranger) {
   const std::int64_t stamped = on_plant_time(piece.packet.header.timestamp, piece.arrived).value;
   const Nanos age = piece.arrived.time_since_epoch() - time_of(stamped);
   // A sender of whole frames has the second field as soon as the first.
   const Nanos earliness = -age - flow_.locked_within.value_or(0ns) - (piece.second_field ? frame() / 2 : 0ns);
   if (earliness > kImpossiblyEarly || age > flow_.input_buffer + kFarJump) {
     ++(age < 0ns ? counts_.early : counts_.late);
-    troubles_.note(piece.arrived, age < 0ns ? InputFault::early : InputFault::late, abs(age));
+    if (!stranger) troubles_.note(piece.arrived, age < 0ns ? InputFault::early : InputFault::late, abs(age));
     return false;
   }
   // Senders round their timestamps by up to a tick, which is half a sample.
-  if (earliness > kDoubtfullyEarly || (framed() && !piece.second_field && std::abs(off_grid(stamped)) > 1))
-    doubted_until_ = piece.arrived + flow_.lag + kTroubleLasts;
+  piece.doubtful =
+      earliness > kDoubtfullyEarly || (framed() && !piece.second_field && std::abs(off_grid(stamped)) > 1);
   return true;
-}
-
-// A leg takes up the other's timeline when it is new, or comes to a step that the other has bridged.
-bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
-  if (legs_.size() == 1) return false;
-  const Leg& other = legs_[&leg == legs_.data() ? 1 : 0];
-  if (leg.sender == piece.sender && (leg.first_timestamp == first_timestamp_ || !is_step(piece)))
-    return false;
-  if (leg.sender && leg.sender != piece.sender && !leg.dead) return false;
-  if (!other.sender || other.dead) return false;
-  Piece joined = piece;
-  locate(joined, {.first_timestamp = first_timestamp_});
-  return abs(joined.punctual_origin - arrival_origin_) <
-         (other.has_ssrc(piece.sender.ssrc) ? kFarJump : patience());
-}
-
-void ForeignStream::join(Leg& leg, const Identity& sender) {
-  if (std::exchange(leg.sender, sender) != sender) likeness_ = {};
-  leg.first_timestamp = first_timestamp_;
-  leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }
 
 // The old stream must have stopped on every leg, so a second sender takes nothing over.
@@ -191,22 +172,10 @@ bool ForeignStream::may_restart(const Leg& leg, const Piece& piece) const {
   });
 }
 
-bool ForeignStream::start(Leg& leg, Piece piece) {
-  if (piece.second_field) {
-    ++counts_.stray;
-    return false;
-  }
-  const wire::RtpHeader& header = piece.packet.header;
-  const bool steps = active(piece.arrived) && leg.sender == piece.sender;
-  const bool announced = last_heard_ && last_heard_->report.ssrc == header.ssrc &&
-                         (!leg.has_ssrc(header.ssrc) || last_heard_->arrived > last_arrival_);
-  // A locked picture counts from the plant's nearest frame, and any other from its own first.
-  const std::int64_t stamped = on_plant_time(header.timestamp, piece.arrived).value;
-  phase_ticks_ = flow_.locked_within && framed() ? off_grid(stamped) : 0;
-  first_timestamp_ = header.timestamp - static_cast<std::uint32_t>(phase_ticks_);
-  if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+void ForeignStream::forget_content() {
   buffer_->clear();
-  last_ticks_ = surveyed_to_ = bridged_ = last_step_ = 0;
+  last_ticks_ = surveyed_to_ = bridged_ = last_step_ = bridged_at_ = 0;
+  excused_ = 0ns;
   withheld_.reset();
   drifted_ = {};
   window_ = {};
@@ -214,6 +183,24 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   read_by_ = {};
   has_stepped_ = false;
   for (Leg& each : legs_) each = {each.address};
+}
+
+bool ForeignStream::start(Leg& leg, Piece piece) {
+  if (piece.second_field || (&leg != legs_.data() && impostor() == piece.sender)) {
+    ++counts_.stray;
+    return false;
+  }
+  const wire::RtpHeader& header = piece.packet.header;
+  const bool steps = leg.sender == piece.sender &&
+                     (active(piece.arrived) || (running_ && piece.counted && is_plausible(piece)));
+  const bool announced = last_heard_ && last_heard_->report.ssrc == header.ssrc &&
+                         (!leg.has_ssrc(header.ssrc) || last_heard_->arrived > last_arrival_);
+  // A locked picture counts from the plant's nearest frame, and any other from its own first.
+  const std::int64_t stamped = on_plant_time(header.timestamp, piece.arrived).value;
+  phase_ticks_ = flow_.locked_within && framed() ? off_grid(stamped) : 0;
+  first_timestamp_ = header.timestamp - static_cast<std::uint32_t>(phase_ticks_);
+  if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+  forget_content();
   join(leg, piece.sender);
   locate(piece, leg);
   started_ = disturbed_ = piece.arrived;
@@ -231,22 +218,13 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   return true;
 }
 
-// Of two legs that differ, the first is believed. What the second has lately put in the buffer must not play.
-bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
-  if (legs_.size() == 1) return false;
-  const std::size_t index = &leg - legs_.data();
-  likeness_.compare(piece.arrived, patience(), index, flow_.format, piece.place.ticks, piece.packet.payload);
-  if (!likeness_.differ()) return false;
-  if (abs(piece.arrived - std::exchange(legs_[1].used, {})) < patience()) buffer_->clear();
-  return index == 1;
-}
-
 bool ForeignStream::take(Leg& leg, const Piece& piece) {
   if (is_shut_out(leg, piece)) {
     ++counts_.stray;
     account(leg, piece);
     return false;
   }
+  if (piece.doubtful) doubted_until_ = piece.arrived + flow_.lag + kTroubleLasts;
   const Place& place = piece.place;
   const Nanos lateness = piece.punctual_origin - origin();
   const bool withheld = withheld_ && (framed() ? *withheld_ == place.ticks
@@ -281,33 +259,6 @@ bool ForeignStream::take(Leg& leg, const Piece& piece) {
   if (piece.ends_field && framed())
     window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
   return true;
-}
-
-// A leg's losses show in its sequence numbers, or while it is dead, in what the other leg brings.
-void ForeignStream::account(Leg& leg, const Piece& piece) {
-  const PlantTime now = piece.arrived;
-  const std::size_t index = &leg - legs_.data();
-  if (std::exchange(leg.dead, false)) {
-    leg.sequence.forgive();
-    leg.failed = now;
-  }
-  leg.sequence.add(piece.place);
-  leg.heard = now;
-  leg.owing.reset();
-  if (abs(now - leg.settled) > kReorderWindow) {
-    leg.settled = now;
-    if (const std::int64_t lost = leg.sequence.settle(); lost > 0) {
-      counts_.lost[index] += lost;
-      leg.failed = now;
-      if (legs_.size() == 1) troubles_.note(now, InputFault::lossy);
-    }
-  }
-  if (legs_.size() == 1) return;
-  Leg& other = legs_[1 - index];
-  other.owing = other.owing.value_or(now);
-  other.dead = now - *other.owing > patience();
-  if (other.dead) ++counts_.lost[1 - index];
-  if (leg.failed == now && other.weak(now)) troubles_.note(now, InputFault::lossy);
 }
 
 }  // namespace fabric::edge

@@ -19,8 +19,12 @@ PlantTime locked_place(const ForeignStream& sound, const ForeignStream& leader) 
 
 }  // namespace
 
-ForeignStream& ForeignSource::add(const Flow& flow) {
-  return *members_.emplace_back(Member{std::make_unique<ForeignStream>(flow, counts_)}).stream;
+void ForeignSource::add(ForeignStream& stream, bool leads) {
+  members_.insert(leads ? members_.begin() : members_.end(), {&stream});
+}
+
+void ForeignSource::remove(const ForeignStream& stream) {
+  std::erase_if(members_, [&](const Member& each) { return each.stream == &stream; });
 }
 
 void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
@@ -31,7 +35,7 @@ void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t
   if (abs(arrived - window_began_) < kWindow) return;
   window_began_ = arrived;
   if (started) return;
-  for (const Member& each : members_) each.stream->close_window();
+  for (const Member& each : members_) each.stream->close_window(arrived);
   align(arrived, nullptr);
   if (!stream.flow().locked_within) follow_drift(arrived);
 }
@@ -44,18 +48,23 @@ void ForeignSource::on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_
 const ForeignStream* ForeignSource::leader(PlantTime now) const {
   const auto first =
       std::ranges::find_if(members_, [&](const Member& each) { return each.stream->active(now); });
-  return first == members_.end() ? nullptr : first->stream.get();
+  return first == members_.end() ? nullptr : first->stream;
 }
 
 void ForeignSource::align(PlantTime now, const ForeignStream* started) {
   const ForeignStream* leader = this->leader(now);
-  for (auto& [stream, sync] : members_) {
-    if (stream.get() == leader || !stream->active(now)) continue;
+  for (auto& [stream, sync, placed] : members_) {
+    if (stream == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
-    const bool afresh = started == leader || started == stream.get() || stream->unplayed(now);
+    const bool newcomer = !std::exchange(placed, true);
+    const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
     const PlantTime target =
         flow.locked_within ? locked_place(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
+    // Arrival alone is no reason to interrupt sound that has just been given a picture.
+    if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
+        abs(target - stream->origin()) < frame_period(flow.format.rate))
+      continue;
     // What the buffers hold from before a step was in step where it lay.
     const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kWindow;
     if (abs(target - stream->origin()) > 2us &&
@@ -68,12 +77,10 @@ void ForeignSource::follow_drift(PlantTime now) {
   const ForeignStream* leader = this->leader(now);
   if (leader == nullptr) return;
   Nanos latest = Nanos::min();
-  for (const auto& [stream, sync] : members_) {
+  for (const auto& [stream, sync, placed] : members_) {
     // The picture is not given up for a stream that comes far behind it.
     if (!stream->active(now) || stream->lateness() - leader->lateness() > holdable(stream->flow())) continue;
-    // A paced picture is of use only once its last packet is in.
-    latest = std::max(
-        latest, stream->lateness() + std::max(stream->spread() - stream->flow().input_buffer * 2 / 5, 0ns));
+    latest = std::max(latest, stream->buffer_used());
   }
   const Nanos margin = leader->flow().input_buffer / 2;
   const Rate rate = leader->flow().format.rate;
@@ -82,7 +89,7 @@ void ForeignSource::follow_drift(PlantTime now) {
   const std::int64_t frames =
       latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
   const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
-  for (const auto& [stream, sync] : members_) stream->move_to(now, stream->origin() + move);
+  for (const auto& [stream, sync, placed] : members_) stream->move_to(now, stream->origin() + move);
   ++counts_.slips;
 }
 

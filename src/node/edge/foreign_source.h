@@ -1,4 +1,5 @@
-// Keeps the foreign streams of one source in step with each other and with the node's clock.
+// Keeps foreign streams in step with each other and with the node's clock: those of one source, or spare
+// inputs that are played together.
 #pragma once
 
 #include "node/edge/lip_sync.h"
@@ -12,7 +13,9 @@ class ForeignSource {
  public:
   explicit ForeignSource(Counts& counts) : counts_(counts) {}
 
-  ForeignStream& add(const Flow& flow);  // in the order of the source's levels
+  void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
+  void remove(const ForeignStream& stream);
+  bool empty() const { return members_.empty(); }
 
   void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
   void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
@@ -21,8 +24,9 @@ class ForeignSource {
 
  private:
   struct Member {
-    std::unique_ptr<ForeignStream> stream;
+    ForeignStream* stream = nullptr;
     LipSync sync;
+    bool placed = false;  // against a leader
   };
 
   const ForeignStream* leader(PlantTime now) const;

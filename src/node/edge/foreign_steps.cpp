@@ -1,5 +1,6 @@
 // How a foreign stream tells a step of its timestamps from loss, reordering or a pause, and comes through it.
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "node/edge/foreign_stream.h"
@@ -22,14 +23,34 @@ bool ForeignStream::is_plausible(const Piece& piece) const {
   return abs(arrival_origin_ - piece.punctual_origin) < std::max(kFarJump, headroom());
 }
 
+// A step may come while packets are lost. The sequence numbers then measure it, unless the sender has
+// renumbered its packets, which only their arrival can tell.
+void ForeignStream::count_across_gap(Piece& piece, const Leg& leg) const {
+  const Place& place = piece.place;
+  const std::optional<double> surplus = leg.sequence.surplus(place);
+  if (!surplus || *surplus == 0 || piece.second_field) return;
+  const Rate rate = flow_.format.rate;
+  const FrameNumber stamped{framed() ? frame_index(flow_.format, place.ticks - phase_ticks_) : 0};
+  const std::int64_t step =
+      framed() ? place.ticks - phase_ticks_ - frame_ticks(stamped - std::llround(*surplus), rate).value
+               : std::llround(*surplus * static_cast<double>(place.next - place.ticks));
+  const Nanos misfit = abs(piece.earliness - time_of(step));
+  const bool numbers_run_on = !framed() && piece.jump == 0 && place.ticks != leg.sequence.reached();
+  piece.counted =
+      numbers_run_on ||
+      misfit < std::min({abs(piece.earliness), abs(piece.earliness - time_of(piece.jump)), patience()});
+  if (piece.counted) piece.jump = step;
+}
+
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
 bool ForeignStream::is_step(const Piece& piece) const {
-  const Nanos earliness = arrival_origin_ - piece.punctual_origin;
   if (!is_plausible(piece)) return true;
   if (piece.jump == 0 || !may_bridge(piece.jump)) return false;
   const Nanos jump = time_of(piece.jump);
-  return abs(jump) > (framed() ? frame() / 2 + kLeastStep : kLeastStep) &&
-         (jump < 0ns || earliness > jump / 2);
+  if (abs(jump) <= (framed() ? frame() / 2 + kLeastStep : kLeastStep)) return false;
+  if (jump > 0ns) return piece.earliness > jump / 2;
+  // A picture that follows the last too soon, and comes as early as it says, is captured at another phase.
+  return !framed() || -jump > frame() - kRounding || piece.earliness < jump / 2;
 }
 
 // A pause or an overlap, unless the packet is odd. Data may have nothing more to send for long.
@@ -63,7 +84,8 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece co
   if (own && !is_step(*stray)) {
     event = follow(leg, *stray);
   } else if (!own || !bridge(leg, *stray)) {
-    if (!may_restart(leg, confirming) || !start(leg, *stray)) return std::nullopt;
+    note_rival(leg, confirming);
+    if (!(may_restart(leg, confirming) || outranks(leg)) || !start(leg, *stray)) return std::nullopt;
     event = Event::started;
   }
   locate(confirming, leg);
@@ -72,8 +94,8 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece co
 }
 
 bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
-  const Nanos tolerance = leg.sequence.is_next(piece.place.sequence) ? patience() : kInCadence;
-  const Nanos lateness = piece.punctual_origin + time_of(piece.jump) - arrival_origin_;
+  const Nanos tolerance = piece.counted ? patience() : kInCadence;
+  const Nanos lateness = time_of(piece.jump) - piece.earliness;
   if (!may_bridge(piece.jump) || piece.jump == 0 || abs(lateness) > tolerance) return false;
   // After a few packets of another's, the stream is just where it was.
   const bool returns =
@@ -83,7 +105,7 @@ bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
   bridged_ += last_step_ = step;
   Piece first = piece;
   locate(first, leg);
-  withheld_ = first.place.ticks;
+  withheld_ = bridged_at_ = first.place.ticks;
   leg.sequence.add(first.place);
   note_step(piece.arrived);
   return true;
@@ -107,13 +129,13 @@ ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
   // A pause leaves a hole, which outputs mark. Sound that overlaps is given one.
   const bool overlaps =
       piece.jump < 0 && (!framed() || (flow_.locked_within && -time_of(piece.jump) > frame() / 2));
-  const bool early = arrival_origin_ - piece.punctual_origin > time_of(piece.jump) / 2;
+  const bool early = piece.earliness > time_of(piece.jump) / 2;
   const bool leaps =
       piece.jump > 0 && (framed() ? flow_.locked_within && early && time_of(piece.jump) > frame() / 2
                                   : early || !flow_.locked_within);
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
   if (overlaps || leaps) note_step(piece.arrived);
-  const bool rephased = framed() && follow_phase(piece);
+  const bool rephased = framed() && follow_phase(leg, piece);
   if (rephased) locate(piece, leg);
   take(leg, piece);
   return overlaps || leaps || rephased ? Event::stepped : Event::none;
@@ -121,24 +143,27 @@ ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
 
 // Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
 // before, only the timestamps have stepped. Otherwise they are captured at another phase.
-bool ForeignStream::follow_phase(const Piece& piece) {
+bool ForeignStream::follow_phase(const Leg& leg, const Piece& piece) {
   const std::int64_t ticks = piece.place.ticks;
   if (piece.second_field || ticks <= drifted_.ticks) return false;
   const std::int64_t change = off_grid(ticks - phase_ticks_);
   const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
-  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
-    drifted_ = {
-        .phase = off_grid(ticks), .punctual_origin = piece.punctual_origin, .usual_origin = arrival_origin_};
+  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2) {
+    drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min()};
+    std::ranges::transform(legs_, drifted_.usual_origins.begin(),
+                           [&](const Leg& each) { return each.origin.value_or(arrival_origin_); });
+  }
   drifted_.ticks = ticks;
-  drifted_.punctual_origin = std::min(drifted_.punctual_origin, piece.punctual_origin);
+  drifted_.earliness =
+      std::max(drifted_.earliness, drifted_.usual_origins[&leg - legs_.data()] - piece.punctual_origin);
   if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
 
-  const Nanos earliness = drifted_.usual_origin - drifted_.punctual_origin;
+  const Nanos earliness = drifted_.earliness;
   const bool shown =
       !flow_.locked_within || abs(time_of(change)) > kLeastStep;  // as a step of the sound would be
   const bool stepped = may_bridge(change) && shown && abs(earliness - time_of(change)) < abs(earliness);
   if (stepped) {
-    for (Leg& leg : legs_) leg.first_timestamp += static_cast<std::uint32_t>(change);
+    for (Leg& each : legs_) each.first_timestamp += static_cast<std::uint32_t>(change);
     first_timestamp_ += static_cast<std::uint32_t>(change);
     bridged_ += change;
   } else {

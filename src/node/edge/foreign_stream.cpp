@@ -1,5 +1,5 @@
-// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp and
-// foreign_steps.cpp for its packets.
+// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp,
+// foreign_legs.cpp and foreign_steps.cpp for its packets.
 #include "node/edge/foreign_stream.h"
 
 #include <algorithm>
@@ -33,6 +33,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   for (const LegAddress& address : binding) legs_.push_back({address});
   surveys_.assign(binding.size(), Survey(flow.format));
   likeness_ = {};
+  rival_.reset();
   troubles_ = {};
   last_heard_.reset();
 }
@@ -53,7 +54,8 @@ bool ForeignStream::unprotected(PlantTime now) const {
 InputTrouble ForeignStream::trouble(PlantTime now) const {
   const InputTrouble noted = troubles_.gravest(now);
   if (noted.fault != InputFault::none) return noted;
-  if (likeness_.differ()) return {InputFault::unlike_legs};
+  if (likeness_.differ() || (impostor() && abs(now - rival_->last) < kTroubleLasts))
+    return {InputFault::unlike_legs};
   if (!active(now)) return noted;
   if (unprotected(now)) return {InputFault::weak_leg, legs_[0].weak(now) ? 1 : 2};
   return {flow_.locked_within && assumed() ? InputFault::unlocked : InputFault::none};
@@ -114,10 +116,16 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }
 
-void ForeignStream::close_window() {
+// A paced picture is of use only once its last packet is in.
+Nanos ForeignStream::buffer_used() const {
+  return lateness() + std::max(spread_ - flow_.input_buffer * 2 / 5, 0ns) - excused_;
+}
+
+void ForeignStream::close_window(PlantTime now) {
   if (window_.any_packet != PlantTime::max()) arrival_origin_ = window_.any_packet;
   if (window_.last_packet != PlantTime::max()) spread_ = window_.last_packet - window_.any_packet;
   window_ = {};
+  close_leg_windows(now);
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {

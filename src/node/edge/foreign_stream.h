@@ -63,8 +63,8 @@ class ForeignStream final : public Input {
 
   // How long after its place on the timeline content came, at best, in the last window.
   Nanos lateness() const { return arrival_origin_ - origin(); }
-  Nanos spread() const { return spread_; }  // from a frame's first packet to its last
-  void close_window();
+  Nanos buffer_used() const;  // likewise, as it counts toward a slip
+  void close_window(PlantTime now);
 
   // The instant of the first timestamp, if timestamps count from the epoch, as ST 2110's do.
   PlantTime stamped_origin() const;
@@ -88,7 +88,7 @@ class ForeignStream final : public Input {
 
   std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes, EdgePeer from) const;
   bool has_right_format(std::size_t leg_index, const Piece& piece);
-  bool keeps_plant_time(const Piece& piece);
+  bool keeps_plant_time(Piece& piece, bool stranger);
   bool may_join(const Leg& leg, const Piece& piece) const;
   void join(Leg& leg, const Identity& sender);
   bool is_step(const Piece& piece) const;
@@ -99,18 +99,25 @@ class ForeignStream final : public Input {
   bool may_bridge(std::int64_t jump) const { return !flow_.locked_within || jump < 0 || bridged_ < 0; }
   bool bridge(Leg& leg, const Piece& piece);
   bool may_restart(const Leg& leg, const Piece& piece) const;
+  void forget_content();
   bool start(Leg& leg, Piece piece);
   Event follow(Leg& leg, Piece piece);
+  bool outranks(const Leg& leg) const;
+  void note_rival(const Leg& leg, const Piece& piece);
+  std::optional<Identity> impostor() const;
+  void close_leg_windows(PlantTime now);
   bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
   void account(Leg& leg, const Piece& piece);
-  bool follow_phase(const Piece& piece);
+  bool follow_phase(const Leg& leg, const Piece& piece);
   void note_step(PlantTime now);
   void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);
 
   std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
   std::int64_t place_of(std::int64_t ticks) const;
   void locate(Piece& piece, const Leg& leg) const;
+  void count_across_gap(Piece& piece, const Leg& leg) const;
+  void take_numbering(PlantTime now, const pb::InputLegacy& old);
   std::int64_t off_grid(std::int64_t ticks) const;
   bool framed() const { return flow_.format.essence != Essence::audio; }
   Nanos frame() const { return frame_period(flow_.format.rate); }
@@ -133,7 +140,8 @@ class ForeignStream final : public Input {
   std::int64_t surveyed_to_ = 0;  // the sound before this has been seen to be of the right width
   PlantTime last_arrival_;
   PlantTime arrival_origin_;  // the origin that would make the lateness zero
-  Nanos spread_{0};
+  Nanos spread_{0};           // from a frame's first packet to its last
+  Nanos excused_{0};          // of its lateness, which only comes from the loss of its faster leg
 
   // The least such origins in the window still open.
   struct Window {
@@ -146,6 +154,7 @@ class ForeignStream final : public Input {
   PlantTime disturbed_;
   std::int64_t bridged_ = 0;
   std::int64_t last_step_ = 0;
+  std::int64_t bridged_at_ = 0;
   std::optional<std::int64_t> withheld_;  // the content at the last step, so that outputs mark it
 
   // Frames in a row that have kept one phase, other than the stream's.
@@ -153,8 +162,8 @@ class ForeignStream final : public Input {
     std::int64_t ticks = 0;  // of the latest
     std::int64_t phase = 0;
     int frames = 0;
-    PlantTime punctual_origin;
-    PlantTime usual_origin;  // by arrival, before they began
+    Nanos earliness{0};                             // at best
+    std::array<PlantTime, kMaxLegs> usual_origins;  // by arrival, before they began
   };
   Drifted drifted_;
   std::int64_t phase_ticks_ = 0;
@@ -166,6 +175,15 @@ class ForeignStream final : public Input {
 
   boost::container::static_vector<Leg, kMaxLegs> legs_;
   Likeness likeness_;
+
+  // A sender on the second leg that is not the first leg's, and when the two were heard together.
+  struct Rival {
+    Identity sender;
+    PlantTime first;
+    PlantTime last;
+  };
+  std::optional<Rival> rival_;
+
   std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;
   ReportedClock reported_;
@@ -186,7 +204,10 @@ struct ForeignStream::Piece {
 
   Place place;
   std::int64_t jump = 0;
+  bool counted = false;       // its sequence number bears that out
   PlantTime punctual_origin;  // the origin that would have it come just at its time
+  Nanos earliness{0};         // against its leg's usual
+  bool doubtful = false;      // as a locked sender's
 };
 
 }  // namespace fabric::edge

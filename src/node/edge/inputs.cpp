@@ -22,8 +22,7 @@ Binding stated_binding(const Plant& plant, const Flow& flow) {
   for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
     if (!leg || !flow.input) continue;
     const Plane plane = plane_of_port(plant.processes[flow.node], leg->address, leg->plane);
-    binding.push_back(
-        {{leg->address, leg->port, "", plane}, flow.input->payload_type, flow.input->epoch_timestamp});
+    binding.push_back({{leg->address, leg->port, "", plane}, leg->payload_type, leg->epoch_timestamp});
   }
   return binding;
 }
@@ -37,8 +36,11 @@ Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_
 
 void Inputs::take_edition(const Plant& plant, ProcessId self) {
   for (auto& [id, foreign] : flows_) {
-    if (plant.flows[id].removed) unbind(foreign);
+    if (!plant.flows[id].removed) continue;
+    unbind(foreign);
+    foreign.source->remove(*foreign.stream);
   }
+  std::erase_if(pairings_, [](const auto& each) { return each.second.empty(); });
   std::erase_if(flows_, [&](const auto& each) { return plant.flows[each.first].removed; });
   std::erase_if(sources_, [&](const auto& each) { return plant.sources[each.first].removed; });
   awaited_.clear();
@@ -76,7 +78,8 @@ void Inputs::add(const Plant& plant, FlowId id) {
   Foreign& foreign = found->second;
   if (added) {
     foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
-    foreign.stream = &foreign.source->add(flow);
+    foreign.stream = std::make_unique<ForeignStream>(flow, counts_);
+    foreign.source->add(*foreign.stream);
   }
   const Binding binding = flow.spare ? foreign.binding : stated_binding(plant, flow);
   if (binding != foreign.binding || flow.input_buffer != foreign.stream->flow().input_buffer)
@@ -85,7 +88,7 @@ void Inputs::add(const Plant& plant, FlowId id) {
 
 ForeignStream* Inputs::find(FlowId flow) {
   const auto found = flows_.find(flow);
-  return found == flows_.end() ? nullptr : found->second.stream;
+  return found == flows_.end() ? nullptr : found->second.stream.get();
 }
 
 InputTrouble Inputs::trouble(PlantTime now, FlowId flow) const {
@@ -96,6 +99,19 @@ InputTrouble Inputs::trouble(PlantTime now, FlowId flow) const {
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding != binding) open(foreign, foreign.stream->flow(), binding);
+}
+
+void Inputs::pair(FlowId flow, FlowId leader) {
+  const auto timing = [&](FlowId id) {
+    const Flow& spec = flows_.at(id).stream->flow();
+    return std::tuple(spec.format.rate, spec.input_buffer, spec.locked_within.has_value());
+  };
+  if (timing(flow) != timing(leader)) leader = flow;
+  Foreign& foreign = flows_.at(flow);
+  ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
+  if (foreign.source == &next) return;
+  std::exchange(foreign.source, &next)->remove(*foreign.stream);
+  next.add(*foreign.stream, flow == leader);
 }
 
 void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
@@ -170,7 +186,7 @@ void Inputs::read_due(PlantTime now) {
     open_awaited();
   }
   if (std::exchange(rebound_, false)) find_patient();
-  for (const Foreign* foreign : patient_) prefetch<true>(foreign->stream, sizeof(ForeignStream));
+  for (const Foreign* foreign : patient_) prefetch<true>(foreign->stream.get(), sizeof(ForeignStream));
   for (const Foreign* foreign : patient_) foreign->stream->buffer().expect_fetch();
   for (Foreign* foreign : patient_) {
     ForeignStream& stream = *foreign->stream;

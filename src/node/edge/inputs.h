@@ -30,6 +30,10 @@ class Inputs {
   // Gives a flow other legs, or none. Throws if a port cannot be had, and the flow then has none.
   void bind(FlowId flow, const Binding& binding);
 
+  // Keeps a spare in step with `leader`, which follows no other, instead of with the rest of its source. It
+  // is alone if that is itself, or is timed differently.
+  void pair(FlowId flow, FlowId leader);
+
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
 
@@ -46,7 +50,7 @@ class Inputs {
  private:
   struct Foreign {
     ForeignSource* source = nullptr;
-    ForeignStream* stream = nullptr;
+    std::unique_ptr<ForeignStream> stream;
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
@@ -69,6 +73,7 @@ class Inputs {
   Io& io_;
   Counts& counts_;
   std::map<SourceId, ForeignSource> sources_;
+  std::map<FlowId, ForeignSource> pairings_;  // by the spare that leads
   std::map<FlowId, Foreign> flows_;
   std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one
   boost::container::flat_multimap<EdgeSocket, Listener> listeners_;

@@ -44,6 +44,11 @@ struct Leg {
   Stray stray;     // its sender's last, if that did not belong
   Stray stranger;  // any other's last
 
+  // The origin that would make its packets punctual at best: in the last window, and in the one still open.
+  std::optional<PlantTime> origin;
+  PlantTime window = PlantTime::max();
+  Nanos behind{0};  // the other leg, when both last delivered
+
   PlantTime heard;
   PlantTime used;                  // when it last brought the first copy of something
   std::optional<PlantTime> owing;  // since when only the other leg has delivered

@@ -15,6 +15,8 @@ class LipSync {
   // The origin that the stream should have. `afresh` forgets where it is.
   PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
 
+  bool is_by_arrival() const { return basis_ == Basis::arrival; }
+
   // For a hand-over: how good the evidence was that placed it.
   unsigned basis() const { return static_cast<unsigned>(basis_); }
   void raise_basis(unsigned to) { basis_ = std::max(basis_, static_cast<Basis>(to)); }

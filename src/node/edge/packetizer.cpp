@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/wire/anc.h"
 #include "plant/timing.h"
 
 namespace fabric::edge {
@@ -45,8 +44,16 @@ std::optional<std::int64_t> dense_packet_rate(const Format& format) {
   return rate >= kDense ? std::optional(rate) : std::nullopt;
 }
 
-Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first)
-    : format_(format), delay_(delay), header_(first), sequence_(first.sequence) {
+std::size_t pack_data_field(Bytes frame, std::uint32_t second_line, bool second, Rate rate,
+                            wire::RtpHeader& header, std::uint8_t* out) {
+  if (second) header.timestamp += frame_ticks(FrameNumber{1}, rate).value / 2;
+  return wire::write_anc_field(frame, second_line, second ? wire::AncField::second : wire::AncField::first,
+                               out);
+}
+
+Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first,
+                       std::uint32_t second_line)
+    : format_(format), delay_(delay), header_(first), sequence_(first.sequence), second_line_(second_line) {
   if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
   if (packer_) pacer_.emplace(format.rate, packer_->packet_count());
   if (format.essence == Essence::audio) carried_.reserve(packet_bytes(format));
@@ -54,7 +61,11 @@ Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader&
 
 Nanos Packetizer::spacing() const {
   if (format_.essence == Essence::audio) return format_.packet_time();
-  return frame_period(format_.rate) / static_cast<std::int64_t>(packer_ ? packer_->packet_count() : 1);
+  return frame_period(format_.rate) / static_cast<std::int64_t>(parts());
+}
+
+std::size_t Packetizer::parts() const {
+  return packer_ ? packer_->packet_count() : second_line_ != 0 ? 2 : 1;
 }
 
 // AES67 lets a sender be 17 packet times late. A picture's turn leaves room in the bucket, and time to catch
@@ -90,7 +101,7 @@ void Packetizer::begin_frame() {
 
 void Packetizer::find_next() {
   const bool audio = format_.essence == Essence::audio;
-  const std::size_t parts = packer_ ? packer_->packet_count() : 1;
+  const std::size_t parts = this->parts();
   while (!frames_.empty()) {
     const auto& [number, content, hold] = frames_.front();
     if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
@@ -147,15 +158,20 @@ std::size_t Packetizer::pack_samples(std::uint8_t* out) {
   return packet_bytes(format_);
 }
 
-// ST 2110-40 wants a packet for every frame, even an empty one.
+// ST 2110-40 wants a packet for every frame or field, even an empty one.
 std::size_t Packetizer::pack_data(std::uint8_t* out) {
   const auto& [number, payload, hold] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value;
   header_.marker = true;
-  std::fill_n(out, wire::kAncHeaderBytes, 0);
-  std::ranges::copy(payload, out);
+  std::size_t size = std::max(payload.size(), wire::kAncHeaderBytes);
+  if (second_line_ != 0) {
+    size = pack_data_field(payload, second_line_, part_ == 1, format_.rate, header_, out);
+  } else {
+    std::fill_n(out, wire::kAncHeaderBytes, 0);
+    std::ranges::copy(payload, out);
+  }
   wire::put16(out, sequence_ >> 16);
-  return std::max(payload.size(), wire::kAncHeaderBytes);
+  return size;
 }
 
 }  // namespace fabric::edge

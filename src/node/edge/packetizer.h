@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/wire/anc.h"
 #include "base/wire/rtp.h"
 #include "base/wire/video.h"
 #include "node/edge/counts.h"
@@ -26,11 +27,26 @@ Nanos read_offset(const Format& format, Nanos delay);
 // Whether a level's packets are too close together for the machine's thread to pace, and their rate if so.
 std::optional<std::int64_t> dense_packet_rate(const Format& format);
 
+// For the data that goes with these levels or flows. It is 0 unless their first picture is interlaced.
+std::uint32_t second_line_of(const auto& levels, const auto& format_of) {
+  for (const auto& level : levels) {
+    const Format& format = std::invoke(format_of, level);
+    if (format.essence == Essence::video)
+      return format.interlaced ? wire::second_field_line(format.height) : 0;
+  }
+  return 0;
+}
+
+// Writes one of the two packets of such a frame of data, and returns the size of its payload.
+std::size_t pack_data_field(Bytes frame, std::uint32_t second_line, bool second, Rate rate,
+                            wire::RtpHeader& header, std::uint8_t* out);
+
 // Frames are not copied: they are read where playout wrote them. Timestamps stay those of capture, so a
 // receiver can tell the frame's number. Packets are spread over the period that starts when the frame is due.
 class Packetizer {
  public:
-  Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first);
+  // Data that goes with an interlaced picture is given that picture's wire::second_field_line.
+  Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first, std::uint32_t second_line = 0);
 
   std::uint32_t ssrc() const { return header_.ssrc; }
   Nanos delay() const { return delay_; }
@@ -55,6 +71,7 @@ class Packetizer {
   // For a hand-over. The second returns whether it has come to the old process's next packet.
   void bequeath(pb::StreamLegacy& out) const;
   bool inherit(const pb::StreamLegacy& old);
+  void cut_like(const pb::StreamLegacy& old);
 
  private:
   struct Frame {
@@ -66,6 +83,7 @@ class Packetizer {
   std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);
   std::size_t pack_samples(std::uint8_t* out);
   std::size_t pack_data(std::uint8_t* out);
+  std::size_t parts() const;  // of a picture, or a frame of data
   void begin_frame();
   void find_next();
 
@@ -73,6 +91,7 @@ class Packetizer {
   Nanos delay_;
   wire::RtpHeader header_;
   std::uint32_t sequence_;
+  std::uint32_t second_line_;
   boost::container::static_vector<Frame, kOutputFramesKept - 1> frames_;
   PlantTime due_ = PlantTime::max();
 

@@ -54,7 +54,7 @@ class PictureBuffer final : public Buffer {
     const Picture& picture = pictures_[ring_slot(index, pictures_.size())];
     if (picture.index != index || picture.spoilt) return nullptr;
     if (!picture.held.holds({0, static_cast<std::int64_t>(format_.max_frame_bytes())})) return nullptr;
-    if (format_.interlaced && picture.ticks[1] < picture.ticks[0]) return nullptr;
+    if (format_.interlaced && !are_of_one_frame(picture)) return nullptr;
     return {picture.bytes, picture.bytes->data()};
   }
 
@@ -72,6 +72,13 @@ class PictureBuffer final : public Buffer {
     Coverage held;
     bool spoilt = false;
   };
+
+  // Senders stamp a second field half a frame after its first, or alike, and some round to a millisecond.
+  bool are_of_one_frame(const Picture& picture) const {
+    constexpr std::int64_t kRounding = kVideoClockRate / 1000 + 1;
+    const std::int64_t apart = picture.ticks[1].value_or(0) - picture.ticks[0].value_or(0);
+    return apart >= 0 && apart <= frame_ticks(FrameNumber{1}, format_.rate).value / 2 + kRounding;
+  }
 
   // Memory that is still lent is put by until it comes back.
   void begin(Picture& picture, std::int64_t index) {

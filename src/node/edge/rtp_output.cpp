@@ -33,7 +33,8 @@ wire::RtpHeader first_header(const EdgeAddress& to, Io& io) {
 RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
                      Io& io, Counts& counts)
     : packets_(level.format, output_delay(destination, level.format),
-               first_header(level.output.value_or(EdgeAddress{}), io)),
+               first_header(level.output.value_or(EdgeAddress{}), io),
+               second_line_of(destination.levels, &Level::format)),
       spacing_(packets_.spacing()),
       to_(level.output.value_or(EdgeAddress{})),
       second_(level.second_output),

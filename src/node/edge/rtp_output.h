@@ -31,6 +31,7 @@ class RtpOutput {
 
   void bequeath(pb::StreamLegacy& out) const;
   bool inherit(const pb::StreamLegacy& old);
+  void cut_like(const pb::StreamLegacy& old) { packets_.cut_like(old); }
 
  private:
   PlantTime next_turn() const;

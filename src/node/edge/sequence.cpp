@@ -27,6 +27,21 @@ std::int64_t Sequence::jump(const Place& place) const {
   return place.ticks - newest_->next;
 }
 
+std::optional<double> Sequence::surplus(const Place& place) const {
+  if (!newest_ || uneven_ || is_next(place.sequence)) return std::nullopt;
+  const auto beyond = [&](double packets) { return std::remainder(packets - lead(place.sequence), 65'536); };
+  if (frame_ticks_ == 0) {
+    const auto size = static_cast<double>(newest_->next - newest_->ticks);
+    if (size == 0 || packets_per_tick_ == 0) return std::nullopt;
+    return beyond(static_cast<double>(place.ticks - newest_->ticks) / size);
+  }
+  if (packets_per_picture_ == 0 || may_be_odd_) return std::nullopt;
+  const auto each = static_cast<double>(packets_per_picture_);
+  const double pictures =
+      std::round(static_cast<double>(place.next - newest_->next) / static_cast<double>(frame_ticks_));
+  return std::round(beyond((pictures + place.along - newest_->along) * each) / each);
+}
+
 bool Sequence::belies(const Place& place) const {
   if (!newest_ || frame_ticks_ == 0 || place.next == newest_->next) return false;
   if (uneven_) return is_next(place.sequence) && !newest_->marker;
@@ -35,6 +50,7 @@ bool Sequence::belies(const Place& place) const {
 
 // Rows place a packet within its picture, so a timestamp that is one frame out shows.
 bool Sequence::accounts_for_rows(const Place& place) const {
+  if (const std::optional<double> pictures = surplus(place)) return *pictures == 0;
   const Place from = newest_.value_or(place);
   const auto frame = static_cast<double>(frame_ticks_);
   const double ticks = static_cast<double>(place.next - from.next) + (place.along - from.along) * frame;
@@ -59,6 +75,7 @@ void Sequence::add(const Place& place) {
   if (number >= unsettled_->first) heard_.add({number, number + 1});
   if (number < number_) return;
 
+  if (frame_ticks_ != 0 && !uneven_ && place.along == 0 && number > number_) count_picture(place, number);
   const bool advances = newest_ && place.ticks > newest_->ticks;
   if (advances && place.ticks - first_ticks_ > 2 * frame_ticks_)
     packets_per_tick_ =
@@ -67,8 +84,17 @@ void Sequence::add(const Place& place) {
   const bool leaps =
       frame_ticks_ != 0 && uneven_ && newest_ && place.ticks - newest_->next > frame_ticks_ / 2;
   before_leap_ = leaps ? newest_ : std::nullopt;
+  may_be_odd_ = place.along == 0 && std::abs(place.ticks - reached()) > frame_ticks_ / 4;
   newest_ = place;
   number_ = number;
+}
+
+void Sequence::count_picture(const Place& place, std::int64_t number) {
+  const bool follows = std::abs(place.ticks - beginning_.next) < frame_ticks_ / 2;
+  const std::int64_t packets = follows ? number - beginning_.number : 0;
+  if (packets != 0 && beginning_.packets != 0)
+    packets_per_picture_ = packets == beginning_.packets ? packets : 0;
+  beginning_ = {number, place.next, packets};
 }
 
 std::int64_t Sequence::settle() {

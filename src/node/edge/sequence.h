@@ -29,10 +29,16 @@ class Sequence {
   // for that, as after loss, reordering or a repeat.
   std::int64_t jump(const Place& place) const;
 
+  // After a gap, how many packets of sound, or pictures, its timestamp lies beyond where the sequence number
+  // puts it. Nothing unless the sender's packets are regular enough to tell.
+  std::optional<double> surplus(const Place& place) const;
+
   // Whether it is part of one frame, with the timestamp of another. A sender steps only between frames.
   bool belies(const Place& place) const;
 
   bool is_next(std::uint16_t sequence) const { return newest_ && lead(sequence) == 1; }
+
+  std::int64_t reached() const { return newest_ ? newest_->next : 0; }
 
   void add(const Place& place);
 
@@ -46,6 +52,7 @@ class Sequence {
   }
   bool accounts_for_rows(const Place& place) const;
   bool accounts_for(const Place& place) const;
+  void count_picture(const Place& place, std::int64_t number);
 
   std::int64_t frame_ticks_ = 0;
   std::optional<Place> newest_;
@@ -57,6 +64,16 @@ class Sequence {
   std::int64_t first_ticks_ = 0;
   double packets_per_tick_ = 0;
   bool uneven_ = false;
+
+  // Of pictures.
+  struct Beginning {
+    std::int64_t number = 0;
+    std::int64_t next = 0;
+    std::int64_t packets = 0;  // since the one before
+  };
+  Beginning beginning_;
+  std::int64_t packets_per_picture_ = 0;  // once two in a row have agreed
+  bool may_be_odd_ = false;  // the newest began a picture out of turn, and no other has borne it out
 
   Coverage heard_;
   std::optional<Run> unsettled_;  // the numbers that the next settling judges

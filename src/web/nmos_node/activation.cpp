@@ -31,6 +31,10 @@ struct Item : PatchOutcome {
   bool activates() const { return !failed() && !patched.activation.mode.empty(); }
   void fail(int status, std::string cause) { std::tie(code, error) = std::pair(status, std::move(cause)); }
 
+  void attempt(const std::function<void()>& step) try { step(); } catch (const BadRequest& refusal) {
+    fail(refusal.status, refusal.what());
+  }
+
   // A later take may replace it, and its record go, while the rest of its bulk is still awaited.
   void watch() {
     recorded = recorded || end->has_record(salvo);
@@ -61,14 +65,15 @@ class Job : public std::enable_shared_from_this<Job> {
   void start(nmos::Kind kind, const std::vector<Patch>& patches) {
     items_.resize(patches.size());
     for (std::size_t i = 0; i < patches.size(); ++i) {
-      try {
+      items_[i].attempt([&] {
         items_[i].end = items_[i].target = &service_.mirror().find(kind, patches[i].id);
         prepare(items_[i], patches[i].params);
-      } catch (const BadRequest& error) {
-        items_[i].fail(error.status, error.what());
-      }
+      });
     }
-    if (kind == nmos::Kind::receiver) keep_destinations_whole();
+    if (kind == nmos::Kind::receiver) {
+      choose_flows();
+      keep_destinations_whole();
+    }
 
     std::map<std::pair<std::string, PlantTime>, Items> salvos;
     std::map<std::string, Items> cancels;
@@ -98,13 +103,27 @@ class Job : public std::enable_shared_from_this<Job> {
     item.locks = end.busy = true;
     if (!item.activates()) return;
     item.connection = resolve(service_.mirror(), end, item.patched);
-    if (end.is_sender()) return check_networks(service_.plant(), item.connection);
+    if (end.is_sender()) check_networks(service_.plant(), item.connection);
+  }
 
-    std::optional<SourceId>& beside = spare_sources_[end.receiver.destination];
-    item.choice = choose_flow(service_, end, item.connection, beside);
-    if (!item.choice.binding) return;
-    item.claim = service_.claimed.emplace(item.choice.flow, *item.choice.binding);
-    beside = service_.plant().flow_sources[item.choice.flow];
+  // Level by level, since sound is kept in step with its picture.
+  void choose_flows() {
+    std::multimap<std::size_t, Item*> by_level;
+    for (Item& item : items_) {
+      if (item.activates()) by_level.emplace(item.end->receiver.level, &item);
+    }
+    std::map<DestinationId, FlowId> first_spares;
+    for (const auto& [level, each] : by_level) {
+      Item& item = *each;
+      const nmos::ReceiverRef receiver = item.end->receiver;
+      const auto first = first_spares.find(receiver.destination);
+      const FlowId beside =
+          first != first_spares.end() ? first->second : service_.mirror().first_spare(receiver);
+      item.attempt([&] { item.choice = choose_flow(service_, *item.end, item.connection, beside); });
+      if (!item.choice.binding) continue;
+      item.claim = service_.claimed.emplace(item.choice.flow, *item.choice.binding);
+      first_spares.emplace(receiver.destination, item.choice.flow);
+    }
   }
 
   void keep_destinations_whole() {
@@ -206,7 +225,6 @@ class Job : public std::enable_shared_from_this<Job> {
   std::string who_;
   std::function<void(const std::vector<PatchOutcome>&)> done_;
   std::vector<Item> items_;
-  std::map<DestinationId, std::optional<SourceId>> spare_sources_;
   std::size_t open_ = 0;
 };
 

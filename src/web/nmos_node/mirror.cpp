@@ -189,9 +189,15 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   usual.set_enabled(true);
   usual.set_port(kUsualPort + 2 * leg);
   if (!end.is_sender()) return usual;
-  const std::string group = fmt::format("239.{}.{}.{}", 192 + 8 * leg + (end.flow >> 16U),
-                                        end.flow >> 8U & 0xFFU, end.flow & 0xFFU);
-  usual.set_address(may_reach(plant(), group) ? group : leg_address(leg));
+  // Another plant file numbers the flows differently, while senders keep the groups that they were given. So
+  // each file counts from a group of its own, as far as the allowed networks leave room.
+  for (const std::uint64_t room : {0x7'FFFF, 0xFFFF, 0}) {
+    const std::uint64_t number = (plant().edition.digests.front() & room) + end.flow;
+    usual.set_address(fmt::format("239.{}.{}.{}", 192 + 8 * leg + (number >> 16U & 7U), number >> 8U & 0xFFU,
+                                  number & 0xFFU));
+    if (may_reach(plant(), usual.address())) return usual;
+  }
+  usual.set_address(leg_address(leg));
   return usual;
 }
 
@@ -219,6 +225,26 @@ bool Mirror::plays(FlowId flow) const {
   if (std::ranges::count(lent_, flow) != 0) return true;
   return std::ranges::any_of(
       views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
+}
+
+// Whether some destination `but` that one plays the flow, and none plays it with the other.
+bool Mirror::plays_only_apart(FlowId flow, FlowId other, DestinationId but) const {
+  bool apart = std::ranges::count(lent_, flow) != 0;
+  for (const auto& [id, view] : views_) {
+    if (std::ranges::count(view.active, flow) == 0) continue;
+    if (std::ranges::count(view.active, other) != 0) return false;
+    apart = apart || id != but;
+  }
+  return apart;
+}
+
+FlowId Mirror::first_spare(nmos::ReceiverRef before) const {
+  const auto view = views_.find(before.destination);
+  for (std::size_t level = 0; view != views_.end() && level < before.level; ++level) {
+    const FlowId flow = view->second.active[level];
+    if (inputs_.contains(flow) && plant().is_open_spare(flow)) return flow;
+  }
+  return kNoFlow;
 }
 
 bool Mirror::awaits(FlowId flow) const {

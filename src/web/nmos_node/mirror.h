@@ -71,6 +71,8 @@ class Mirror {
   const pb::Connection& input(FlowId spare) const;
   bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
   bool plays(FlowId flow) const;
+  bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
+  FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
   bool awaits(FlowId flow) const;
 
   // What "auto" stands for on a leg.

@@ -143,6 +143,43 @@ void Panel::bind_spares(PlantTime now) {
       next_binding_ = now + kBindAgain;
     }
   }
+  if (!spares_.empty()) keep_spares_in_step();
+}
+
+// What plays comes before what is to come. Other nodes say only which spares they use, so those go by source.
+void Panel::keep_spares_in_step() {
+  const auto is_open = [&](FlowId flow) { return spares_.contains(flow) && plant_->is_open_spare(flow); };
+  std::vector<std::vector<FlowId>> routes;
+  std::vector<std::vector<FlowId>> coming;
+  const auto note = [&](const auto& flows, auto& list) {
+    std::vector<FlowId> open;
+    std::ranges::copy_if(flows, std::back_inserter(open), is_open);
+    if (open.size() > 1) list.push_back(std::move(open));
+  };
+  for (const DestinationId destination : node_->destinations) {
+    const Crosspoint& crosspoint = agent_.crosspoint(destination);
+    if (crosspoint.active() == nullptr) continue;
+    Route route = *crosspoint.active();
+    note(route, routes);
+    const auto& takes = crosspoint.timeline().takes;
+    for (std::size_t take = 0; take < takes.size(); ++take) {
+      if (crosspoint.has_fired(take)) continue;
+      for (std::size_t level = 0; level < route.size(); ++level) {
+        if (takes[take].flows[level] != kKeepFlow) route[level] = takes[take].flows[level];
+      }
+      note(route, coming);
+    }
+  }
+  std::map<SourceId, std::set<FlowId>> lent;
+  for (const FlowId flow : agent_.lent()) {
+    if (is_open(flow)) lent[plant_->flow_sources[flow]].insert(flow);
+  }
+  for (const auto& [source, flows] : lent) note(flows, routes);
+  std::ranges::move(coming, std::back_inserter(routes));
+  leaders_ = pair_spares(routes, leaders_);
+  for (const auto& [flow, binding] : spares_) {
+    if (is_open(flow)) edges_.inputs().pair(flow, leaders_.contains(flow) ? leaders_.at(flow) : flow);
+  }
 }
 
 bool Panel::is_routed(FlowId flow) const {

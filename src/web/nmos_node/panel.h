@@ -8,6 +8,7 @@
 #include "node/core/capture.h"
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
+#include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
 
@@ -76,6 +77,7 @@ class Panel final : private AgentWatcher {
   void set_sender(FlowId flow, const pb::Setting& setting, PlantTime now);
   void set_delay(FlowId flow, const pb::Setting& setting);
   void bind_spares(PlantTime now);
+  void keep_spares_in_step();
   bool is_routed(FlowId flow) const;
   SettingPtr setting(const std::string& key) const { return find_setting(agent_.settings(), key); }
   void publish(PlantTime now);
@@ -96,6 +98,7 @@ class Panel final : private AgentWatcher {
 
   std::function<void(Update)> publish_;
   bool publish_due_ = false;
+  Leaders leaders_;
   bool current_ = false;
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;

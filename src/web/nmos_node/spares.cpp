@@ -10,30 +10,32 @@
 namespace fabric::nmos_node {
 namespace {
 
-// Lower is better.
-enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, none };
+// Lower is better. A stream that others play apart from `beside` would have to move, to be in step with it.
+enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, running_apart, none };
 
 bool is_free(Service& service, FlowId flow) {
   return !service.claimed.contains(flow) && !service.mirror().plays(flow) && !service.mirror().awaits(flow);
 }
 
-Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, std::optional<SourceId> beside) {
+Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, DestinationId own, FlowId beside) {
   Mirror& mirror = service.mirror();
   if (const auto claim = service.claimed.find(flow); claim != service.claimed.end())
     return claim->second == binding ? Fit::coming : Fit::none;
   const SourceId id = mirror.plant().flow_sources[flow];
   const Source& source = mirror.plant().sources[id];
   const bool same = binding_of(mirror.input(flow), mirror.node()) == binding;
-  if (mirror.plays(flow)) return same ? Fit::running : Fit::none;
+  if (mirror.plays(flow) && !same) return Fit::none;
+  if (mirror.plays(flow))
+    return beside != kNoFlow && mirror.plays_only_apart(flow, beside, own) ? Fit::running_apart
+                                                                           : Fit::running;
   if (mirror.awaits(flow)) return same ? Fit::coming : Fit::none;
-  if (id == beside) return Fit::beside;
+  if (beside != kNoFlow && id == mirror.plant().flow_sources[beside]) return Fit::beside;
   return std::ranges::all_of(source.flows, std::bind_front(is_free, std::ref(service)))
              ? Fit::whole_source_free
              : Fit::free;
 }
 
-Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection,
-                    std::optional<SourceId> beside) {
+Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
   const Plant& plant = service.plant();
   const Format& format = receiver.format;
   check_networks(plant, connection);
@@ -52,9 +54,8 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   Choice choice{.binding = binding_of(connection, service.mirror().node())};
   Fit best = Fit::none;
   for (const FlowId flow : service.mirror().node().flows) {
-    if (!plant.flows[flow].spare || !can_feed(plant.flows[flow].format, format)) continue;
-    if (!plant.source_of(flow).sender.empty()) continue;  // it may be given another stream at any time
-    const Fit fit = fit_of(service, flow, *choice.binding, beside);
+    if (!plant.is_open_spare(flow) || !can_feed(plant.flows[flow].format, format)) continue;
+    const Fit fit = fit_of(service, flow, *choice.binding, receiver.receiver.destination, beside);
     if (fit < best) std::tie(best, choice.flow) = std::pair(fit, flow);
   }
   if (best == Fit::none) {
@@ -64,7 +65,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
             describe(format), service.mirror().node().name),
         500);
   }
-  choice.running = best == Fit::running;
+  choice.running = best == Fit::running || best == Fit::running_apart;
   const pb::Connection& input = service.mirror().input(choice.flow);
   choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
                                      input.peer() == connection.peer());
@@ -73,8 +74,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
 
 }  // namespace
 
-Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection,
-                   std::optional<SourceId> beside) {
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
   if (!connection.enabled() || std::ranges::none_of(connection.legs(), &pb::Connection::Leg::enabled))
     return {};
   const Plant& plant = service.plant();

@@ -13,8 +13,7 @@ struct Choice {
 };
 
 // Names the flow in `connection`. A foreign stream needs a spare input of this node, and one of the source
-// `beside` is best, since the streams of one source are kept in step. Throws BadRequest.
-Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection,
-                   std::optional<SourceId> beside);
+// of `beside`, the spare that an earlier level of its destination is to play, is best. Throws BadRequest.
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside);
 
 }  // namespace fabric::nmos_node

@@ -19,6 +19,7 @@ from unittest import mock
 import running_plant
 from running_plant import FABRIC, RunningPlant, wait_until
 
+NOBODY = 65534
 PLANT = """
 house_rate = 25
 formats.picture = {{ width = 16, height = 2 }}
@@ -163,6 +164,34 @@ class HandOver(unittest.TestCase):
 
         self.plant.up.kill()
         wait_until(lambda: not is_running(successor), "the successor ends with `up`")
+
+    def test_another_link_key_is_refused(self) -> None:
+        secrets = self.folder / "secrets"
+        subprocess.run([FABRIC, "credentials", self.file, secrets], check=True, capture_output=True)
+        self.start("--credentials", str(secrets))
+        first, key = self.pid("gallery"), secrets / "link.key"
+        key.write_text(key.read_text().strip()[::-1])
+        done = self.restart("gallery")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("another link.key", done.stderr + (self.plant.dir / "logs/gallery.log").read_text())
+        self.assertTrue(is_running(first))
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can run a node as another user")
+    def test_a_successor_of_another_user_leaves_the_ring_alone(self) -> None:
+        self.folder.chmod(0o777)
+        argv = [shutil.copy(FABRIC, self.folder), "node", self.file, "--name", "gallery"]
+        argv += ["--dir", self.folder / "run", "--base-port", str(self.ports[0] + 20)]
+        with subprocess.Popen(argv, user=NOBODY, stderr=subprocess.DEVNULL) as node:
+            try:
+                wait_until((self.folder / "run/nodes/gallery").exists, "it has started")
+                ring = (self.folder / "run/rings/gallery").resolve()
+                self.addCleanup(ring.unlink)
+                before = ring.stat().st_ino
+                done = subprocess.run([*argv, "--take-over"], text=True, capture_output=True, timeout=60)
+                self.assertEqual((done.returncode, ring.stat().st_ino), (1, before))
+                self.assertIn(f"the node runs as user {NOBODY}", done.stderr)
+            finally:
+                node.terminate()
 
     def test_a_successor_lets_go_if_the_node_dies_first(self) -> None:
         self.start()

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/legacy.pb.h"
+
 namespace fabric {
 namespace {
 
@@ -50,6 +52,22 @@ class PlaneTrustTest : public testing::Test {
   PlaneTrust trust_;
   Stream old_ = over({1, 2, 3});
 };
+
+TEST_F(PlaneTrustTest, ASuccessorKeepsTheDoubtOfALossyPlane) {
+  for (int loss = 0; loss < 2; ++loss) {
+    pass(old_, 500ms);
+    pass(old_, 1ms, Fate::lost);
+  }
+  pass(old_, 200ms);
+  pb::Legacy legacy;
+  std::exchange(trust_, {}).bequeath(legacy);
+  trust_.inherit(legacy);
+  Stream heard_afresh = over({1, 2, 3});
+  pass(heard_afresh, 1500ms);
+  EXPECT_FALSE(trusted(heard_afresh));
+  pass(heard_afresh, 1500ms);
+  EXPECT_TRUE(trusted(heard_afresh));
+}
 
 TEST_F(PlaneTrustTest, ALegOverUnknownLinksMustShowItself) {
   pass(old_, 150ms);

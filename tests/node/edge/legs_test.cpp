@@ -4,24 +4,6 @@
 namespace fabric::scripted {
 namespace {
 
-constexpr EdgeSocket kSecond = 100;  // added to a stream's port
-
-void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond) {
-  for (const FlowId flow : {0, 1}) {
-    const auto port = static_cast<std::uint16_t>(10 + 10 * flow);
-    studio.edges.inputs().bind(flow, {{{"127.0.0.1", port}, static_cast<std::uint8_t>(96 + flow)},
-                                      {{"127.0.0.1", static_cast<std::uint16_t>(port + second)},
-                                       static_cast<std::uint8_t>(other_type != 0 ? other_type : 96 + flow)}});
-  }
-}
-
-void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSecond) {
-  stretch.socket = Studio::kVideo + second;
-  studio.video(stretch);
-  stretch.socket = Studio::kAudio + second;
-  studio.audio(stretch);
-}
-
 TEST(Legs, ThatCarryDifferentContentProtectNothingAndAreNeverMixed) {
   for (int variant = 0; variant < 6; ++variant) {
     SCOPED_TRACE(variant);
@@ -73,6 +55,19 @@ TEST(Legs, ProtectEachOtherWhateverTheirTypesSsrcsAndNumbers) {
   }
 }
 
+TEST(Legs, InThePlantFileEachHaveTheirOwnTypeAndOffset) {
+  Studio studio;
+  studio.plant.flows.edit()[1].second_input = {
+      .address = "127.0.0.1", .port = Studio::kAudio + kSecond, .payload_type = 110};
+  studio.plant.flows.edit()[1].second_input->epoch_timestamp = 1'000'000;
+  studio.edges.take_edition(studio.plant, 1);
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.audio({.offset = 1'000'000, .socket = Studio::kAudio + kSecond, .payload_type = 110});
+  studio.play(500ms);
+  EXPECT_EQ(marked(studio.play(4s)), 0);
+}
+
 TEST(Legs, EachCountsItsOwnLossesAtAnySkew) {
   for (const Nanos skew : {0ms, 10ms, 50ms}) {
     Studio studio;
@@ -105,6 +100,45 @@ TEST(Legs, OneThatIsTooSlowForTheBufferProtectsNothing) {
   studio.play(500ms);
   EXPECT_EQ(marked(studio.play(5s)), 0);
   EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::weak_leg, 2}));
+}
+
+TEST(Legs, AreSaidToProtectOnlyIfEitherAloneLosesNothing) {
+  for (const char* source : {"", kLocked}) {
+    for (Nanos skew = 0ms; skew <= 150ms; skew += 10ms) {
+      SCOPED_TRACE(testing::Message() << source << ' ' << skew / 1ms << " ms");
+      Studio studio(source);
+      bind_two_legs(studio);
+      studio.both({.until = 5s});
+      send_second(studio, {.until = 9s, .delay = skew});
+      studio.play(4900ms);
+      const bool weak =
+          studio.edges.input(0)->unprotected(studio.now) || studio.edges.input(1)->unprotected(studio.now);
+      EXPECT_TRUE(weak || marked(studio.play(8s)) == 0);
+      EXPECT_TRUE(!weak || skew > 40ms);
+    }
+  }
+}
+
+TEST(Legs, TheSecondNeverPlaysAnotherSenderWhicheverCameFirst) {
+  for (const Nanos begins : {0ms, 500ms}) {
+    SCOPED_TRACE(begins / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.from = begins, .until = 3s});
+    send_second(studio,
+                {.from = 250ms, .until = 7s, .offset = 0x4000'0000, .delay = 5ms, .phase = 7ms, .ssrc = 9});
+    studio.play(1500ms);
+    const std::vector<Played> frames = studio.play(2900ms);
+    EXPECT_EQ(marked(frames), 0);
+    for (const Played& frame : frames)
+      EXPECT_EQ(wrapped_lead(frame.picture.value_or(1),
+                             static_cast<std::uint32_t>(sample_at(kBegin - 13ms).value)) %
+                    1920,
+                0);
+    EXPECT_EQ(studio.trouble(0).fault, InputFault::unlike_legs);
+    studio.play(3300ms);
+    for (const Played& frame : studio.play(6s)) EXPECT_FALSE(frame.picture || frame.sound);
+  }
 }
 
 TEST(Legs, BothComeThroughAStep) {

@@ -92,7 +92,7 @@ TEST_P(Output, EverySampleLeavesOnceInWholePackets) {
     EXPECT_EQ(Packet(packet.payload.begin(), packet.payload.end()), content(192, 4 * next.value));
     next = next + 48;
   }
-  EXPECT_EQ(stream(kData).size(), 20);
+  EXPECT_EQ(stream(kData).size(), plant.flows[0].format.interlaced ? 40 : 20);
 }
 
 TEST_P(Output, MarkedDataIsAnEmptyPayloadWhateverWasSentBefore) {
@@ -102,8 +102,41 @@ TEST_P(Output, MarkedDataIsAnEmptyPayloadWhateverWasSentBefore) {
   edges.write({.frame = kFirst - 1, .levels = levels});
   poll(edges, due(kFirst) - 1ns);
   play(1);
-  const Bytes payload = stream(kData).at(1).payload;
-  EXPECT_THAT(Packet(payload.begin() + 2, payload.end()), testing::ElementsAre(0, 0, 0, 0, 0, 0));
+  const bool interlaced = plant.flows[0].format.interlaced;
+  const Bytes payload = stream(kData).at(interlaced ? 2 : 1).payload;
+  EXPECT_THAT(Packet(payload.begin() + 2, payload.end()),
+              testing::ElementsAre(0, 0, 0, interlaced ? 0x80 : 0, 0, 0));
+}
+
+TEST(InterlacedData, LeavesInAPacketForEachField) {
+  const auto on_line = [](std::uint32_t line) {
+    Packet packet{0, 0, 0, 0, 0x98, 0x26, 0x08, 0, 0, 0, 0, 0};
+    wire::put32(packet.data(), line << 20);
+    return packet;
+  };
+  Packet data{0, 0, 0, 36, 3, 0, 0, 0};
+  for (const std::uint32_t line : {9, 272, 0x7FF}) std::ranges::copy(on_line(line), std::back_inserter(data));
+  EdgeBench bench("59.94", ", interlaced = true");
+  const Packet video(bench.plant.flows[0].format.max_frame_bytes());
+  const OutputLevel levels[] = {{0, Mark::none, video}, {}, {2, Mark::none, data}};
+  bench.edges.write({.frame = kFirst, .levels = levels});
+  bench.edges.send(frame_start(kFirst + 9, kRate));
+  const auto ticks = static_cast<std::uint32_t>(frame_ticks(kFirst, kRate).value);
+  edge::FlowOutput& sender = bench.edges.flow_output(bench.plant, 2);
+  sender.set({{PlantTime{}, {{"127.0.0.1", 40}}}});
+  sender.take(frame_start(kFirst, kRate), {.marker = true, .timestamp = ticks}, data);
+
+  for (const std::uint16_t port : {30, 40}) {
+    ASSERT_EQ(bench.io.sent[port].size(), 2);
+    for (const int second : {0, 1}) {
+      const wire::RtpPacket packet = wire::parse_rtp(bench.io.sent[port][second]).value_or(wire::RtpPacket{});
+      const wire::AncPayload anc = wire::parse_anc(packet.payload).value_or(wire::AncPayload{});
+      EXPECT_EQ(anc.field, second == 1 ? wire::AncField::second : wire::AncField::first);
+      EXPECT_EQ(anc.count, 1 + second);
+      EXPECT_EQ(packet.header.timestamp, ticks + 750 * second);
+      EXPECT_TRUE(packet.header.marker);
+    }
+  }
 }
 
 TEST_P(Output, SamplesKeepTheirTimestampsAcrossSkippedFrames) {

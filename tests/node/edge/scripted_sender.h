@@ -10,6 +10,8 @@ namespace fabric::scripted {
 
 inline constexpr PlantTime kBegin{1'800'000'000s + 13ms};
 
+inline constexpr const char* kLocked = ", locked_within = '2us'";
+
 inline Packet rtp_packet(const wire::RtpHeader& header, Bytes payload) {
   Packet packet(wire::kRtpHeaderBytes + payload.size());
   wire::write_rtp_header(packet.data(), header);
@@ -38,6 +40,7 @@ struct Stretch {
   EdgeSocket socket = 0;         // if not the essence's own
   int payload_type = 0;          // likewise
   EdgePeer peer = 0;
+  bool paced = true;  // or else a picture's packets all leave at once
 };
 
 struct Played {
@@ -65,7 +68,7 @@ class Studio : public EdgeBench {
       for (std::int64_t part = 0; part < 4; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, picture, 0, payload.data()));
-        send(stretch, Essence::video, captured + frame_period(rate) * part / 4,
+        send(stretch, Essence::video, captured + frame_period(rate) * (stretch.paced ? part : 0) / 4,
              {.marker = packer.ends_field(part),
               .sequence = static_cast<std::uint16_t>(4 * frame.value + part),
               .timestamp = stamp(stretch, Essence::video, captured) + packer.tick_offset(part)},
@@ -169,6 +172,24 @@ class Studio : public EdgeBench {
 
   FrameNumber next_ = frame_at(kBegin, plant.house_rate);
 };
+
+inline constexpr EdgeSocket kSecond = 100;  // added to a stream's port
+
+inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond) {
+  for (const FlowId flow : {0, 1}) {
+    const auto port = static_cast<std::uint16_t>(10 + 10 * flow);
+    studio.edges.inputs().bind(flow, {{{"127.0.0.1", port}, static_cast<std::uint8_t>(96 + flow)},
+                                      {{"127.0.0.1", static_cast<std::uint16_t>(port + second)},
+                                       static_cast<std::uint8_t>(other_type != 0 ? other_type : 96 + flow)}});
+  }
+}
+
+inline void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSecond) {
+  stretch.socket = Studio::kVideo + second;
+  studio.video(stretch);
+  stretch.socket = Studio::kAudio + second;
+  studio.audio(stretch);
+}
 
 // What holds of any run: unmarked frames are in step, and nothing is skipped or repeated between two of them.
 inline void expect_nothing_wrong(const std::vector<Played>& frames, Rate rate = {25, 1}, int tolerance = 1) {

@@ -5,7 +5,6 @@ namespace fabric::scripted {
 namespace {
 
 constexpr std::uint32_t kRandom = 0x1234'5678;
-constexpr const char* kLocked = ", locked_within = '2us'";
 
 void expect_recovers(Studio& studio, Nanos by = 4500ms, int tolerance = 1) {
   expect_nothing_wrong(studio.play(by), studio.plant.house_rate, tolerance);

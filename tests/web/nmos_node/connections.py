@@ -94,11 +94,13 @@ class Receivers(PlantTest):
 
     def test_a_cancel_leaves_the_rest_in_its_place_among_other_takes(self) -> None:
         frame = self.plant.get("/api/v1/plant")["frame"] + 25 * 6
-        when = {"mode": "activate_scheduled_absolute", "requested_time": f"{frame // 25}:{frame % 25 * 40_000_000}"}
+        instant = f"{frame // 25}:{frame % 25 * 40_000_000}"
+        when = {"mode": "activate_scheduled_absolute", "requested_time": instant}
         labels = ("mon1 video", "mon1 audio", "mon2 video")
         items = [(each, self.to("cam2" + each[4:], when)) for each in labels]
         self.assertEqual(self.bulk(*items), [202] * 3)
-        self.plant.post({"id": "later", "frame": frame, "routes": [{"destination": "mon2", "source": "cam1"}]})
+        route = {"destination": "mon2", "source": "cam1"}
+        self.plant.post({"id": "later", "frame": frame, "routes": [route]})
         self.patch(self.receiver("mon1 audio"), CANCEL)
         self.assertIsNone(self.activation("mon1 audio", "staged")["mode"])
         self.plant.wait_for("mon1", video="cam2", audio="cam1")
@@ -107,8 +109,9 @@ class Receivers(PlantTest):
     def test_a_foreign_stream_forces_nothing_else_in_its_bulk(self) -> None:
         foreign = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)
         self.addCleanup(self.patch, self.receiver("speaker audio"), self.to(None))
-        wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it is absent")
-        self.assertEqual(self.bulk(("speaker audio", foreign), ("mon1 audio", self.to("guest audio"))), [200, 500])
+        wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it shows")
+        codes = self.bulk(("speaker audio", foreign), ("mon1 audio", self.to("guest audio")))
+        self.assertEqual(codes, [200, 500])
 
     def test_senders_of_a_bulk_are_cancelled_one_by_one(self) -> None:
         ends = [self.sender(f"small {level}") for level in ("video", "audio")]
@@ -139,6 +142,16 @@ class Receivers(PlantTest):
         self.assertIn("cancelled", self.plant.fabric("lock", "mon1", "--reason", "on air").stdout)
         self.addCleanup(self.plant.fabric, "unlock", "mon1")
         wait_until(lambda: self.activation("mon1 video", "staged")["mode"] is None, "the node has dropped it")
+
+    def test_an_activation_that_a_lock_stopped_does_not_hide_the_next(self) -> None:
+        later = self.to("cam2 audio", after(3600))
+        self.assertEqual(self.bulk(("mon1 audio", later), ("mon2 audio", later)), [202, 202])
+        self.addCleanup(self.patch, self.receiver("mon2 audio"), CANCEL)
+        self.plant.fabric("lock", "mon1", "--reason", "on air")
+        self.plant.fabric("unlock", "mon1")
+        wait_until(lambda: self.activation("mon1 audio", "staged")["mode"] is None, "the node has dropped it")
+        self.patch(self.receiver("mon1 audio"), self.to("cam2 audio"))
+        self.assertEqual(self.activation("mon1 audio")["mode"], "activate_immediate")
 
     def test_a_past_time_means_now(self) -> None:
         past = {"mode": "activate_scheduled_absolute", "requested_time": "5:0"}

@@ -13,6 +13,7 @@ import time
 import unittest
 import urllib.error
 import urllib.request
+import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Callable, Iterator, Optional
@@ -90,13 +91,15 @@ def with_file(sdp: str, **more: Any) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def sending(rate: int, make: Callable[[int], list[tuple[bytes, tuple[str, int]]]]) -> Iterator[None]:
+def sending(
+    rate: int, make: Callable[[int], list[tuple[bytes, tuple[str, int]]]], source: str = "127.0.0.1"
+) -> Iterator[None]:
     """Sends make(n) at the nth tick since the TAI epoch."""
     stop = threading.Event()
 
     def run() -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as udp:
-            udp.bind(("127.0.0.1", 0))
+            udp.bind((source, 0))
             tick = int((time.time() + TAI_LEAD_S) * rate)
             while not stop.wait(max(0, tick / rate - TAI_LEAD_S - time.time())):
                 for packet, address in make(tick):
@@ -112,9 +115,11 @@ def sending(rate: int, make: Callable[[int], list[tuple[bytes, tuple[str, int]]]
         thread.join()
 
 
-def tone(byte: int, *legs: tuple[str, int]) -> "contextlib.AbstractContextManager[None]":
+def tone(
+    byte: int, *legs: tuple[str, int], source: str = "127.0.0.1"
+) -> "contextlib.AbstractContextManager[None]":
     """Audio made of one byte. Each packet takes only one of the legs, so all are needed."""
-    return sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([byte]) * 1152), legs[n % len(legs)])])
+    return sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([byte]) * 1152), legs[n % len(legs)])], source)
 
 
 class Device(ThreadingHTTPServer):
@@ -161,14 +166,15 @@ class PlantTest(unittest.TestCase):
         ports = {f"{level}_output": port_of(udp) for level, udp in cls.outputs.items()}
         template = string.Template((Path(__file__).parent / "plant.toml").read_text())
         file = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "plant.toml"
-        file.write_text(
-            template.substitute(ports, registries=json.dumps(cls.registries)).replace(
-                "nmos_registries = []", ""
-            )
-        )
+        text = template.substitute(ports, registries=json.dumps(cls.registries))
+        file.write_text(cls.edited(text.replace("nmos_registries = []", "")))
         cls.children = {}
         cls.plant = RunningPlant(file)
         cls.addClassCleanup(cls.plant.stop)
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant
 
     def url(self, node: str) -> str:
         return str(self.plant.processes[node]["url"])
@@ -214,6 +220,45 @@ class PlantTest(unittest.TestCase):
             run = run + 1 if set(packet[12:]) == {byte} else 0
             if run == 40:
                 return
+
+    def register(self, kind: str, **fields: Any) -> str:
+        data = {
+            "id": str(uuid.uuid4()),
+            "version": f"{int(time.time())}:0",
+            "label": "",
+            "description": "",
+            "tags": {},
+            **fields,
+        }
+        status, reply = request(
+            "POST", self.plant.url + "/x-nmos/registration/v1.3/resource", {"type": kind, "data": data}
+        )
+        self.assertEqual(status, 201, reply)
+        return str(data["id"])
+
+    def add_box(self, url: str, *labels: str, group: str = "") -> str:
+        api = {"versions": ["v1.3"], "endpoints": []}
+        node = self.register("node", href=url, caps={}, api=api, services=[], clocks=[], interfaces=[])
+        owner = self.register(
+            "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
+        )
+        for label in labels:
+            self.register(
+                "sender",
+                label=label,
+                tags={"urn:x-nmos:tag:grouphint/v1.0": [f"{group}:Audio 1"]} if group else {},
+                device_id=owner,
+                flow_id=None,
+                manifest_href=f"{url}/{label}",
+                transport="urn:x-nmos:transport:rtp",
+                interface_bindings=[],
+                subscription={"receiver_id": None, "active": True},
+            )
+        return node
+
+    def labels(self) -> dict[str, str]:
+        """Of the registered senders that sources have taken."""
+        return {each["source"]: each["label"] for each in self.plant.get("/api/v1/inputs") if each["label"]}
 
     def start_again(self, node: str) -> None:
         process = self.plant.processes[node]

@@ -7,7 +7,6 @@ import tempfile
 import time
 import unittest
 import uuid
-from typing import Any
 
 from nmos_plant import (
     NOW,
@@ -171,7 +170,8 @@ class Streams(PlantTest):
                 itertools.islice((each for each in packets(self.outputs["data"]) if len(each) > 20), 25)
             )
             for packet in heard:
-                self.assertEqual(packet[14:], anc_of(timestamp(packet)))
+                sent = anc_of(timestamp(packet))
+                self.assertEqual(packet[14:], sent[:3] + b"\x80" + sent[4:])  # in the first field
             pictures = (
                 each for each in packets(self.outputs["video"]) if not each.endswith(b"\x80\x04\x08\x00\x40")
             )
@@ -212,40 +212,6 @@ class Streams(PlantTest):
 
 
 class RegisteredSenders(PlantTest):
-    def register(self, kind: str, **fields: Any) -> str:
-        data = {
-            "id": str(uuid.uuid4()),
-            "version": f"{int(time.time())}:0",
-            "label": "",
-            "description": "",
-            "tags": {},
-            **fields,
-        }
-        status, reply = request(
-            "POST", self.plant.url + "/x-nmos/registration/v1.3/resource", {"type": kind, "data": data}
-        )
-        self.assertEqual(status, 201, reply)
-        return str(data["id"])
-
-    def add_box(self, url: str, *labels: str) -> str:
-        api = {"versions": ["v1.3"], "endpoints": []}
-        node = self.register("node", href=url, caps={}, api=api, services=[], clocks=[], interfaces=[])
-        owner = self.register(
-            "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
-        )
-        for label in labels:
-            self.register(
-                "sender",
-                label=label,
-                device_id=owner,
-                flow_id=None,
-                manifest_href=f"{url}/{label}",
-                transport="urn:x-nmos:transport:rtp",
-                interface_bindings=[],
-                subscription={"receiver_id": None, "active": True},
-            )
-        return node
-
     def test_they_become_sources_and_no_stranger_takes_one_that_is_routed(self) -> None:
         legs = {path: ("127.0.0.1", free_port()) for path in ("/Booth", "/Visitor", "/Stranger")}
         legs["/Elsewhere"] = ("127.0.0.9", legs["/Booth"][1])  # which is not sent to the node
@@ -256,12 +222,7 @@ class RegisteredSenders(PlantTest):
         )
         node = self.add_box(device.url, "Booth", "Visitor")
 
-        def labels() -> dict[str, str]:
-            return {
-                each["source"]: each["label"] for each in self.plant.get("/api/v1/inputs") if each["label"]
-            }
-
-        wait_until(lambda: labels() == {"booth": "Booth", "guest": "Visitor"}, "both are taken")
+        wait_until(lambda: self.labels() == {"booth": "Booth", "guest": "Visitor"}, "both are taken")
         with tone(0x44, legs["/Booth"]), tone(0x55, legs["/Visitor"]):
             for source, byte in (("booth", 0x44), ("guest", 0x55)):
                 self.plant.post(
@@ -272,13 +233,33 @@ class RegisteredSenders(PlantTest):
             request("DELETE", f"{self.plant.url}/x-nmos/registration/v1.3/resource/nodes/{node}")[0], 204
         )
         self.assertEqual(self.plant.call("DELETE", "/api/v1/inputs/guest")[0], 200)
-        wait_until(lambda: labels() == {"booth": "Booth"}, "only one has let go")
+        wait_until(lambda: self.labels() == {"booth": "Booth"}, "only one has let go")
 
         self.add_box(device.url, "Stranger")
         time.sleep(4)  # twice what it takes to be given a source
-        self.assertEqual(labels(), {"booth": "Booth"})
+        self.assertEqual(self.labels(), {"booth": "Booth"})
         self.plant.post({"id": "away", "routes": [{"destination": "speaker", "source": "cam1"}]})
-        wait_until(lambda: labels().get("guest") == "Stranger", "the source is free to take it")
+        wait_until(lambda: self.labels().get("guest") == "Stranger", "the source is free to take it")
+
+
+class KeptSenders(PlantTest):
+    def test_a_source_keeps_its_device_and_lends_it_to_no_receiver(self) -> None:
+        legs = {path: ("127.0.0.1", free_port()) for path in ("/A", "/B", "/Visitor")}
+        device = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path]))))
+        first = self.add_box(device.url, "A", group="Booth")
+        wait_until(lambda: self.labels().get("booth") == "A", "it is taken")
+        self.patch(self.receiver("speaker audio"), with_file(audio_sdp(legs["/A"]), activation=NOW))
+        self.assertTrue(self.plant.wanted()["speaker"]["audio"].startswith("spare"))
+
+        self.add_box(device.url, "Visitor")
+        wait_until(lambda: "guest" in self.labels(), "no other source is empty")
+        self.add_box(device.url, "B", group="Booth")
+        request("DELETE", f"{self.plant.url}/x-nmos/registration/v1.3/resource/nodes/{first}")
+        self.restart("out")  # so that it reads the whole registry again
+        self.assertEqual(self.plant.call("DELETE", "/api/v1/inputs/guest")[0], 200)
+        wait_until(lambda: "guest" not in self.labels(), "it has let go")
+        wait_until(lambda: "guest" in self.labels(), "the node has dealt out the senders")
+        self.assertEqual(self.labels()["booth"], "A")
 
 
 class OwnNetwork(PlantTest):

@@ -1,0 +1,124 @@
+// How a foreign stream's legs come to share its timeline, and what each is worth.
+#include <algorithm>
+#include <utility>
+
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr Nanos kReorderWindow = 250ms;
+
+}  // namespace
+
+// A leg takes up the other's timeline when it is new, or comes to a step that the other has bridged.
+bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
+  if (legs_.size() == 1) return false;
+  const Leg& other = legs_[&leg == legs_.data() ? 1 : 0];
+  const bool own = leg.sender == piece.sender;
+  if (own &&
+      (leg.first_timestamp == first_timestamp_ || (piece.place.ticks < bridged_at_ && !is_step(piece))))
+    return false;
+  if (!own && ((leg.sender && !leg.dead) || !other.sender || other.dead)) return false;
+  Piece joined = piece;
+  locate(joined, {.first_timestamp = first_timestamp_});
+  return abs(joined.punctual_origin - arrival_origin_) <
+         (own || other.has_ssrc(piece.sender.ssrc) ? kFarJump : patience());
+}
+
+void ForeignStream::join(Leg& leg, const Identity& sender) {
+  if (std::exchange(leg.sender, sender) != sender) {
+    likeness_ = {};
+    leg.origin.reset();
+  }
+  leg.first_timestamp = first_timestamp_;
+  leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
+}
+
+// The first leg is believed, even if another sender came on the second before it.
+bool ForeignStream::outranks(const Leg& leg) const {
+  return &leg == legs_.data() && !leg.sender && !flow_.locked_within;
+}
+
+// Timestamps so far apart cannot be of one sender, once there has been time for a restart to reach both legs.
+void ForeignStream::note_rival(const Leg& leg, const Piece& piece) {
+  if (&leg == legs_.data() || leg.sender || piece.arrived - legs_[0].heard > patience()) return;
+  Piece joined = piece;
+  locate(joined, {.first_timestamp = first_timestamp_});
+  if (is_plausible(joined)) return;
+  if (!rival_ || rival_->sender != piece.sender) rival_ = {piece.sender, piece.arrived};
+  rival_->last = legs_[0].heard;
+}
+
+// It does not play even once the first leg has stopped.
+std::optional<Identity> ForeignStream::impostor() const {
+  return rival_ && rival_->last - rival_->first > patience() ? std::optional(rival_->sender) : std::nullopt;
+}
+
+// Of two legs that differ, the first is believed. What the second has lately put in the buffer must not play.
+bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
+  if (legs_.size() == 1) return false;
+  const std::size_t index = &leg - legs_.data();
+  likeness_.compare(piece.arrived, patience(), index, flow_.format, piece.place.ticks, piece.packet.payload);
+  if (index == 1) rival_.reset();
+  if (!likeness_.differ()) return false;
+  if (legs_[1].sender) rival_ = {*legs_[1].sender, {}, piece.arrived};
+  if (abs(piece.arrived - std::exchange(legs_[1].used, {})) < patience()) buffer_->clear();
+  return index == 1;
+}
+
+// A leg's losses show in its sequence numbers, or while it is dead, in what the other leg brings.
+void ForeignStream::account(Leg& leg, const Piece& piece) {
+  const PlantTime now = piece.arrived;
+  const std::size_t index = &leg - legs_.data();
+  if (std::exchange(leg.dead, false)) {
+    leg.sequence.forgive();
+    leg.failed = now;
+  }
+  leg.sequence.add(piece.place);
+  leg.heard = now;
+  // Only a frame's beginning comes at the same time whether or not its sender paces it.
+  if (!piece.second_field && piece.place.along == 0) {
+    leg.window = std::min(leg.window, piece.punctual_origin);
+    if (!leg.origin) leg.origin = piece.punctual_origin;
+  }
+  leg.owing.reset();
+  if (abs(now - leg.settled) > kReorderWindow) {
+    leg.settled = now;
+    if (const std::int64_t lost = leg.sequence.settle(); lost > 0) {
+      counts_.lost[index] += lost;
+      leg.failed = now;
+      if (legs_.size() == 1) troubles_.note(now, InputFault::lossy);
+    }
+  }
+  if (legs_.size() == 1) return;
+  Leg& other = legs_[1 - index];
+  other.owing = other.owing.value_or(now);
+  other.dead = now - *other.owing > patience();
+  if (other.dead) ++counts_.lost[1 - index];
+  if (leg.failed == now && other.weak(now)) troubles_.note(now, InputFault::lossy);
+}
+
+// The loss of the faster leg is no drift, and moves nothing while the buffer can bear it. A leg that is
+// slower than that would cost a slip by itself.
+void ForeignStream::close_leg_windows(PlantTime now) {
+  const Nanos bearable = flow_.input_buffer * 2 / 5;
+  const auto delivered = [](const Leg& leg) { return leg.window != PlantTime::max(); };
+  if (std::ranges::none_of(legs_, delivered)) return;
+  const bool all = std::ranges::all_of(legs_, delivered);
+  const PlantTime fastest = std::ranges::min_element(legs_, {}, &Leg::window)->window;
+  excused_ = bearable;
+  for (Leg& leg : legs_) {
+    if (!delivered(leg)) continue;
+    leg.origin = std::exchange(leg.window, PlantTime::max());
+    if (all) leg.behind = *leg.origin - fastest;
+    excused_ = std::min(excused_, leg.behind);
+  }
+  for (Leg& leg : legs_) {
+    const bool would_slip =
+        leg.behind > bearable && buffer_used() + leg.behind - bearable > flow_.input_buffer / 2;
+    if (all && would_slip && !flow_.locked_within) leg.failed = now;
+  }
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,25 @@
+#include "web/nmos_node/pairing.h"
+
+namespace fabric::nmos_node {
+
+Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before) {
+  Leaders leaders;
+  const auto leader_of = [](const Leaders& by, FlowId flow) {
+    const auto found = by.find(flow);
+    return found == by.end() ? flow : found->second;
+  };
+  for (const bool keeping : {true, false}) {
+    for (const std::vector<FlowId>& route : routes) {
+      for (const FlowId flow : route) {
+        const FlowId leader = leader_of(leaders, route.front());
+        if (flow == leader || leaders.contains(flow)) continue;
+        if (keeping && leader_of(before, flow) != leader_of(before, route.front())) continue;
+        for (auto& [follower, its] : leaders) its = its == flow ? leader : its;
+        leaders[flow] = leader;
+      }
+    }
+  }
+  return leaders;
+}
+
+}  // namespace fabric::nmos_node

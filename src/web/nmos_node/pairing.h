@@ -1,0 +1,18 @@
+// Which spare inputs are kept in step: those that a destination plays together, whatever their sources.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric::nmos_node {
+
+using Leaders = std::map<FlowId, FlowId>;  // by each spare that follows one, which itself follows none
+
+// Each of `routes` lists the spares that are played together, its picture first. A spare keeps the leader
+// that it had for as long as some route has both, and otherwise takes that of its first route.
+Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before);
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,107 @@
+// A second node's edges take up what the first has made of its streams.
+#include "control/legacy.pb.h"
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+// The successor hears all from `begins` on. Returns whether it was ready in the end.
+bool rehearse(Studio& old, Studio& successor, Nanos begins) {
+  old.play(begins);
+  successor.play(begins);
+  successor.arrivals = old.arrivals;
+  successor.elsewhere = old.elsewhere;
+  bool ready = false;
+  for (Nanos time = begins + 100ms; time < begins + 1500ms; time += 100ms) {
+    old.play(time);
+    successor.play(time);
+    pb::Legacy legacy;
+    old.edges.bequeath(old.now, legacy);
+    ready = !successor.edges.inputs().inherit(successor.now, legacy);
+  }
+  return ready;
+}
+
+void expect_play_alike(Studio& old, Studio& successor, Nanos until) {
+  const std::vector<Played> wanted = old.play(until);
+  const std::vector<Played> frames = successor.play(until);
+  const auto all_of = [](const Played& frame) {
+    return std::tuple(frame.picture, frame.sound, frame.assumed);
+  };
+  for (std::size_t i = 0; i < wanted.size(); ++i) ASSERT_EQ(all_of(frames.at(i)), all_of(wanted[i])) << i;
+}
+
+TEST(HandOver, KeepsToTheSenderThatWasPlaying) {
+  Studio old;
+  Studio successor;
+  old.both({.delay = 500us});
+  old.both({.from = 1s, .offset = 0x4000'0000, .ssrc = 2, .peer = 2});
+  EXPECT_TRUE(rehearse(old, successor, 2s + 300us));
+  expect_play_alike(old, successor, 5s);
+}
+
+TEST(HandOver, KeepsALockedSendersStepsAndItsDoubt) {
+  for (const Nanos step : {-10ms, -40ms, -250ms}) {
+    SCOPED_TRACE(step / 1ms);
+    Studio old(kLocked);
+    Studio successor(kLocked);
+    old.both({.until = 1s});
+    old.both({.from = 1s, .until = 9s, .clock = step});
+    EXPECT_TRUE(rehearse(old, successor, 2s));
+    expect_play_alike(old, successor, 8s);
+  }
+}
+
+TEST(HandOver, KeepsAnotherSenderOnTheSecondLegOffTheAir) {
+  Studio old;
+  Studio successor;
+  bind_two_legs(old);
+  bind_two_legs(successor);
+  old.both({.until = 2s});
+  send_second(old, {.from = 500ms, .until = 7s, .offset = 0x4000'0000, .ssrc = 9});
+  EXPECT_TRUE(rehearse(old, successor, 4s));
+  expect_play_alike(old, successor, 6500ms);
+}
+
+TEST(HandOver, KeepsTheDoubtOfALegThatHasLostPackets) {
+  Studio old;
+  Studio successor;
+  bind_two_legs(old);
+  bind_two_legs(successor);
+  old.both({});
+  send_second(old, {.until = 1s});
+  send_second(old, {.from = 1100ms});
+  EXPECT_TRUE(rehearse(old, successor, 2s));
+  EXPECT_EQ(successor.trouble(1), (InputTrouble{InputFault::weak_leg, 2}));
+}
+
+TEST(HandOver, CutsSoundIntoTheSamePacketsWhicheverFrameItBeganWith) {
+  constexpr Rate kRate{60'000, 1001};
+  constexpr FrameNumber kFirst{107'892'107'893};
+  const Packet picture(EdgeBench().plant.flows[0].format.max_frame_bytes());
+  const Packet sound = words(801, 0, 1);
+  for (int later = 1; later < 6; ++later) {
+    EdgeBench old("59.94");
+    EdgeBench successor("59.94");
+    pb::Legacy legacy;
+    for (FrameNumber frame = kFirst; frame < kFirst + 12; ++frame) {
+      const std::size_t samples = first_sample(frame + 1, kRate) - first_sample(frame, kRate);
+      const OutputLevel levels[] = {{0, Mark::none, picture},
+                                    {1, Mark::none, Bytes(sound).first(4 * samples)},
+                                    {kNoFlow, Mark::unrouted}};
+      const PlantTime due = frame_due(frame, kRate, 40ms);
+      for (EdgeBench* bench : {&old, &successor}) {
+        if (bench == &successor && frame < kFirst + later) continue;
+        bench->edges.write({.frame = frame, .due = due, .levels = levels});
+        bench->edges.send(due + 5ms);
+      }
+      legacy.Clear();
+      old.edges.bequeath(due + 5ms, legacy);
+      successor.edges.rehearse_sending(legacy);
+    }
+    EXPECT_TRUE(successor.edges.take_up_sending(legacy)) << later;
+  }
+}
+
+}  // namespace
+}  // namespace fabric::scripted

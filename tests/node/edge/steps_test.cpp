@@ -1,0 +1,125 @@
+// A step of a sender's timestamps or phase that comes together with something else.
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+// The sender's picture (0), sound (1) or both (2) step at 2 s. Each leg has nothing during its gap.
+struct Way {
+  Nanos delay{0};
+  Nanos gap_from = 2s;
+  Nanos gap_until = 2s;
+  EdgeSocket socket = 0;
+};
+
+void send_step(Studio& studio, Nanos step, int which, const Way& way) {
+  Stretch before{.until = way.gap_from, .delay = way.delay};
+  Stretch after{.from = way.gap_until, .until = 7s, .delay = way.delay};
+  before.socket = after.socket = Studio::kVideo + way.socket;
+  after.clock = which == 1 ? 0ns : step;
+  studio.video(before);
+  studio.video(after);
+  before.socket = after.socket = Studio::kAudio + way.socket;
+  after.clock = which == 0 ? 0ns : step;
+  studio.audio(before);
+  studio.audio(after);
+}
+
+void expect_in_step_throughout(Studio& studio) {
+  expect_nothing_wrong(studio.play(5s));
+  const std::vector<Played> after = studio.play(6500ms);
+  expect_nothing_wrong(after);
+  EXPECT_EQ(marked(after), 0);
+}
+
+TEST(Step, DuringALossIsSeen) {
+  for (const char* source : {"", kLocked}) {
+    for (const Nanos step : {-3ms, -10ms, -40ms}) {
+      for (const Nanos loss : {20ms, 100ms, 400ms, 900ms}) {
+        for (int which = 0; which < 3; ++which) {
+          SCOPED_TRACE(testing::Message()
+                       << source << ' ' << step / 1ms << ' ' << loss / 1ms << ' ' << which);
+          Studio studio(source);
+          send_step(studio, step, which, {.gap_until = 2s + loss});
+          expect_in_step_throughout(studio);
+          EXPECT_TRUE(studio.play(6800ms).back().assumed);
+        }
+      }
+    }
+  }
+}
+
+TEST(Step, DuringALongOutageIsNotProven) {
+  for (const Nanos step : {-10ms, 10ms}) {
+    Studio studio(kLocked);
+    send_step(studio, step, 1, {.delay = 15ms, .gap_until = 3500ms});
+    for (const Played& frame : studio.play(6s))
+      ASSERT_TRUE(!frame.clean() || frame.assumed || frame.sync_error() == 0) << step / 1ms;
+  }
+}
+
+TEST(Step, ReachesALegThatIsSlowerOrDown) {
+  const Way down{.gap_from = 1500ms, .gap_until = 3s};
+  const Way ends{.gap_from = 1900ms, .gap_until = 7s};
+  const std::pair<Way, Way> ways[] = {
+      {{}, {.delay = 30ms}}, {{}, down}, {down, {.delay = 30ms}}, {ends, {.delay = 30ms}}};
+  for (const Nanos step : {-250ms, -40ms, -10ms, 10ms, 40ms, 250ms}) {
+    for (int variant = 0; variant < 12; ++variant) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, variant " << variant);
+      auto [first, second] = ways[variant / 3];
+      second.socket = kSecond;
+      Studio studio;
+      bind_two_legs(studio);
+      send_step(studio, step, variant % 3, first);
+      send_step(studio, step, variant % 3, second);
+      // The leg that saw the step goes, so the other must have come through it.
+      const bool first_goes = variant / 3 < 2;
+      std::erase_if(studio.arrivals, [&](const auto& each) {
+        return variant / 3 < 3 && each.first > kBegin + 4s && (each.second.first < kSecond) == first_goes;
+      });
+      expect_in_step_throughout(studio);
+    }
+  }
+}
+
+// `play` fails on a picture whose fields are of different frames.
+TEST(Phase, OfAnInterlacedSenderThatChangesIsFollowed) {
+  for (int variant = 0; variant < 8; ++variant) {
+    for (Nanos phase = -38ms; phase < 39ms; phase += 6ms) {
+      SCOPED_TRACE(testing::Message() << phase / 1ms << " ms, variant " << variant);
+      Studio studio(variant % 2 == 0 ? "" : kLocked, "25", ", interlaced = true");
+      const bool paced = variant < 4;
+      const bool abandons = variant / 2 % 2 == 1;  // a frame, after its first field
+      studio.video({.until = 2s, .paced = paced});
+      if (abandons) studio.arrivals.erase(std::prev(studio.arrivals.end(), 2), studio.arrivals.end());
+      const auto [time, last] = *studio.arrivals.rbegin();
+      const FrameNumber first = frame_at(time - phase, {25, 1}) + 1;
+      const std::int64_t next = wire::rtp_sequence(last.second.data()) + 1;
+      studio.video({.from = frame_start(first - 1, {25, 1}) - kBegin,
+                    .phase = phase,
+                    .renumbered = static_cast<std::uint16_t>(next - 4 * first.value),
+                    .paced = paced});
+      studio.audio({});
+      studio.play(3500ms);
+      const std::vector<Played> after = studio.play(5500ms);
+      expect_nothing_wrong(after);
+      EXPECT_EQ(marked(after), 0);
+    }
+  }
+}
+
+TEST(SecondSender, LeavesALockedStreamProven) {
+  for (const Nanos clock : {3ms, 7ms, -7ms}) {
+    Studio studio(kLocked);
+    studio.both({});
+    studio.both({.from = 1s, .clock = clock, .ssrc = 2, .peer = 2});
+    studio.play(500ms);
+    const std::vector<Played> frames = studio.play(3s);
+    EXPECT_EQ(marked(frames), 0);
+    EXPECT_EQ(std::ranges::count(frames, true, &Played::assumed), 0);
+    EXPECT_EQ(studio.trouble(1).fault, InputFault::none);
+  }
+}
+
+}  // namespace
+}  // namespace fabric::scripted

@@ -1,0 +1,115 @@
+"""What a node's NMOS has worked out must follow the plant file, and the registry that it is on."""
+import contextlib
+import functools
+import json
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, request
+from running_plant import RunningPlant, wait_until
+
+
+class Editions(PlantTest):
+    text = ""
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        plant = plant.replace('reg3,in,out}", b = "blue"', 'reg3,out}", b = "blue"')
+        return plant.replace("reg{1..3}", "{reg1,reg2,reg3}")
+
+    def apply(self, old: str, new: str) -> None:
+        file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        type(self).text = (self.text or self.plant.plant_file.read_text()).replace(old, new)
+        file.write_text(self.text)
+        command = ("apply", str(file), "--timeout", "30")
+        wait_until(lambda: self.plant.fabric(*command).returncode == 0, "it is applied")
+
+    def test_a_sender_gets_a_leg_with_its_nodes_new_link(self) -> None:
+        sender = self.sender("cam1 audio")
+        self.patch(sender, {"transport_params": [{"destination_port": free_port()}], "activation": NOW})
+        self.apply(',out}", b = "blue"', ',in,out}", b = "blue"')
+        wait_until(lambda: len(self.get(sender + "/active")["transport_params"]) == 2, "it has two legs")
+        self.assertEqual(self.get(sender + "/transportfile").count("m=audio"), 2)
+
+    def test_senders_are_taken_from_a_replica_that_was_added(self) -> None:
+        for number in (1, 2, 3):
+            self.apply(f"reg{number}", f"new{number}")
+
+            def is_ready() -> bool:
+                listed = json.loads((self.plant.dir / "plant.json").read_text())["processes"]
+                with contextlib.suppress(OSError, StopIteration):
+                    self.plant.url = next(each["url"] for each in listed if each["name"] == f"new{number}")
+                    return request("GET", self.plant.url + "/readyz")[0] == 200
+                return False
+
+            wait_until(is_ready, "the new replica serves")
+        last = Path(f"/proc/{self.plant.processes['reg3']['pid']}")
+        wait_until(lambda: not last.exists(), "the last has gone")
+        device = self.enterContext(Device(lambda *_: (200, audio_sdp(("127.0.0.1", free_port())))))
+        self.add_box(device.url, "Booth")
+        wait_until(lambda: self.labels().get("booth") == "Booth", "it is taken")
+
+
+class Groups(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace("233.252.0.0/24", "239.192.0.0/12")
+
+    def activate(self, label: str) -> str:
+        legs = [{"destination_ip": "auto", "rtp_enabled": False}] * 2
+        self.patch(self.sender(label), {"transport_params": legs, "activation": NOW})
+        return self.group_of(label)
+
+    def group_of(self, label: str) -> str:
+        return str(self.get(self.sender(label) + "/active")["transport_params"][0]["destination_ip"])
+
+    def test_another_plant_file_gives_no_sender_a_group_that_one_has_kept(self) -> None:
+        kept = self.activate("cam1 video")
+        self.plant.up.terminate()
+        self.plant.up.wait()
+        (self.plant.dir / "plant.json").unlink(missing_ok=True)
+        for folder in ("nodes", "rings"):
+            shutil.rmtree(self.plant.dir / folder)
+        file = self.plant.plant_file
+        file.write_text(file.read_text().replace("cam{1..2}", "cam{0..2}"))
+        self.plant = RunningPlant(file, self.plant.dir)
+        self.addCleanup(self.plant.stop)
+        self.assertEqual(self.group_of("cam1 video"), kept)
+        self.assertNotEqual(self.activate("cam0 video"), kept)
+
+
+class FailingBack(PlantTest):
+    outside: list[Device]
+    working = 0
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        def answer(index: int, _: str, path: str) -> tuple[int, str]:
+            return 500 if index != cls.working else 200 if "/health/" in path else 201, "{}"
+
+        cls.outside = [cls.enterClassContext(Device(functools.partial(answer, index))) for index in (0, 1)]
+        cls.registries = [each.url for each in cls.outside]
+        super().setUpClass()
+
+    def wait_until_told(self) -> None:
+        heard = self.outside[self.working].heard
+        wait_until(
+            lambda: self.resource("receivers", "mon1 video") in [body["data"] for *_, body in heard if body],
+            "the registry has the receiver as it is",
+        )
+
+    def test_a_registry_that_the_node_returns_to_is_told_what_it_missed(self) -> None:
+        self.wait_until_told()
+        type(self).working = 1
+        node = self.get(f"{self.url('out')}{NODE}/self")["id"]
+        wait_until(lambda: any(node in path for _, path, _ in self.outside[1].heard), "it has moved")
+        self.patch(self.receiver("mon1 video"), self.to("cam2 video"))
+        self.wait_until_told()
+        type(self).working = 0
+        self.wait_until_told()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,103 @@
+"""Foreign streams are kept in step with what they are played with, whichever spares they have."""
+import struct
+import time
+import unittest
+from typing import Any
+
+from nmos_plant import (
+    CONNECTION,
+    NOW,
+    TAI_LEAD_S,
+    PlantTest,
+    audio_sdp,
+    free_port,
+    packets,
+    port_of,
+    request,
+    rtp,
+    sending,
+    tone,
+    with_file,
+)
+from running_plant import wait_until
+from streams import ROW_BYTES, ROWS, VIDEO_SDP, row_of, timestamp
+
+Sent = list[tuple[bytes, tuple[str, int]]]
+
+
+def pictures(port: int, frames_late: int) -> Any:
+    def frame(tick: int) -> Sent:
+        number, sent = tick - frames_late, []
+        ticks = number * 3600 % 2**32
+        for index in range(ROWS):
+            field, row = divmod(index, ROWS // 2)
+            payload = struct.pack(">2xHHH", ROW_BYTES, field << 15 | row, 0)
+            payload += row_of(number % 2**24 + 2**29, 0)
+            packet = rtp(96, number * ROWS + index, ticks + 1800 * field, payload, row == 8)
+            sent.append((packet, ("127.0.0.1", port)))
+        return sent
+
+    return sending(25, frame)
+
+
+def counting(leg: tuple[str, int]) -> Any:
+    def sound(n: int) -> Sent:
+        return [(rtp(101, n, 192 * n, b"".join((192 * n + i).to_bytes(6, "big") for i in range(192))), leg)]
+
+    return sending(250, sound)
+
+
+class Pairs(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        plant = plant.replace('"spare{1..2}", spare = true, video = false', '"spare{1..2}", spare = true')
+        plant = "\n".join(line for line in plant.splitlines() if '"locked"' not in line)
+        output = f"video.output = {port_of(cls.outputs['video'])},"
+        return plant.replace(output, "").replace('"speaker", video = false,', f'"show", {output}')
+
+    def tearDown(self) -> None:
+        for label in ("show video", "show audio", "mon1 video", "mon1 audio", "mon2 video"):
+            self.patch(self.receiver(label), self.to(None))
+
+    def connect(self, label: str, sdp: str) -> None:
+        self.patch(self.receiver(label), with_file(sdp, activation=NOW))
+
+    def is_in_step(self) -> bool:
+        """Whether picture and sound leave equally long after the instants that they state."""
+        picture = next(each for each in packets(self.outputs["video"]) if each[16] >> 7 == 0)
+        sound = next(packets(self.outputs["audio"]))
+        frames = (timestamp(picture) - 3600 * self.number_in(picture)) % 2**32 / 3600
+        return (timestamp(sound) - int.from_bytes(sound[12:18], "big")) % 2**32 == 1920 * frames
+
+    @staticmethod
+    def number_in(picture: bytes) -> int:
+        now = int((time.time() + TAI_LEAD_S) * 25)
+        return now - (now - int.from_bytes(picture[-5:-1], "big")) % 2**24
+
+    def test_picture_and_sound_that_are_connected_apart_play_in_step(self) -> None:
+        port, first, second = free_port(), ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
+        with pictures(port, 2), counting(first), counting(second):
+            self.connect("show audio", audio_sdp(first))
+            self.connect("show video", VIDEO_SDP.format(port))
+            wait_until(self.is_in_step, "they are in step")
+            self.connect("show audio", audio_sdp(second))
+            wait_until(self.is_in_step, "the sound that has replaced the first is in step")
+
+    def test_a_late_picture_mutes_no_other_destinations_sound(self) -> None:
+        port, other, leg = free_port(), free_port(), ("127.0.0.1", free_port())
+        with pictures(port, 15), pictures(other, 15), tone(0x44, leg):
+            self.connect("show audio", audio_sdp(leg))
+            streams = {"mon1 audio": audio_sdp(leg), "mon1 video": VIDEO_SDP.format(port)}
+            body = [
+                {"id": self.resource("receivers", label)["id"], "params": with_file(sdp, activation=NOW)}
+                for label, sdp in streams.items()
+            ]
+            results = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", body)[1]
+            self.assertEqual([each["code"] for each in results], [200, 200])
+            self.connect("mon2 video", VIDEO_SDP.format(other))
+            self.plant.wait_for("mon2", video=self.plant.wanted()["show"]["audio"])
+            self.hear(0x44)
+
+
+if __name__ == "__main__":
+    unittest.main()
