@@ -49,12 +49,24 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
       replica->ticket.run() != grant.sent().run() || steady - replica->heard > 2 * period_;
   if (first_contact) replica->next_report = steady;
 
+  const bool is_back = is_unanswering(*replica);
   replica->ticket = grant.sent();
   replica->report_number = grant.number();
   // A second answer to one report is a copy, and says nothing of how long the way is.
   if (std::exchange(replica->answered, *asked) != *asked) replica->round_trip = steady - *asked;
   replica->heard = steady;
   if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
+  if (is_back) report_by(steady);
+}
+
+bool Contacts::is_unanswering(const Replica& replica) const {
+  return replica.awaited_since > replica.heard && clock_.now() - replica.awaited_since > timing::kLease;
+}
+
+void Contacts::add_unanswering(pb::Report& report) const {
+  for (const Replica& replica : replicas_) {
+    if (is_unanswering(replica)) report.add_unanswering(replica.id);
+  }
 }
 
 void Contacts::add_lateness(LocalTime now, const Replica& replica, pb::Report& report) const {

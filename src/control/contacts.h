@@ -58,6 +58,7 @@ class Contacts {
         message.mutable_report()->set_edition(edition_);
         message.mutable_report()->set_version(program_version());
         add_lateness(now, replica, *message.mutable_report());
+        add_unanswering(*message.mutable_report());
         send(replica, message);
       }
       next = std::min(next, replica.next_report);
@@ -79,6 +80,8 @@ class Contacts {
   static constexpr int kEarlyShare = 10;
 
   void add_lateness(LocalTime now, const Replica& replica, pb::Report& report) const;
+  void add_unanswering(pb::Report& report) const;
+  bool is_unanswering(const Replica& replica) const;
 
   const Stalls* stalls_ = nullptr;
   SteadyClock clock_;

@@ -23,6 +23,7 @@ struct Observation {
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
   Losses losses;
+  PlaneSet carriers;    // the others have been losing or delaying its media for a while
   bool unsent = false;  // its plain RTP is not leaving the host
 
   bool operator==(const Observation&) const = default;

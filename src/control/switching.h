@@ -36,6 +36,9 @@ class MediaAccess {
   // Of a held flow, by which planes have lately delivered all of it in time.
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
 
+  // The planes that are not known to lose or delay a held flow.
+  virtual PlaneSet carriers(DestinationId /*destination*/, FlowId /*flow*/) const { return {}; }
+
   // Whether the paths bring the whole route within the link offset on one plane only.
   virtual bool has_unfit_plane(DestinationId, std::span<const FlowId>) const { return false; }
 

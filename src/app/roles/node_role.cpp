@@ -137,6 +137,12 @@ Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
                            playout_.punctuality(now_, destination, flow));
 }
 
+PlaneSet NodeRole::carriers(DestinationId destination, FlowId flow) const {
+  const auto [red, blue] = feeds_.carriages(now_, plant_->destinations[destination], flow,
+                                            playout_.punctuality(now_, destination, flow));
+  return {red != Carriage::fails, blue != Carriage::fails};
+}
+
 InputTrouble NodeRole::input_trouble(FlowId flow) const {
   return edges_.inputs().trouble(clock().plant_time(now_), flow);
 }

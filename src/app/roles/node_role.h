@@ -56,6 +56,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;
+  PlaneSet carriers(DestinationId destination, FlowId flow) const override;
   bool has_unfit_plane(DestinationId destination, std::span<const FlowId> route) const override {
     return lone_planes_.leave_one(*plant_, paths(), destination, route);
   }

@@ -97,7 +97,8 @@ class Agent final : public Switcher {
     Observation observation;
     std::uint64_t changed = 0;  // the number of the first report to say so
     FrameNumber last_frame;
-    SteadyTime advanced;  // by when that frame was output
+    SteadyTime advanced;                                 // by when that frame was output
+    std::array<SteadyTime, std::size(kPlanes)> carried;  // when each plane was last seen to
   };
 
   void set_destinations();
@@ -132,6 +133,7 @@ class Agent final : public Switcher {
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
   Observation observe(std::size_t slot, PlantTime now);
+  PlaneSet carriers(std::size_t slot, const Observation& seen);
   void add_observations(std::uint64_t since, pb::Report& report) const;
 
   const Plant* plant_;

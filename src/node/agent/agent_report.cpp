@@ -139,7 +139,25 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   const Protection sent = media_.legs_sent(destination);
   seen.protection = std::min(weakest.value_or(Protection::none), sent);
   seen.unsent = sent == Protection::none;
+  seen.carriers = carriers(slot, seen);
   return seen;
+}
+
+// A flow that is missing altogether says nothing of either plane. And after a take, one may lag for a moment.
+PlaneSet Agent::carriers(std::size_t slot, const Observation& seen) {
+  constexpr Nanos kSettling = 2 * timing::kReportPeriod;
+  PlaneSet now;
+  for (const FlowId flow : seen.active) {
+    if (!is_flow(flow) || seen.protection == Protection::both) continue;
+    const PlaneSet by = media_.carriers(crosspoints_[slot].id(), flow);
+    if (by.red || by.blue || seen.mark == Mark::none) now = {now.red && by.red, now.blue && by.blue};
+  }
+  const auto lately = [&](Plane plane) {
+    SteadyTime& carried = reported_[slot].carried[static_cast<int>(plane)];
+    if (now.has(plane)) carried = contacts_.clock().now();
+    return contacts_.clock().now() - carried <= kSettling;
+  };
+  return {lately(Plane::red), lately(Plane::blue)};
 }
 
 void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
@@ -159,6 +177,8 @@ void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
     out.set_lost_level(seen.losses.level);
     out.set_lost_unbroken(seen.losses.unbroken);
     out.set_unsent(seen.unsent);
+    out.set_red_fails(!seen.carriers.red);
+    out.set_blue_fails(!seen.carriers.blue);
   }
 }
 

@@ -40,6 +40,8 @@ class Feeds {
   Feed* find(FlowId flow) { return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed; }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow,
                         Carriages punctuality) const;
+  Carriages carriages(LocalTime now, const Destination& destination, FlowId flow,
+                      Carriages punctuality) const;
 
   // Of one that is held.
   ProcessId node_of(FlowId flow) const { return lines_[index_[flow]].node; }

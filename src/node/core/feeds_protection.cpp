@@ -86,17 +86,22 @@ Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now) const {
   return trust_.is_proven(now, watch, packing, latest) ? Carriage::proven : Carriage::unproven;
 }
 
-// `none` is an alarm, so it takes evidence too.
-Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow,
-                             Carriages punctuality) const {
-  if (index_[flow] == kNotHeld) return Protection::none;
+Carriages Feeds::carriages(LocalTime now, const Destination& destination, FlowId flow,
+                           Carriages punctuality) const {
   Carriages found{};
+  if (index_[flow] == kNotHeld) return found;
   for (const Plane plane : kPlanes) {
     const auto by = static_cast<std::size_t>(plane);
     if (destination.planes.has(plane) && punctuality[by] != Carriage::fails)
       found[by] = std::min(punctuality[by], carriage(index_[flow], plane, clock_.plant_time(now)));
   }
-  const auto [worse, better] = std::ranges::minmax(found);
+  return found;
+}
+
+// `none` is an alarm, so it takes evidence too.
+Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow,
+                             Carriages punctuality) const {
+  const auto [worse, better] = std::ranges::minmax(carriages(now, destination, flow, punctuality));
   if (better == Carriage::fails) return Protection::none;
   return worse == Carriage::proven && !lines_[index_[flow]].planes_meet ? Protection::both
                                                                         : Protection::single;

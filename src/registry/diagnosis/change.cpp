@@ -55,9 +55,11 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   const std::vector<bool> off = out_of_service(running, status);
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
-  const Remainder before(running, off, links_up);
-  const auto meanwhile = std::make_shared<Remainder>(next, off, without_added, running.processes.size());
-  const auto after = std::make_shared<Remainder>(next, off, links_up);
+  const Apart deaf = apart(status);
+  const Remainder before(running, off, links_up, deaf);
+  const auto meanwhile =
+      std::make_shared<Remainder>(next, off, without_added, deaf, running.processes.size());
+  const auto after = std::make_shared<Remainder>(next, off, links_up, deaf);
   // After a forced recovery the registry works without a majority, and the dead ones can be replaced.
   const auto is_lost = [&](ProcessId id) { return next.processes[id].removed && !off[id]; };
   const bool rebuilds = !before.has_quorum() && running.replicas != next.replicas &&

@@ -8,7 +8,7 @@ Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<con
                  ProcessId process) {
   std::vector<bool> off = out_of_service(plant, status);
   off[process] = true;
-  const auto after = std::make_shared<Remainder>(plant, off, links_up);
+  const auto after = std::make_shared<Remainder>(plant, off, links_up, apart(status));
   if (!after->has_quorum()) return {"the registry would lose its quorum"};
   off = drained(plant, status);
   off[process] = true;

@@ -20,6 +20,15 @@ std::string loss_of(const Destination& destination, const std::string& cause) {
   return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
 }
 
+// Links that are up may still lose or delay packets, which only the destination's node can tell.
+std::string left_on_failing_plane(const Observation& seen, const Route& route, PlaneSet before,
+                                  PlaneSet after) {
+  if (before != PlaneSet{} || after.red == after.blue || !std::ranges::equal(seen.active, route)) return {};
+  if (seen.carriers.has(after.red ? Plane::red : Plane::blue)) return {};
+  return fmt::format("it would have only the {} plane, which is losing or delaying its packets",
+                     after.red ? "red" : "blue");
+}
+
 }  // namespace
 
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
@@ -35,15 +44,25 @@ std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& statu
   return off;
 }
 
+Apart apart(const StatusSnapshot& status) {
+  Apart pairs;
+  for (const ProcessId id : present(status.plant().processes)) {
+    if (!status.process(id).alive) continue;
+    for (const ProcessId replica : status.contents().testimony[id].unanswering)
+      pairs.insert(std::minmax(id, replica));
+  }
+  return pairs;
+}
+
 Remainder::Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
-                     std::size_t first_newcomer)
+                     const Apart& apart, std::size_t first_newcomer)
     : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
     paths_.set_link_up(id, up && !off_[plant.links[id].a] && !off_[plant.links[id].b]);
   }
-  find_quorum(first_newcomer);
+  find_quorum(apart, first_newcomer);
 }
 
 std::string Remainder::admit(DestinationId destination, const Route& route) {
@@ -64,26 +83,32 @@ std::string Remainder::admit(DestinationId destination, const Route& route) {
   return refusal;
 }
 
-bool Remainder::has_both_planes(DestinationId destination, const Route& route) const {
-  const auto reaches = [&](FlowId flow, Plane plane) {
-    return paths_.hops_to(plant_.flows[flow].node, plane)[plant_.destinations[destination].node] !=
-           Paths::kUnreachable;
-  };
+PlaneSet Remainder::planes(DestinationId destination, const Route& route) const {
   const PlaneSet late = readiness(plant_, paths_, plant_.destinations[destination], route).late;
-  return !late.red && !late.blue && std::ranges::all_of(route, [&](FlowId flow) {
-    return !is_flow(flow) || (reaches(flow, Plane::red) && reaches(flow, Plane::blue));
-  });
+  const auto brings = [&](Plane plane) {
+    return !late.has(plane) && std::ranges::all_of(route, [&](FlowId flow) {
+      return !is_flow(flow) ||
+             paths_.hops_to(plant_.flows[flow].node, plane)[plant_.destinations[destination].node] !=
+                 Paths::kUnreachable;
+    });
+  };
+  return {brings(Plane::red), brings(Plane::blue)};
 }
 
-void Remainder::find_quorum(std::size_t first_newcomer) {
+void Remainder::find_quorum(const Apart& apart, std::size_t first_newcomer) {
   std::vector<ProcessId> voters = plant_.replicas;
   std::erase_if(voters, [&](ProcessId id) { return id >= first_newcomer; });
-  for (ProcessId replica : voters) {
-    if (off_[replica]) continue;
-    std::vector<bool> reached = reach(replica);
-    if (2 * std::ranges::count_if(voters, [&](ProcessId id) { return bool(reached[id]); }) >
-        std::ssize(voters))
-      in_touch_ = std::move(reached);
+  const auto hears = [&](ProcessId a, ProcessId b) { return !apart.contains(std::minmax(a, b)); };
+  for (ProcessId leader : voters) {
+    if (off_[leader]) continue;
+    const std::vector<bool> reached = reach(leader);
+    std::vector<ProcessId> quorum = voters;
+    std::erase_if(quorum, [&](ProcessId id) { return !reached[id] || !hears(leader, id); });
+    if (2 * quorum.size() <= voters.size()) continue;
+    in_touch_.resize(reached.size());
+    for (ProcessId id = 0; id < reached.size(); ++id)
+      in_touch_[id] =
+          in_touch_[id] || (reached[id] && std::ranges::any_of(quorum, std::bind_front(hears, id)));
   }
 }
 
@@ -108,7 +133,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
   };
-  Remainder before(plant, out_of_service(plant, status), links_up);
+  Remainder before(plant, out_of_service(plant, status), links_up, apart(status));
   Harm harm;
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
@@ -119,10 +144,15 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       const bool plays = before.admit(id, route).empty();
       const std::optional<std::string> judged = plays ? admit(id, route) : if_mended(id, route);
       if (!judged) continue;
-      const std::string& cause = *judged;
+      const PlaneSet had = before.planes(id, route);
+      const PlaneSet left = after.planes(id, route);
+      const std::string cause =
+          judged->empty() && plays
+              ? left_on_failing_plane(*status.contents().observations[id], route, had, left)
+              : *judged;
       if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], cause);
       loses = loses || !cause.empty();
-      weakens = weakens || (before.has_both_planes(id, route) && !after.has_both_planes(id, route));
+      weakens = weakens || (had == PlaneSet{} && left != PlaneSet{});
     }
     lost += loses ? 1 : 0;
     harm.unprotected += weakens && !loses ? 1 : 0;
@@ -130,7 +160,8 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   if (lost > 1) harm.objection += fmt::format("; so would {} more", lost - 1);
 
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
-  const auto empty = std::make_shared<Remainder>(plant, out_of_service(plant, status), links_up);
+  const auto empty =
+      std::make_shared<Remainder>(plant, out_of_service(plant, status), links_up, apart(status));
   harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
                                                                    const Timeline& timeline) {
     const std::vector<Route> judged = routes_of(*timelines[id]);

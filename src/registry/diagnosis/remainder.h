@@ -1,6 +1,8 @@
 // A plant without some of its processes and links, and what it could still play.
 #pragma once
 
+#include <set>
+
 #include "registry/admission/admission.h"
 #include "registry/diagnosis/drain.h"
 
@@ -10,13 +12,18 @@ namespace fabric::diagnosis {
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status);
 std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status);
 
+// Pairs of running processes, the lower first, between which control messages do not pass.
+using Apart = std::set<std::pair<ProcessId, ProcessId>>;
+Apart apart(const StatusSnapshot& status);
+
 class Remainder {
  public:
   // With every link up.
-  Remainder(const Plant& plant, std::vector<bool> off) : Remainder(plant, std::move(off), {}) {}
+  Remainder(const Plant& plant, std::vector<bool> off) : Remainder(plant, std::move(off), {}, {}) {}
 
   // Whatever lies past the end of `off` or `links_up` works.
   Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
+            const Apart& apart,
             std::size_t first_newcomer = kMaxProcesses);  // replicas from there on have no vote yet
 
   bool has_quorum() const { return !in_touch_.empty(); }
@@ -24,10 +31,10 @@ class Remainder {
 
   // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
   std::string admit(DestinationId destination, const Route& route);
-  bool has_both_planes(DestinationId destination, const Route& route) const;
+  PlaneSet planes(DestinationId destination, const Route& route) const;  // that would bring it in time
 
  private:
-  void find_quorum(std::size_t first_newcomer);
+  void find_quorum(const Apart& apart, std::size_t first_newcomer);
   std::vector<bool> reach(ProcessId from) const;
 
   const Plant& plant_;

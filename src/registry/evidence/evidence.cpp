@@ -84,6 +84,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .version = report.version()};
   for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
     testimony.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
+  testimony.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);
@@ -103,6 +104,7 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                               .mark = decode_enum(observation.lost_mark(), Mark::clock_bound),
                               .level = static_cast<std::uint8_t>(observation.lost_level()),
                               .unbroken = observation.lost_unbroken()},
+                   .carriers = {!observation.red_fails(), !observation.blue_fails()},
                    .unsent = observation.unsent()};
   if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));

@@ -27,6 +27,7 @@ struct Testimony {
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::string version;
+  std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear
 
   struct Lag {  // of a node that runs an earlier edition than this replica
     SteadyTime since;

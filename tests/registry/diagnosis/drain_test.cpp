@@ -9,11 +9,16 @@ using testing::HasSubstr;
 
 class Draining : public TwoPlanes {
  protected:
+  std::string objection(const std::string& name, ProcessId replica) {
+    const auto snapshot = status(replica);
+    const auto links = registry(replica).annals().values_at(registry::Topic::link, PlantTime::max());
+    revision_ = snapshot->revision();
+    return diagnosis::judge_drain(plant, *snapshot, links, process(name)).objection;
+  }
+
   SalvoRequest judged(const std::string& name) {
-    const auto snapshot = status(follower());
-    const auto links = registry(follower()).annals().values_at(registry::Topic::link, PlantTime::max());
-    const std::string objection = diagnosis::judge_drain(plant, *snapshot, links, process(name)).objection;
-    return {.id = std::to_string(++ids_), .intent = ask::Drain{name, {snapshot->revision(), objection}}};
+    const std::string cause = objection(name, follower());
+    return {.id = std::to_string(++ids_), .intent = ask::Drain{name, {revision_, cause}}};
   }
 
   // Returns why it was refused.
@@ -39,6 +44,7 @@ class Draining : public TwoPlanes {
 
  private:
   int ids_ = 0;
+  Revision revision_ = 0;  // that was last judged
 };
 
 TEST_F(Draining, ARouterCarriesNothingUntilItIsUndrainedEvenIfItRestarts) {
@@ -87,6 +93,43 @@ TEST_F(Draining, RefusesTheLastPathOfAnOutput) {
   run(1s);
   EXPECT_THAT(drain("blue"), HasSubstr("\"mon1\" would lose its output"));
   EXPECT_TRUE(forwards("blue"));
+}
+
+TEST_F(Draining, RefusesToLeaveAnOutputOnAPlaneThatLosesItsMedia) {
+  EXPECT_EQ(drain("red1"), "");
+  inject({.kind = FaultKind::link_impair,
+          .targets = {process("in")},
+          .peers = {process("blue")},
+          .impairment = {.loss = 0.1}});
+  run(3s);
+  EXPECT_THAT(drain("red2"), HasSubstr("only the blue plane, which is losing"));
+  EXPECT_EQ(drain("blue"), "");
+}
+
+TEST_F(Draining, AnAbsentSourceBlamesNeitherPlane) {
+  inject({.kind = FaultKind::essence_loss, .targets = {process("in")}, .flows = {0}});
+  run(3s);
+  EXPECT_EQ(drain("blue"), "");
+}
+
+TEST_F(Draining, RefusesTheReplicaThatHoldsTheOthersTogether) {
+  const ProcessId middle = leader();
+  std::vector<ProcessId> others = plant.replicas;
+  std::erase(others, middle);
+  inject({.kind = FaultKind::partition, .targets = {others[0]}, .peers = {others[1]}, .control_only = true});
+  run(3s);
+  EXPECT_EQ(objection(plant.processes[middle].name, middle), "the registry would lose its quorum");
+  EXPECT_EQ(objection(plant.processes[others[0]].name, middle), "");
+}
+
+TEST_F(Draining, RefusesTheOnlyReplicaThatANodeInUseHears) {
+  inject({.kind = FaultKind::partition,
+          .targets = {process("out")},
+          .peers = {process("reg2"), process("reg3")},
+          .control_only = true});
+  run(3s);
+  EXPECT_THAT(objection("reg1", process("reg1")), HasSubstr("\"out\", would be cut off"));
+  EXPECT_EQ(objection("reg2", process("reg1")), "");
 }
 
 TEST_F(Draining, RefusesWhatAnOutputThatIsCutOffWillNeedAgain) {
