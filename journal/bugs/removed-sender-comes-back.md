@@ -14,3 +14,7 @@ as they did.
 
 **Test.** `NodeSettings.ASourceThatIsAddedAgainHasNoneOfItsOldSettings` and `OtherFile.WhatComesBackHasNeitherItsDrainNorItsSettings` in
 `editions_test`.
+
+**What went wrong on the way.** The cleared setting may reach the node before the edition does, which turns that sender's IS-04 version back. The node
+then registered afresh with an outside registry, and forgot what it had yet to delete, so `editions.EndToEnd.Nmos` failed now and then. It now deletes
+and posts only that resource (`nmos_node.VersionGoesBack`).

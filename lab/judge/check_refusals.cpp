@@ -71,6 +71,7 @@ class Grounds {
         {"link offset", &Grounds::is_too_far},
         {"formats differ", &Grounds::formats_differ},
         {"removed from the plant", &Grounds::plant_changes},
+        {"not taken up the last change", &Grounds::plant_changes},
         {"earlier route", &Grounds::is_repeated},
         {"names no source", &Grounds::changes_nothing},
         {"changes no essence", &Grounds::changes_nothing},

@@ -124,6 +124,8 @@ std::vector<SdpMedia> parse_sdp(std::string_view text) {
   if (text.size() > kMaxSdpBytes) throw SdpError("an SDP may be 64 KiB at most");
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   if (!trim(text).starts_with("v=0")) throw SdpError("an SDP starts with v=0, in UTF-8");
+  if (text.find('\n') == std::string_view::npos && text.find('\r') != std::string_view::npos)
+    throw SdpError("an SDP's lines end in CRLF or LF, and not in CR alone");
   Section session{{.address = {.address = ""}}};
   std::vector<Section> sections;
   int number = 0;

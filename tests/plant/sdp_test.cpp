@@ -104,6 +104,7 @@ TEST(Sdp, RefusalsNameTheCause) {
                                                   {{"v=0", "\xFF\xFEv"}, "starts with v=0, in UTF-8"}};
   for (const auto& [change, cause] : cases)
     EXPECT_THAT(meaning(video_with(change)), testing::HasSubstr(cause));
+  EXPECT_THAT(meaning("v=0\rm=audio 5004 RTP/AVP 97\r"), testing::HasSubstr("CR alone"));
 }
 
 TEST(Sdp, WhatIsWrittenReadsBack) {

@@ -43,8 +43,12 @@ void Registrar::start() {
 void Registrar::on_change(const End& end) {
   changed_.insert(&end);
   if (!registered_) return;
-  // A restore can turn a version back, which a registry takes only from a node that starts again.
-  if (end.version < versions_[&end]) return register_node();
+  // A restore turns a version back, as does a change that is about to remove it. A registry takes that only
+  // as a new resource.
+  if (end.version < versions_[&end]) {
+    versions_.erase(&end);
+    gone_.emplace_back(end.kind, end.id);
+  }
   if (!sending_ && is_attached()) send_next(200);
 }
 

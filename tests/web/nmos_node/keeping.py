@@ -5,7 +5,7 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
-from nmos_plant import NOW, PlantTest, audio_sdp, free_port, request, tone, with_file
+from nmos_plant import NOW, Device, PlantTest, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
 
 DELAY = "/api/v1/sources/cam1/audio-delay"
@@ -90,6 +90,34 @@ class Versions(Keeping):
         before = [self.agreed(*end) for end in ends]
         self.restart("out")
         self.assertEqual([self.agreed(*end) for end in ends], before)
+
+
+class VersionGoesBack(Keeping):
+    registry: Device
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        registry = Device(lambda _, path: (200 if "/health/" in path else 201, "{}"))
+        cls.registry = cls.enterClassContext(registry)
+        cls.registries = [cls.registry.url]
+        super().setUpClass()
+
+    def test_an_outside_registry_loses_only_that_resource(self) -> None:
+        first = self.resource("senders", "small video")
+
+        def story() -> list[str]:
+            return [
+                method if not body else "old" if body["data"]["version"] == first["version"] else "new"
+                for method, path, body in list(self.registry.heard)
+                if first["id"] == (body["data"]["id"] if body else path.split("/")[-1])
+            ]
+
+        backup = self.backup()
+        self.patch(self.sender("small video"), {"master_enable": False, "activation": NOW})
+        wait_until(lambda: "new" in story(), "the change is registered")
+        self.restore(backup)
+        wait_until(lambda: story()[-1] == "old", "it is posted again")
+        self.assertIn("DELETE", story())
 
 
 class Backups(Keeping):
