@@ -16,6 +16,7 @@ constexpr Nanos kSameMoment = 2ms;  // reads this close together share a snapsho
 constexpr Nanos kStall = 500ms;
 
 constexpr Nanos kSnapshotPause = 10s;
+constexpr Nanos kTimeToPart = 1s;  // takes wait meanwhile
 
 // Few enough rows to stay in the cache.
 Plant with_shared_flows(Plant plant) {
@@ -185,17 +186,20 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
 // Not while it catches up, since an old entry may hold an edition that a restart has since done away with.
 // But it cannot catch up without the edition that names a voter of its log.
 void Replica::follow_edition() {
-  if (context.same_plant()) behind_ = false;
+  if (context.same_plant()) behind_ = parting_ = false;
   if (context.same_plant() || !adopt || leaving_) return;
   if (!context.log->serving() && context.log->status().voters.back() < own_plant.processes.size()) return;
   const std::uint64_t stored = context.state.catalog_digest();
-  if (std::exchange(catalog_tried_, stored) == stored && context.steady() < next_try_) return;
+  const bool is_new = std::exchange(catalog_tried_, stored) != stored;
+  if (is_new) parting_until_ = context.steady() + kTimeToPart;
+  if (!is_new && (parting_ ? awaits_leavers() : context.steady() < next_try_)) return;
   next_try_ = context.steady() + timing::kHeartbeatPeriod;
   const auto is_behind = [&] {
     return follows(digests_in(context.state.catalog().edition()), own_plant.edition);
   };
   leaving_ = is_behind() && begin_leaving();
-  if (is_behind() && !leaving_) adopt(context.now, context.state.catalog().edition());
+  parting_ = is_behind() && !leaving_ && awaits_leavers();
+  if (is_behind() && !leaving_ && !parting_) adopt(context.now, context.state.catalog().edition());
   const bool lost = !is_behind() && runs_lost_edition();
   if (lost && !behind_)
     spdlog::error(
@@ -216,16 +220,35 @@ void Replica::follow_service() {
   desk.on_leading();
 }
 
-// The others may need its vote to agree that they no longer do. They then offer it the edition.
-bool Replica::begin_leaving() {
+log::Roster Replica::kept_replicas() const {
   const auto is_kept = [&](ProcessId id) {
     const auto& names = context.state.catalog().processes();
     return id < static_cast<ProcessId>(names.size()) && !names[static_cast<int>(id)].empty();
   };
-  if (is_kept(context.self)) return false;
   log::Roster kept;
   std::ranges::copy_if(own_plant.replicas, std::back_inserter(kept), is_kept);
-  if (kept.empty()) return false;
+  return kept;
+}
+
+// A host that has taken up an edition starts no replica that it removes. So while the log could wait for such
+// a one after a power cut, nobody hears of the edition.
+bool Replica::awaits_leavers() {
+  log::Roster kept = kept_replicas();
+  const auto is_leaver = [&](ProcessId id) {
+    return context.log->has_vote(id) && std::ranges::count(kept, id) == 0;
+  };
+  if (context.steady() >= parting_until_ || kept.size() < 2 ||
+      std::ranges::none_of(own_plant.replicas, is_leaver))
+    return false;
+  if (!parting_) context.log->set_roster(std::move(kept), round_trip());
+  poll_again_ = poll_again_ || !parting_;
+  return true;
+}
+
+// The others may need its vote to agree that they no longer do. They then offer it the edition.
+bool Replica::begin_leaving() {
+  log::Roster kept = kept_replicas();
+  if (kept.empty() || std::ranges::count(kept, context.self) != 0) return false;
   spdlog::info("this replica is removed, and stays until the others no longer need its vote");
   context.log->set_roster(std::move(kept), round_trip());
   desk.close();
@@ -249,7 +272,7 @@ bool Replica::may_lead(ProcessId replica) const {
 }
 
 void Replica::hand_over_if_unfit() {
-  if (!context.log->leading() || leaving_ || context.steady() < next_hand_over_) return;
+  if (!context.log->leading() || leaving_ || parting_ || context.steady() < next_hand_over_) return;
   const auto hand_over = [&](ProcessId to) {
     if (to == context.self || !may_lead(to) || !context.log->transfer(context.now, to)) return false;
     next_hand_over_ = context.steady() + timing::kHeartbeatPeriod;

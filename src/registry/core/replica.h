@@ -59,7 +59,9 @@ class Replica final : public log::Application {
   std::optional<Revision> stored() const;  // see Testimony
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
+  log::Roster kept_replicas() const;  // of this edition's, by the log's
   bool begin_leaving();
+  bool awaits_leavers();
   void on_offer(const std::string& record);
 
   void glean(ProcessId from, const pb::Report& report);
@@ -104,6 +106,8 @@ class Replica final : public log::Application {
   bool behind_ = false;   // the log holds a later edition, which it has failed to take up
   bool leaving_ = false;  // or one that removes it, and it stays only for as long as its vote is needed
   bool dismissed_ = false;
+  bool parting_ = false;  // or one that removes others, whose votes are being ended
+  SteadyTime parting_until_;
   std::uint64_t catalog_tried_ = 0;
   SteadyTime next_try_;
   SteadyTime next_ask_;  // for a later edition

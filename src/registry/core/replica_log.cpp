@@ -44,7 +44,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());
   if (!context.state.closing().empty()) mender_.on_news();
-  if (context.same_plant() || (leaving_ && entry->has_salvo())) desk.on_applied(*entry);
+  if (context.same_plant() || ((leaving_ || parting_) && entry->has_salvo())) desk.on_applied(*entry);
 }
 
 log::SnapshotPieces Replica::snapshot() {

@@ -1,0 +1,41 @@
+// A host that has taken up an edition never starts a replica that it removes, so no vote may rest on that
+// one.
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+TEST(LeavingReplica, NoPowerCutLeavesTheOthersWaitingForIt) {
+  struct Cut : Apply {
+    void TestBody() override {}
+
+    // As soon as any process has been told of the edition.
+    void check(bool leader_leaves) {
+      const ProcessId leaver = leader_leaves ? leader() : follower();
+      std::vector<ProcessId> staying = plant.replicas;
+      std::erase(staying, leaver);
+      const std::string names =
+          fmt::format("{},{},reg4", plant.processes[staying[0]].name, plant.processes[staying[1]].name);
+      const std::string listed = "{" + names + "}";
+      bool told = false;
+      tap = [&](ProcessId, ProcessId, std::string_view bytes) {
+        pb::Control message;
+        told = told || (message.ParseFromString(std::string(bytes)) && message.has_edition());
+        return true;
+      };
+      const Reply answer = order(staying[0], {{"reg{1..3}", listed}, {"reg1,reg2,reg3", names}});
+      for (int step = 0; step < 30'000 && !told; ++step) run(100us);
+      ASSERT_TRUE(told) << *answer;
+      tap = nullptr;
+      for (const ProcessId id : plant.replicas) sim.kill(id, true);
+      for (const ProcessId id : staying) sim.start(id);
+      run(5s);
+      EXPECT_EQ(verdict(await(take(staying[0], "mon1", "cam2"))), "\"accepted\"") << leader_leaves;
+    }
+  };
+  Cut().check(false);
+  Cut().check(true);
+}
+
+}  // namespace
+}  // namespace fabric::test
