@@ -9,7 +9,12 @@ Found by two models that tested the log and the record, and had written none of 
 **Fix.** A look-up of an id that the replica does not know waits until everything that the leader has appended is applied or discarded, and until the
 replica itself holds no sending of that id. On slow disks a 404 therefore takes as long as a commit, or becomes a 504.
 
-**What a 404 does not cover.** A sending that is still within its 2.5 s at another replica, and has had no answer, may yet be taken up.
-Making 404 final for that too would refuse a valid take whenever a look-up overtook it.
+**What a second model found.** It tested that fix, and had written none of it. After a cancel's 504 the look-up said that the take stood, since only a
+missing id was read so thoroughly. `GET /history/ID` was not read so at all. Both are now, for any salvo that a cancel could still change. It also saw,
+by reading, that a follower which is killed leaves what it forwarded alive. So for 2.5 s after a replica has hung up, no other says 404.
 
-**Test.** `registry.FailingDisks.ALookUpDoesNotMissAnEntryThatIsStillBeingWritten`.
+**What a 404 does not cover.** A sending that is still within its 2.5 s at another replica, and has had no answer, may yet be taken up.
+Making 404 final for that too would refuse a valid take whenever a look-up overtook it. Nor does it cover what a node passed on before it
+was killed, if the look-up comes within 2.5 s, since no replica hears a node hang up. The same holds at a replica that has itself just started.
+
+**Tests.** `registry.FailingDisks.ALookUpDoesNotMiss*`, `registry.LateRequests.NoLookUpMisses*` and `editions.Lagging.TheHistoryDoesNotMiss*`.

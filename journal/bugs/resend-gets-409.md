@@ -11,4 +11,7 @@ another order. One id with two different unknown sources was taken for a resend.
 stored for it, so ids outlast the upgrade. Those older records keep their old faults. A resend must now spell its routes as before: `source` and
 the same levels one by one are different contents.
 
+**What a second model found.** It tested that fix, and had written none of it. A save that stated its default got 409, and one whose destination had
+since been removed got 400, because its names were read before its id. A save, drain or undrain with an unknown name now looks its id up first.
+
 **Tests.** `editions.Lagging.AResend*` and `editions.Lagging.AnotherUnknownSourceIsAnotherSalvo`.

@@ -307,12 +307,15 @@ void Desk::answer_stopped() {
   }
 }
 
+void Desk::on_hang_up() { orphans_until_ = context_.steady() + timing::kRequestLife; }
+
 void Desk::on_leading() {
   for (auto& [key, waiting] : waiting_) waiting.next_try = {};
 }
 
-void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated) {
-  begin_confirming({context_.steady() + patience, std::move(done), dated});
+void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated,
+                   std::optional<SalvoKey> sought) {
+  begin_confirming({context_.steady() + patience, std::move(done), dated, sought});
 }
 
 void Desk::begin_confirming(Confirmation confirmation) {
@@ -320,21 +323,31 @@ void Desk::begin_confirming(Confirmation confirmation) {
   ask_quorum(std::move(confirmation));
 }
 
+// Whether an entry that is still being written could put it on record, or cancel it.
+bool Desk::may_change(SalvoKey key) const {
+  const auto record = context_.state.history().record(key);
+  if (!record) return !context_.state.history().knows(key);
+  return record->result.time > context_.time() ||
+         std::ranges::any_of(record->result.routes, is_pending, &RouteResult::state);
+}
+
 void Desk::ask_quorum(Confirmation confirmation) {
   if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
   ++confirming_;
-  const bool missing = confirmation.sought && !context_.state.history().knows(*confirmation.sought);
-  const bool held = missing && waiting_.contains(*confirmation.sought);
-  auto on_read = [this, held, confirmation = std::move(confirmation)](LocalTime, bool current) {
+  const bool thorough = confirmation.sought && may_change(*confirmation.sought);
+  const bool held =
+      thorough && (waiting_.contains(*confirmation.sought) || context_.steady() < orphans_until_);
+  auto on_read = [this, held, thorough, confirmation = std::move(confirmation)](LocalTime, bool current) {
     --confirming_;
-    current = current && (!held || context_.state.history().knows(*confirmation.sought));
+    if (thorough && (held || context_.steady() < orphans_until_))
+      current = current && context_.state.history().knows(*confirmation.sought);
     if (current && context_.in_service() && context_.clock.leap(confirmation.dated) == 0ns)
       return confirmation.done(true);
     next_confirmation_ = context_.steady() + kRetry;
     unconfirmed_.push_back(confirmation);
   };
-  missing ? context_.log->read_thoroughly(context_.now, std::move(on_read))
-          : context_.log->read(context_.now, std::move(on_read));
+  thorough ? context_.log->read_thoroughly(context_.now, std::move(on_read))
+           : context_.log->read(context_.now, std::move(on_read));
 }
 
 }  // namespace fabric::registry

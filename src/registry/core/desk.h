@@ -22,10 +22,13 @@ class Desk {
 
   // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
   // With `dated`, it also waits until no step of the oscillator can be hidden before that reading.
-  void confirm(Nanos patience, std::function<void(bool confirmed)> done, LocalTime dated = {});
+  // With `sought`, it also waits until no sending or cancel of that id which has ended can still act.
+  void confirm(Nanos patience, std::function<void(bool confirmed)> done, LocalTime dated = {},
+               std::optional<SalvoKey> sought = {});
 
   void on_applied(const pb::Entry& entry);
   void on_leading();
+  void on_hang_up();  // of another replica
   void on_stall(Nanos length);
   void close() { closed_ = true; }  // for good: this replica is being removed
   SteadyTime poll();
@@ -52,7 +55,7 @@ class Desk {
     SteadyTime deadline;
     std::function<void(bool)> done;
     LocalTime dated;
-    std::optional<SalvoKey> sought;  // if it is not on record, no sending that has ended may put it there
+    std::optional<SalvoKey> sought;
   };
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
@@ -63,6 +66,7 @@ class Desk {
   void begin_confirming(Confirmation confirmation);
   void ask_quorum(Confirmation confirmation);
   void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
+  bool may_change(SalvoKey key) const;
   bool is_full() const;
   bool is_cut_off() const;
   bool lacks_quorum() const;
@@ -91,6 +95,7 @@ class Desk {
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
   SteadyTime waking_until_;
+  SteadyTime orphans_until_;  // a leader may take up what a replica that has ended had forwarded
   bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;

@@ -57,17 +57,17 @@ void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallb
   replica_->desk.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
 }
 
-void Registry::read_status(LocalTime now, StatusCallback done) {
+void Registry::read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought) {
   replica_->wake(now);
   const Context& context = replica_->context;
   const PlantTime asked = context.knows_time() ? context.time() : PlantTime{};
   const PlantTime earliest = context.knows_time() ? context.earliest_time() : PlantTime{};
-  auto answer = [this, &context, now, asked, earliest, done = std::move(done)](bool confirmed) {
+  auto answer = [this, &context, now, asked, earliest, sought, done = std::move(done)](bool confirmed) {
     if (confirmed && abs(context.clock.plant_time(now) - asked) > kRedated)
-      return read_status(context.now, done);  // it has only now learned the time
+      return read_status(context.now, done, sought);  // it has only now learned the time
     done(replica_->status(confirmed, confirmed ? asked : earliest));
   };
-  replica_->desk.confirm(kStatusPatience, std::move(answer), now);
+  replica_->desk.confirm(kStatusPatience, std::move(answer), now, sought);
 }
 
 const SettingsByKey& Registry::settings(ProcessId node) const {

@@ -51,7 +51,7 @@ class Registry {
   void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.
-  void read_status(LocalTime now, StatusCallback done);
+  void read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought = {});
 
   // A node's settings, as this replica has them.
   const SettingsByKey& settings(ProcessId node) const;

@@ -58,21 +58,23 @@ void show(const Front& front, const Call& call, const web::Reply& reply) {
 
 // A refusal goes through the log too, so that its id is decided once.
 void drain(const Front& front, const Call& call, const web::Reply& reply) {
-  const ProcessId process = process_in(call, front.names->plant());
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
-  judge(front, process, reply,
-        [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
-          SalvoRequest judged = request;
-          std::get<ask::Drain>(judged.intent).judged = {status.revision(), harm.objection};
-          front.submit(std::move(judged), reply);
-        });
+  const Judged submit = [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+    SalvoRequest judged = request;
+    std::get<ask::Drain>(judged.intent).judged = {status.revision(), harm.objection};
+    front.submit(std::move(judged), reply);
+  };
+  front.unless_resent(request, reply,
+                      [&] { judge(front, process_in(call, front.names->plant()), reply, submit); });
 }
 
 void undrain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request =
       read_body(call, *front.names, ask::Undrain{call.arguments.at("name")}, kKeys).request;
-  process_in(call, front.names->plant());
-  front.submit(std::move(request), reply);
+  front.unless_resent(request, reply, [&] {
+    process_in(call, front.names->plant());
+    front.submit(request, reply);
+  });
 }
 
 }  // namespace

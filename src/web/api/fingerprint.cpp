@@ -47,15 +47,17 @@ void append_value(std::string& out, const json::value& value) {
 }  // namespace
 
 std::uint64_t fingerprint_of(const json::object& body, const SalvoRequest& request, std::string_view name) {
-  std::string text = fmt::format("{} {} {}", request.intent.index(),
-                                 request.frame.value_or(FrameNumber{-1}).value, request.require_all);
+  // A save requires all by default, and a fire whatever was saved.
+  const Verb verb = verb_of(request.intent);
+  const json::value* require = body.if_contains("require");
+  const bool all = request.require_all || (verb == Verb::save && (require == nullptr || require->is_null()));
+  std::string text =
+      fmt::format("{} {} {}", request.intent.index(), request.frame.value_or(FrameNumber{-1}).value, all);
   append_text(text, name);
-  // What is saved has a default of its own.
-  const bool plain = verb_of(request.intent) != Verb::fire && verb_of(request.intent) != Verb::save;
   for (const Member* member : in_order(body)) {
     const std::string_view key = member->key();
     if (member->value().is_null() || member->value() == false || key == "frame" ||
-        (plain && key == "require"))
+        (verb != Verb::fire && key == "require"))
       continue;
     append_text(text, key);
     append_value(text, member->value());

@@ -19,15 +19,15 @@ std::shared_ptr<const StatusSnapshot> overtaken(const Plant& plant, const Status
 
 }  // namespace
 
-void Front::with_status(StatusCallback use) const {
+void Front::with_status(StatusCallback use, std::optional<SalvoKey> sought) const {
   StatusCallback checked = [names = names,
                             use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
     use(status->plant().edition.number() == names->plant().edition.number()
             ? std::move(status)
             : overtaken(names->plant(), *status));
   };
-  io.post([&registry = registry, checked = std::move(checked)](LocalTime now) {
-    registry.read_status(now, checked);
+  io.post([&registry = registry, checked = std::move(checked), sought](LocalTime now) {
+    registry.read_status(now, checked, sought);
   });
 }
 
@@ -42,9 +42,26 @@ void Front::add(Router& router, Endpoint endpoint, Act act) const {
              });
 }
 
-void Front::show(StatusView view, web::Reply reply) const {
-  with_status([names = names, view = std::move(view), reply = std::move(reply)](auto status) {
-    reply([names, view, status = std::move(status)] { return view(*status); });
+void Front::show(StatusView view, web::Reply reply, std::optional<SalvoKey> sought) const {
+  with_status(
+      [names = names, view = std::move(view), reply = std::move(reply)](auto status) {
+        reply([names, view, status = std::move(status)] { return view(*status); });
+      },
+      sought);
+}
+
+void Front::unless_resent(const SalvoRequest& request, const web::Reply& reply,
+                          const std::function<void()>& act) const try {
+  act();
+} catch (const NotInPlant& error) {
+  const SalvoCallback on_found = [front = *this, request, reply,
+                                  error](const std::shared_ptr<const SalvoResult>& found) {
+    if (found->outcome == Outcome::not_found) return front.show(std::bind_front(not_in_plant, error), reply);
+    if (found->outcome != Outcome::unknown) return front.submit(request, reply);
+    reply(web::Ready{write_salvo(*found, SalvoVerb::submit, *front.names)});
+  };
+  io.post([&registry = registry, id = request.id, on_found](LocalTime now) {
+    registry.lookup(now, id, on_found);
   });
 }
 

@@ -20,12 +20,16 @@ struct Front {
   Background::Post in_background;
   SenderOnAir sender_on_air = nullptr;
 
-  // `use` runs on the machine's thread.
-  void with_status(StatusCallback use) const;
+  // `use` runs on the machine's thread. With `sought`, it is confirmed only as a look-up of that id would be.
+  void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;
 
-  void show(StatusView view, web::Reply reply) const;
+  void show(StatusView view, web::Reply reply, std::optional<SalvoKey> sought = {}) const;
   using WriteResult = web::Response (*)(const SalvoResult&, const Names&);
   void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;
+
+  // Calls `act`. A name that the plant has lost is no fault of a resend, which then gets its first answer.
+  void unless_resent(const SalvoRequest& request, const web::Reply& reply,
+                     const std::function<void()>& act) const;
 
   // Adds an endpoint whose action is given this front.
   using Act = std::function<void(const Front&, const Call&, const web::Reply&)>;

@@ -68,13 +68,15 @@ web::Response write_one(const Names& names, SalvoKey key, const StatusSnapshot& 
           .close('}');
     return finish(json.close(']').close('}'), status);
   }
-  return status.confirmed() ? http::error_response(404, "no recent salvo has this id")
-                            : http::error_response(503, "this replica has no quorum");
+  return status.confirmed()
+             ? http::error_response(404, "no recent salvo has this id")
+             : http::error_response(
+                   503, "this replica has no quorum, or a request with this id may still be under way");
 }
 
 void show_one(const Front& front, const Call& call, const web::Reply& reply) {
-  front.show(std::bind_front(write_one, std::cref(*front.names), digest(checked_id(call.arguments.at("id")))),
-             reply);
+  const SalvoKey key = digest(checked_id(call.arguments.at("id")));
+  front.show(std::bind_front(write_one, std::cref(*front.names), key), reply, key);
 }
 
 void undo(const Front& front, const Call& call, const web::Reply& reply) {

@@ -73,10 +73,12 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
     asked.description = Field(text, "description").name();
   const boost::json::value current = body.members["current"];
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
-  if (!current.is_null())
-    return save_current(front, std::move(request), chosen_destinations(current, *front.names), reply);
-  keep_given_routes(body.members["routes"], request);
-  front.submit(std::move(request), reply);
+  front.unless_resent(request, reply, [&] {
+    if (!current.is_null())
+      return save_current(front, request, chosen_destinations(current, *front.names), reply);
+    keep_given_routes(body.members["routes"], request);
+    front.submit(request, reply);
+  });
 }
 
 void erase(const Front& front, const Call& call, const web::Reply& reply) {

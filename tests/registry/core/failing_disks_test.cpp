@@ -30,6 +30,33 @@ TEST_F(FailingDisks, ALookUpDoesNotMissAnEntryThatIsStillBeingWritten) {
   EXPECT_EQ(lookup("never sent")->outcome, Outcome::not_found);
 }
 
+TEST_F(FailingDisks, ALookUpDoesNotMissACancelThatIsStillBeingWritten) {
+  SalvoRequest take = by("ada", {route("mon1", "cam2")});
+  take.frame = frame_in(1h);
+  submit(take);
+  slow_disks(plant.replicas, 900ms);
+  const ProcessId via = follower();
+  const SalvoRequest other = lock("ada", "mon3");
+  on(via, [=, this](LocalTime now) { registry(via).submit(now, other, [](const Answer&) {}); });
+  run(20ms);
+  on(via, [=, this](LocalTime now) { registry(via).cancel(now, take.id, "ada", [](const Answer&) {}); });
+  run(20ms);
+  const Answer found = lookup(take.id);
+  EXPECT_TRUE(found->outcome == Outcome::unknown || is_called_off(found->routes.at(0).state));
+}
+
+// One node is paused over the frame, and the entry that would withdraw its take is then held up.
+TEST_F(FailingDisks, ACancelIsNotRefusedWhileOneOfItsTakesIsUndecided) {
+  SalvoRequest take = by("ada", {route("mon1", "cam2"), route("far1", "cam2")});
+  take.frame = frame_in(1s);
+  ASSERT_EQ(submit(take)->outcome, Outcome::accepted);
+  run(900ms);
+  sim.set_paused(process("out2"), true);
+  run(400ms);
+  sim.at(sim.now() + 100ms, [this] { slow_disks(plant.replicas, 3s); });
+  EXPECT_EQ(cancel(take.id)->outcome, Outcome::unknown);
+}
+
 TEST_F(FailingDisks, AFollowerWhoseDiskHangsGivesNoLease) {
   const ProcessId hung = follower();
   slow_disks({hung}, 1h);

@@ -19,6 +19,28 @@ TEST_F(LateRequests, NotAfterWaitingForAReplicaToLearnTheTime) {
   EXPECT_EQ(lookup(request.id)->outcome, Outcome::not_found);
 }
 
+TEST_F(LateRequests, NoLookUpMissesWhatAFollowerForwardedBeforeItDied) {
+  const ProcessId dying = follower();
+  const ProcessId survivor = leader();
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    pb::Control message;
+    if (!message.ParseFromString(std::string(bytes)) || !message.has_request()) return true;
+    sim.at(sim.now() + 500ms, [=, this, late = std::string(bytes)] { deliver(from, to, late); });
+    return false;
+  };
+  const SalvoRequest request = by("ada", {route("mon1", "cam2")});
+  on(dying, [=, this](LocalTime now) { registry(dying).submit(now, request, [](const Answer&) {}); });
+  run(20ms);
+  sim.kill(dying, false);
+  run(20ms);
+  const auto look_up = [&](const std::string& id) {
+    return ask<SalvoResult>(
+        survivor, [=, this](LocalTime now, auto done) { registry(survivor).lookup(now, id, done); });
+  };
+  EXPECT_EQ(look_up(request.id)->outcome, Outcome::accepted);
+  EXPECT_EQ(look_up("never sent")->outcome, Outcome::not_found);
+}
+
 TEST_F(LateRequests, TheTimeThatItWaitedAtItsHostCounts) {
   for (const ProcessId via : {leader(), follower(), process("out1")}) {
     SalvoRequest request = by("ada", {route("mon1", "cam2")});

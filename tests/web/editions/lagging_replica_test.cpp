@@ -93,6 +93,30 @@ TEST_F(Lagging, AResendIsKnownWhateverThePlantHasBecome) {
   EXPECT_TRUE(post(follower(), kSalvos, salvo).as_object().contains("resent"));
 }
 
+TEST_F(Lagging, AResendOfASaveIsKnownWithItsDefaultStatedOrItsDestinationRemoved) {
+  json::object body =
+      json::parse(R"({"id": "s", "routes": [{"destination": "mon1", "source": "cam2"}]})").as_object();
+  const auto put = [&] { return await(send(follower(), "PUT", "/api/v1/saved/wall", body)).as_object(); };
+  ASSERT_EQ(verdict(put()), "\"accepted\"");
+  body["require"] = "all";
+  EXPECT_TRUE(put().contains("resent"));
+  await(send(follower(), "POST", kSalvos,
+             json::parse(R"({"id": "off", "routes": [{"destination": "mon1", "source": null}]})")));
+  run(1s);
+  ASSERT_EQ(apply({kFewerMonitors}), "\"accepted\"");
+  EXPECT_TRUE(put().contains("resent"));
+  body["id"] = "another";
+  EXPECT_THAT(verdict(put()), testing::HasSubstr("unknown destination"));
+}
+
+TEST_F(Lagging, TheHistoryDoesNotMissAnEntryThatIsStillBeingWritten) {
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 900ms});
+  take(follower(), "mon1", "cam2");
+  run(20ms);
+  EXPECT_THAT(verdict(get("/api/v1/history/1")),
+              testing::AnyOf(testing::HasSubstr("under way"), "\"accepted\""));
+}
+
 TEST_F(Lagging, AResendIsKnownWhateverTheOrderOfItsKeys) {
   post(follower(), "/api/v1/locks", R"({"id": "l", "destinations": ["mon1"], "reason": "x"})");
   EXPECT_TRUE(post(leader(), "/api/v1/locks",
