@@ -932,6 +932,9 @@ components:
         site: {type: string}
         wanted: {$ref: "#/components/schemas/Levels"}
         active: {$ref: "#/components/schemas/Levels"}
+        put_back:
+          $ref: "#/components/schemas/Levels"
+          description: Of a third-party receiver, the route that gives it what it has now, if there is one
         status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
         alignment: {enum: [none, proven, assumed]}
         protection: {enum: [none, single, both]}

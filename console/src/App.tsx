@@ -59,11 +59,11 @@ function Help({ close }: { close: () => void }): React.JSX.Element {
 }
 
 export function App(): React.JSX.Element {
-  const { plant, rows, network, notices, replicas, catalog } = useSession();
+  const { plant, rows, thirdParties, network, notices, replicas, catalog } = useSession();
   const [helping, setHelping] = useState(false);
   const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
-  const ofOutputs = useMemo(() => outputAlarms(plant, rows), [plant, rows]);
+  const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
   const alarms = [...ofOutputs, ...networkAlarms(plant, network)].sort((a, b) =>
     a.severity.localeCompare(b.severity),
   );

@@ -1,14 +1,14 @@
 // What needs an operator's attention now. Like troubles are counted together, so one cause is one line.
 import type { Network } from "./network";
 import { at, linkName, type Destination, type Plant } from "./plant";
-import type { Row } from "./status";
+import type { Row, ThirdParty } from "./status";
 import { count } from "./words";
 
 export interface Alarm {
   severity: "fault" | "warning";
   title: string;
   subjects: string[];
-  acknowledgeable?: boolean; // its subjects are destinations whose last take failed
+  acknowledgeable?: boolean; // its subjects are destinations whose alarm stays until it is acknowledged
 }
 
 export function lostProtection(destination: Destination, row: Row): boolean {
@@ -31,7 +31,7 @@ class Alarms {
   }
 }
 
-export function outputAlarms(plant: Plant, rows: readonly Row[]): Alarm[] {
+export function outputAlarms(plant: Plant, rows: readonly Row[], others: readonly ThirdParty[]): Alarm[] {
   const alarms = new Alarms();
   rows.forEach((row, id) => {
     const destination = at(plant.destinations, id);
@@ -51,6 +51,10 @@ export function outputAlarms(plant: Plant, rows: readonly Row[]): Alarm[] {
         destination.name,
       );
   });
+  for (const { name, alarm, failed } of others) {
+    if (failed) alarms.raise("fault", `Take failed: ${alarm}`, name, true);
+    else if (alarm) alarms.raise("warning", `Receiver gone: ${alarm}`, name, true);
+  }
   return alarms.all;
 }
 

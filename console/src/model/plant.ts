@@ -88,7 +88,11 @@ export function complete(plant: Plant): Plant {
   return plant;
 }
 
-export function search<T extends Endpoint>(list: readonly T[], query: string, site = ""): T[] {
+export function search<T extends Pick<Endpoint, "site" | "words">>(
+  list: readonly T[],
+  query: string,
+  site = "",
+): T[] {
   const terms = searchable(query).split(/\s+/);
   return list.filter(
     (each) => (!site || each.site === site) && terms.every((term) => each.words.includes(term)),

@@ -11,7 +11,7 @@ import type { Records } from "./records";
 import type { Replicas } from "./replicas";
 import { complaint, dueIn, warnings, type Change, type Summary, type Verdict } from "./salvos";
 import type { Shelf } from "./shelf";
-import type { Row } from "./status";
+import type { Row, ThirdParty } from "./status";
 import { frameStart, sleep, steady } from "./time";
 
 export const MOST_MONITORS = 16;
@@ -19,6 +19,7 @@ const TICK_MS = 100;
 const REDRAW_MS = 450;
 const OVERDUE_MS = 2500; // by then a cut has been reported, and the list of waiting salvos read again
 const NO_ROWS: Row[] = [];
+const NO_THIRD_PARTIES: ThirdParty[] = [];
 const NOT_SENT: Verdict = {
   id: "",
   outcome: "rejected",
@@ -63,6 +64,10 @@ export class Session {
   /** Empty until the first snapshot. */
   get rows(): Row[] {
     return this.feed.snapshot?.rows ?? NO_ROWS;
+  }
+
+  get thirdParties(): ThirdParty[] {
+    return this.feed.snapshot?.reply.third_parties ?? NO_THIRD_PARTIES;
   }
 
   get mayTake(): boolean {

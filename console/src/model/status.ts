@@ -29,6 +29,15 @@ export interface Row {
   active: number[];
 }
 
+/** A registered receiver, of which nothing is known but what its device says. */
+export interface ThirdParty {
+  name: string;
+  wanted: string;
+  active: string;
+  alarm: string;
+  failed: boolean; // the alarm is for its last take, and not only for its absence
+}
+
 export interface StateReply {
   catalog: string;
   replica: number;
@@ -40,6 +49,7 @@ export interface StateReply {
   sources: number[];
   destinations: [number, number, number, number, number, number[], number[]?][];
   lost_frames?: Partial<Record<number, number>>; // by destination
+  third_parties: ThirdParty[];
   texts: string[];
 }
 

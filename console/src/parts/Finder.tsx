@@ -5,6 +5,7 @@ import { searchable } from "../model/words";
 
 export interface Finder<Item> {
   found: Item[];
+  finds: (name: string) => boolean; // for what is not among the items, and has no site
   tileWidth: number; // that fits the longest name
   controls: React.JSX.Element;
   input: RefObject<HTMLInputElement>;
@@ -73,5 +74,13 @@ export function useFinder<Item extends Endpoint>(
       </select>
     </>
   );
-  return { found, tileWidth: Math.max(140, Math.min(300, 48 + longest * 9)), controls, input, setQuery };
+  const finds = (name: string) => search([{ words: searchable(name), site: "" }], query, site).length > 0;
+  return {
+    found,
+    finds,
+    tileWidth: Math.max(140, Math.min(300, 48 + longest * 9)),
+    controls,
+    input,
+    setQuery,
+  };
 }

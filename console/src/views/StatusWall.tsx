@@ -4,7 +4,7 @@ import { lostFrames, lostProtection, type Alarm } from "../model/alarms";
 import { routeText, type Destination } from "../model/plant";
 import { apiPath } from "../model/salvos";
 import type { Session } from "../model/session";
-import { STATUSES, type Row } from "../model/status";
+import { STATUSES, type Row, type ThirdParty } from "../model/status";
 import { listed } from "../model/words";
 import { useFinder } from "../parts/Finder";
 import { useSettled } from "../parts/gestures";
@@ -69,6 +69,23 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
   );
 }
 
+function ThirdPartyRow({ name, wanted, active, alarm }: ThirdParty): React.JSX.Element {
+  const { records } = useSession();
+  return (
+    <div className="columns states" data-name={name}>
+      <span title={name}>
+        <b>{name}</b> <Padlock lock={records.lock(name)} />
+      </span>
+      <span title={wanted}>{wanted || "—"}</span>
+      <span title={active}>{active || "—"}</span>
+      <Badge status="unverified" />
+      <span>—</span>
+      <span>—</span>
+      <span title={alarm}>{alarm}</span>
+    </div>
+  );
+}
+
 function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
   const [selected] = useSession().preset.selected;
   return (
@@ -107,6 +124,9 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
     () => finder.found.filter((each) => !troubleOnly || troubled(each, rows[each.id])),
     [finder.found, troubleOnly, rows],
   );
+  const others = session.thirdParties.filter(
+    ({ name, alarm }) => finder.finds(name) && (!troubleOnly || alarm),
+  );
   const failed = [...preset.selected].flatMap(({ id, name }) => (rows[id]?.alarm ? name : []));
   useKeys({ d: () => finder.input.current?.focus(), k: () => acknowledge(session, failed) });
   return (
@@ -127,12 +147,14 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         <Headings columns="states" names={HEADINGS} />
         <Grid
           label="Status"
-          items={shown}
+          items={[...shown, ...others]}
           height={28}
           empty="No destination matches."
-          selected={(each) => preset.selected.has(each)}
-          pick={(each) => preset.select([each])}
-          draw={(each) => <StatusRow destination={each} row={rows[each.id]} />}
+          selected={(each) => "id" in each && preset.selected.has(each)}
+          pick={(each) => preset.select("id" in each ? [each] : [])}
+          draw={(each) =>
+            "id" in each ? <StatusRow destination={each} row={rows[each.id]} /> : <ThirdPartyRow {...each} />
+          }
         />
       </section>
       <Alarms alarms={alarms} />

@@ -16,11 +16,16 @@ using registry::kEstranged;
 json::object as_salvo(const json::array& destinations) {
   json::array routes;
   for (const json::value& destination : destinations) {
-    json::object route{{"destination", destination.at("name")}};
-    // A third-party receiver that another controller has connected is not to be disconnected.
     const bool foreign = destination.at("status") == "unverified";
-    for (const auto& [level, source] : destination.at("wanted").as_object())
-      route[level] = foreign && source.is_null() ? destination.at("active").at(level) : source;
+    const json::value* levels = destination.as_object().if_contains(foreign ? "put_back" : "wanted");
+    if (levels == nullptr) {
+      std::cerr << printable(fmt::format("{} is left out: no route could give it what it has now",
+                                         text_of(destination, "name")))
+                << '\n';
+      continue;
+    }
+    json::object route{{"destination", destination.at("name")}};
+    for (const auto& [level, source] : levels->as_object()) route[level] = source;
     routes.emplace_back(std::move(route));
   }
   return {{"routes", std::move(routes)}};
@@ -41,10 +46,12 @@ struct Export {
       if (text_of(destination, "reason") == kEstranged)
         throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), kEstranged));
     }
+    const json::object salvo = as_salvo(body.as_array());
+    if (salvo.at("routes").as_array().empty()) throw Failure(Exit::error, "no route is left to export");
     if (client.json) {
-      print_json(as_salvo(body.as_array()));
+      print_json(salvo);
     } else {
-      print_file(sheet::write_sheet(as_salvo(body.as_array()).at("routes").as_array()));
+      print_file(sheet::write_sheet(salvo.at("routes").as_array()));
     }
     return all_printed();
   }

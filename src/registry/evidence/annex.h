@@ -37,6 +37,9 @@ class Annex {
   // Returns why the receiver `route.name` is to be left alone, or else fills in the route.
   virtual std::string undo(SalvoKey salvo, RouteRequest& route) const = 0;
 
+  // Whether one of its receivers plays that spare input, or has a take waiting for it.
+  virtual bool borrows(FlowId spare) const = 0;
+
   // For a new epoch that starts from `state`: its pieces for the takes that still wait.
   virtual std::vector<std::string> salvage(const State& state) const = 0;
 

@@ -61,7 +61,7 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
     case TakeState::failed:
       return Progress::failed;
     case TakeState::relayed:
-      return Progress::relayed;
+      return salvo.result.time > contents_.time ? Progress::waiting : Progress::relayed;
     case TakeState::kept:
       return Progress::done;
     case TakeState::reverted:

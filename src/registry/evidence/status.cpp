@@ -7,6 +7,7 @@
 #include "clock/stamp.h"
 #include "control/timing.h"
 #include "control/version.h"
+#include "plant/text.h"
 
 namespace fabric {
 namespace {
@@ -191,6 +192,16 @@ ProcessStatus StatusSnapshot::process(ProcessId process) const {
       plant_.processes[process].role == Role::registry && (status.leader || !others_have_stored_drains());
   status.drain = status.alive && (carries || needed) ? Drain::draining : Drain::drained;
   return status;
+}
+
+const ThirdParty* find_third_party(std::span<const ThirdParty> rows, const std::string& name) {
+  const auto exact =
+      std::ranges::find_if(rows, [&](const ThirdParty& row) { return row.name == name || row.id == name; });
+  if (exact != rows.end()) return &*exact;
+  const auto alike = [folded = fold_name(name)](const ThirdParty& row) {
+    return fold_name(row.name) == folded;
+  };
+  return std::ranges::count_if(rows, alike) == 1 ? &*std::ranges::find_if(rows, alike) : nullptr;
 }
 
 std::vector<ThirdParty> StatusSnapshot::third_parties() const {

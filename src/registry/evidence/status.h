@@ -63,10 +63,15 @@ struct ThirdParty {
   std::string level;
   std::string wanted;
   std::string active;
+  std::optional<std::string> put_back;  // the source that gives it what it has now, if a route can
   std::string alarm;
+  bool failed = false;          // the alarm is for its last take, and not only for its absence
   std::vector<FlowId> awaited;  // by its takes that have yet to cut; kNoFlow if not the plant's
   const pb::Lock* lock = nullptr;
 };
+
+// By id or name, or else the only one whose name differs in case or accents. Null if there is none.
+const ThirdParty* find_third_party(std::span<const ThirdParty> rows, const std::string& name);
 
 inline constexpr std::string_view kUnverifiable =
     "a third-party receiver: the fabric cannot verify what it plays, or when it cuts";

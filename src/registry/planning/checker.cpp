@@ -169,6 +169,7 @@ bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route
   }
   add_warning(result.reason, warning);
   add_warning(result.reason, kUnverifiable);
+  if (is_flow(relay->flow) && plant_.flows[relay->flow].spare) under_way_.borrow(relay->flow, plan);
   plan.orders.push_back(std::move(relay->order));
   plan.relayable = std::max(plan.relayable, relay->earliest);
   return true;
@@ -240,7 +241,7 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
   for (FlowId flow : request.routes[route].flows) {
     if (!is_flow(flow) || !plant_.flows[flow].spare) continue;
     if (std::ranges::count(request.settings, input_key(plant_, flow), &SettingChange::key) == 0) continue;
-    if (under_way_.borrows(flow) || lent_spares(plant_, context_.state).contains(flow))
+    if (under_way_.borrows(flow) || is_lent(context_, flow))
       return fmt::format("a destination on another node has just taken {}; ask again",
                          describe_flow(plant_, flow));
   }

@@ -24,25 +24,7 @@ bool is_released(const Plant& plant, const State& state, const Source& source) {
   });
 }
 
-}  // namespace
-
-std::string check_adoptions(const Plant& plant, const State& state, const SalvoRequest& request) {
-  if (request.settings.empty() || !request.routes.empty()) return {};
-  for (SourceId id = 0; id < plant.sources.size(); ++id) {
-    const Source& source = plant.sources[id];
-    const auto binds = [&](const SettingChange& change) {
-      return !change.value.empty() && std::ranges::any_of(source.flows, [&](FlowId flow) {
-        return change.key == input_key(plant, flow);
-      });
-    };
-    if (source.sender == kAnySender && is_released(plant, state, source) &&
-        std::ranges::any_of(request.settings, binds) && is_routed(plant, state, id))
-      return "\"" + source.name + "\" was released, and takes no other sender while it is routed";
-  }
-  return {};
-}
-
-std::set<FlowId> lent_spares(const Plant& plant, const State& state) {
+std::set<FlowId> lent_to_nodes(const Plant& plant, const State& state) {
   std::set<FlowId> lent;
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     const auto note = [&](const Flows& flows) {
@@ -56,17 +38,47 @@ std::set<FlowId> lent_spares(const Plant& plant, const State& state) {
   return lent;
 }
 
-void Loans::tell(const Plant& plant, const State& state, Era era, ProcessId node, pb::Grant& grant) {
-  const auto& flows = plant.flows;
+bool has_third_party(const Context& context, FlowId spare) {
+  return context.annex != nullptr && context.annex->borrows(spare);
+}
+
+}  // namespace
+
+std::string check_adoptions(const Context& context, const SalvoRequest& request) {
+  const Plant& plant = context.plant;
+  const State& state = context.state;
+  if (request.settings.empty() || !request.routes.empty()) return {};
+  for (SourceId id = 0; id < plant.sources.size(); ++id) {
+    const Source& source = plant.sources[id];
+    const auto binds = [&](const SettingChange& change) {
+      return !change.value.empty() && std::ranges::any_of(source.flows, [&](FlowId flow) {
+        return change.key == input_key(plant, flow);
+      });
+    };
+    if (source.sender == kAnySender && is_released(plant, state, source) &&
+        std::ranges::any_of(request.settings, binds) &&
+        (is_routed(plant, state, id) ||
+         std::ranges::any_of(source.flows, std::bind_front(has_third_party, std::cref(context)))))
+      return "\"" + source.name + "\" was released, and takes no other sender while it is routed";
+  }
+  return {};
+}
+
+bool is_lent(const Context& context, FlowId spare) {
+  return has_third_party(context, spare) || lent_to_nodes(context.plant, context.state).contains(spare);
+}
+
+void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
+  const auto& flows = context.plant.flows;
   for (; looked_at_ < flows.size(); ++looked_at_) {
     if (flows[looked_at_].spare) spares_.emplace(flows[looked_at_].node, looked_at_);
   }
   for (auto [spare, end] = spares_.equal_range(node); spare != end; ++spare) {
     const FlowId flow = spare->second;
     if (flows[flow].removed) continue;
-    const std::pair now(era, state.revision());
-    if (std::exchange(as_of_, now) != now) lent_ = lent_spares(plant, state);
-    if (lent_.contains(flow)) grant.add_lent(flow);
+    const std::pair now(context.era(), context.state.revision());
+    if (std::exchange(as_of_, now) != now) lent_ = lent_to_nodes(context.plant, context.state);
+    if (lent_.contains(flow) || has_third_party(context, flow)) grant.add_lent(flow);
   }
 }
 

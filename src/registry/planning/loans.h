@@ -1,7 +1,8 @@
-// A spare input is lent while a destination on another node is routed to it. Its own node cannot see that.
+// A spare input is lent while a destination on another node, or a third party, is routed to it. Its own node
+// cannot see that.
 #pragma once
 
-#include "registry/state/state.h"
+#include "registry/planning/context.h"
 
 namespace fabric::registry {
 
@@ -11,15 +12,15 @@ inline bool is_loan(const Plant& plant, DestinationId destination, FlowId flow) 
 }
 
 // Now, or by a take that waits. The state's ids must be the plant's.
-std::set<FlowId> lent_spares(const Plant& plant, const State& state);
+bool is_lent(const Context& context, FlowId spare);
 
 // Why the request may not give a stream to a "*" source that was released and is still routed, or nothing.
-std::string check_adoptions(const Plant& plant, const State& state, const SalvoRequest& request);
+std::string check_adoptions(const Context& context, const SalvoRequest& request);
 
 class Loans {
  public:
   // The state's ids must be the plant's.
-  void tell(const Plant& plant, const State& state, Era era, ProcessId node, pb::Grant& grant);
+  void tell(const Context& context, ProcessId node, pb::Grant& grant);
 
  private:
   std::multimap<ProcessId, FlowId> spares_;  // by node

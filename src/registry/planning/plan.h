@@ -35,6 +35,7 @@ struct Plan {
   bool undecided = false;  // it must be tried again: a lock or backfill is under way, or a node may be silent
 
   std::vector<std::string> orders;               // one for each relayed route
+  std::vector<FlowId> borrowed;                  // the spare inputs that those take
   std::set<std::string> receivers;               // that its routes have named so far
   PlantTime relayable;                           // the earliest that their devices can be told
   std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock

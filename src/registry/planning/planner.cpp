@@ -79,7 +79,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const PlantTime now = context_.time();
   if (!request.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
-  } else if (const auto cause = check_adoptions(plant_, context_.state, request); !cause.empty()) {
+  } else if (const auto cause = check_adoptions(context_, request); !cause.empty()) {
     reject_all(request, plan, Refusal::invalid, cause);
   } else if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
@@ -127,6 +127,7 @@ void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusa
                          const std::string& reason) {
   under_way_.release(request, plan);
   plan.orders.clear();
+  plan.borrowed.clear();
   plan.overridden.clear();
   plan.result.outcome = Outcome::rejected;
   plan.result.refusal = refusal;

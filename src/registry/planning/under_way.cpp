@@ -13,7 +13,13 @@ void UnderWay::hold(const RouteRequest& route) {
   }
 }
 
+void UnderWay::borrow(FlowId spare, Plan& plan) {
+  loans_.insert(spare);
+  plan.borrowed.push_back(spare);
+}
+
 void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
+  for (const FlowId spare : plan.borrowed) loans_.erase(loans_.find(spare));
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     assert(is_changing(request.routes[i].destination));

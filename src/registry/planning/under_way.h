@@ -16,6 +16,7 @@ class UnderWay {
 
   // An accepted route holds its capacity, and any spare input, until its plan is released.
   void hold(const RouteRequest& route);
+  void borrow(FlowId spare, Plan& plan);  // for a third party
   void release(const SalvoRequest& request, const Plan& plan);
   std::uint32_t takes(DestinationId destination) const { return takes_[destination]; }
   bool is_changing(DestinationId destination) const { return takes(destination) > 0; }

@@ -57,6 +57,15 @@ bool sets_level(const State& state, const Record& salvo, const RouteResult& cut,
   return cut.levels.empty() || std::ranges::count(cut.levels, level, &LevelChange::level) != 0;
 }
 
+std::string check_streams(const Context& context, const Record& undone, const Route& flows) {
+  for (const FlowId flow : flows) {
+    if (has_new_stream(context, flow, undone.entry, undone.result.time))
+      return fmt::format("skipped: {} has been given another stream since",
+                         describe_flow(context.plant, flow));
+  }
+  return {};
+}
+
 // Returns why the destination is to be left alone, or else fills in the route.
 std::string undo_route(const Context& context, const Record& undone, const RouteResult& cut,
                        RouteRequest& route) {
@@ -84,12 +93,16 @@ std::string undo_route(const Context& context, const Record& undone, const Route
     if (same ? sets_level(context.state, undone, cut, level) : last.before[level] != last.after[level])
       route.flows[level] = last.before[level];
   }
-  for (const FlowId flow : route.flows) {
-    if (has_new_stream(context, flow, undone.entry, undone.result.time))
-      return fmt::format("skipped: {} has been given another stream since",
-                         describe_flow(context.plant, flow));
-  }
-  return {};
+  return check_streams(context, undone, route.flows);
+}
+
+std::string undo_relayed(const Context& context, const Record& undone, RouteRequest& route) {
+  if (context.annex == nullptr) return "skipped: it is a third party's";
+  if (std::string cause = context.annex->undo(undone.key, route); !cause.empty()) return cause;
+  std::string cause =
+      check_streams(context, undone, {context.annex->check(route, false).value_or(Relay{}).flow});
+  if (!cause.empty()) route.asked.clear();
+  return cause;
 }
 
 bool can_undo(const RouteResult& route) {
@@ -113,8 +126,7 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
     RouteRequest& route = request.routes.emplace_back();
     if (cut.state == TakeState::relayed) {
       route.name = cut.name;
-      route.refusal = context.annex != nullptr ? context.annex->undo(record->key, route)
-                                               : "skipped: it is a third party's";
+      route.refusal = undo_relayed(context, *record, route);
       continue;
     }
     route.destination = cut.destination;

@@ -21,9 +21,12 @@ class AsRunLog {
   }
 
   web::Response operator()(const StatusSnapshot& status) const {
-    std::vector<Listed> takes = choose(status.contents().records);
+    const auto guests =
+        name_ && destination_ == kNoDestination ? status.third_parties() : std::vector<ThirdParty>();
+    std::vector<Listed> takes = choose(status.contents().records, guests);
     // A name that the plant lacks may be a removed destination's, or a third party's.
-    if (name_ && destination_ == kNoDestination && takes.empty() && !is_third_party(status))
+    if (name_ && destination_ == kNoDestination && takes.empty() &&
+        find_third_party(guests, *name_) == nullptr)
       return not_in_plant(NotInPlant(names_->destinations().unknown(*name_, true), 404), status);
     const auto last = takes.begin() + static_cast<std::ptrdiff_t>(std::min(limit_, takes.size()));
     std::partial_sort(takes.begin(), last, takes.end(), [](const Listed& a, const Listed& b) {
@@ -44,11 +47,6 @@ class AsRunLog {
     const RouteResult* route;
   };
 
-  bool is_third_party(const StatusSnapshot& status) const {
-    return std::ranges::any_of(status.third_parties(),
-                               [&](const ThirdParty& row) { return row.name == *name_ || row.id == *name_; });
-  }
-
   PlantTime output_time(const SalvoResult& salvo, const RouteResult& route, FrameNumber frame) const {
     if (route.aired_at != PlantTime{}) return route.aired_at;
     return route.destination == kNoDestination
@@ -56,16 +54,24 @@ class AsRunLog {
                : due_at(names_->plant().destinations[route.destination], frame);
   }
 
-  std::vector<Listed> choose(const registry::History::Records& records) const {
+  std::vector<Listed> choose(const registry::History::Records& records,
+                             std::span<const ThirdParty> guests) const {
+    const ThirdParty* guest = name_ ? find_third_party(guests, *name_) : nullptr;
+    std::unordered_map<std::string_view, bool> means_guest;  // by the names that routes have given
+    const auto is_chosen = [&](const RouteResult& route) {
+      if (!name_ || route.name == *name_) return true;
+      if (route.destination != kNoDestination) return route.destination == destination_;
+      const auto [known, fresh] = means_guest.try_emplace(route.name);
+      if (fresh) known->second = guest != nullptr && find_third_party(guests, route.name) == guest;
+      return known->second;
+    };
     std::vector<Listed> takes;
     for (std::size_t at = records.first(); at < records.end(); ++at) {
       const SalvoResult& salvo = records[at]->result;
       if (is_edit(salvo.verb) || (user_ && user_of(salvo.who) != *user_)) continue;
       for (const RouteResult& route : salvo.routes) {
         if (is_one_of(route.state, {TakeState::rejected, TakeState::kept})) continue;
-        if (name_ && route.name != *name_ &&
-            (destination_ == kNoDestination || route.destination != destination_))
-          continue;
+        if (!is_chosen(route)) continue;
         const PlantTime time =
             output_time(salvo, route, has_aired(route.state) ? route.aired_from : route.frame);
         if (time >= since_) takes.push_back({time, records[at].get(), &route});

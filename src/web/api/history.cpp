@@ -92,7 +92,7 @@ void undo(const Front& front, const Call& call, const web::Reply& reply) {
 
 bool is_open(const StatusSnapshot& status, const Record& salvo) {
   return std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
-    if (!is_pending(route.state)) return false;
+    if (!is_pending(route.state) && route.state != TakeState::relayed) return false;
     const Progress progress = status.progress(salvo, route);
     return progress == Progress::waiting || progress == Progress::missed || progress == Progress::unconfirmed;
   });

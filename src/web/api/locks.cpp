@@ -104,8 +104,20 @@ JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& 
     write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
         .close('}');
   }
-  for (const auto& [id, held] : *status.contents().third_party_locks) {
-    write_lock(json.open('{').key("destination").text(held->name()).key("receiver_id").text(id), held->lock())
+  const registry::ThirdPartyLocks& others = *status.contents().third_party_locks;
+  const auto guests = others.empty() ? std::vector<ThirdParty>() : status.third_parties();
+  for (const auto& [id, held] : others) {
+    // Each is listed under a name that would unlock it.
+    const ThirdParty* guest = find_third_party(guests, id);
+    const bool is_anothers = guest == nullptr && (find_third_party(guests, held->name()) != nullptr ||
+                                                  names.destinations().find(held->name()));
+    const std::string& former = is_anothers ? id : held->name();
+    write_lock(json.open('{')
+                   .key("destination")
+                   .text(guest != nullptr ? guest->name : former)
+                   .key("receiver_id")
+                   .text(id),
+               held->lock())
         .close('}');
   }
   return json.close(']');

@@ -103,6 +103,7 @@ void write_third_party(JsonText& json, const ThirdParty& row) {
       .plain("");
   write_level("wanted", row.wanted);
   write_level("active", row.active);
+  if (row.put_back) write_level("put_back", *row.put_back);
   json.key("status").plain(word(Liveness::unverified)).key("reason").text(kUnverifiable);
   json.key("alignment").plain(word(Alignment::none)).key("protection").plain(word(Protection::none));
   if (!row.alarm.empty()) json.key("alarm").text(row.alarm);
@@ -215,9 +216,9 @@ StatusView destination_view(const Call& call, const Names& names) {
       write_destination(json, names, *id, status.destination(*id));
       return finish(json, status);
     }
-    for (const ThirdParty& row : status.third_parties()) {
-      if (row.name != name && row.id != name) continue;
-      write_third_party(json, row);
+    const std::vector<ThirdParty> rows = status.third_parties();
+    if (const ThirdParty* row = find_third_party(rows, name)) {
+      write_third_party(json, *row);
       return finish(json, status);
     }
     return not_in_plant(NotInPlant(names.destinations().unknown(name, true), 404), status);

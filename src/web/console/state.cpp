@@ -82,12 +82,22 @@ void write_processes(JsonText& json, const Plant& plant, const StatusSnapshot& s
   json.close(']');
 }
 
+void write_third_parties(JsonText& json, const StatusSnapshot& status) {
+  json.key("third_parties").open('[');
+  for (const ThirdParty& row : status.third_parties()) {
+    json.open('{').key("name").text(row.name).key("wanted").text(row.wanted).key("active").text(row.active);
+    json.key("alarm").text(row.alarm).key("failed").flag(row.failed).close('}');
+  }
+  json.close(']');
+}
+
 web::Response write_state(const Site& site, const std::string& tag, const StatusSnapshot& status) {
   JsonText json;
   json.open('{').key("catalog").plain(tag).key("replica").number(site.self);
   json.key("confirmed").flag(status.confirmed()).key("revision").number(status.revision());
   json.key("time").plain(api::time_text(status.time()));
   write_processes(json, site.plant, status);
+  write_third_parties(json, status);
   Texts texts;
   json.key("sources").open('[');
   for (SourceId id = 0; id < site.plant.sources.size(); ++id) {

@@ -40,6 +40,20 @@ Called failure_of(std::string_view whom, const http::Result& result) {
   return called;
 }
 
+// Of a receiver's staged parameters.
+std::optional<PlantTime> pending_time(const http::Result& staged) {
+  const json::value activation = member(staged, "activation");
+  const json::value* time =
+      activation.is_object() ? activation.get_object().if_contains("requested_time") : nullptr;
+  return time != nullptr && time->is_string() ? parse_tai(time->get_string()) : std::nullopt;
+}
+
+bool is_pending(const http::Result& staged, const stored::Order& order) {
+  return pending_time(staged) == PlantTime{Nanos{order.time()}} &&
+         member(staged, "sender_id") ==
+             (order.sender().empty() ? json::value() : json::value(order.sender()));
+}
+
 // Or else a device could have the fabric read any page within reach, and hand it over.
 bool is_sdp(const std::string& text) try {
   return text.size() <= kMaxSdpBytes && text.starts_with("v=0") && api::is_utf8(text) &&
@@ -55,15 +69,17 @@ web::Request patch(const json::object& body) {
 
 }  // namespace
 
-void Caller::call(const std::string& api, const stored::Order& order, Nanos patience, Done done) {
+void Caller::call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
+                  Done done) {
   boost::asio::post(worker_.context(),
-                    [this, errand = Errand{api, order, Steady::now() + patience, std::move(done)}] {
+                    [this, errand = Errand{api, order, earlier, Steady::now() + patience, std::move(done)}] {
                       if (errand.order.sender().empty()) return activate(errand, "");
                       errand.order.own_sender() ? start_sender(errand) : fetch_sdp(errand);
                     });
 }
 
 // The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.
+// The active parameters are restated, since a controller may have staged others.
 void Caller::start_sender(const Errand& errand) {
   const std::string sender = errand.order.manifest().substr(0, errand.order.manifest().rfind('/'));
   const auto go_on = [this, errand](const http::Result& result) {
@@ -73,7 +89,10 @@ void Caller::start_sender(const Errand& errand) {
        [this, errand, sender, go_on](const http::Result& result) {
          if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
          send(errand, sender + "/staged",
-              patch({{"master_enable", true}, {"activation", json::object{{"mode", "activate_immediate"}}}}),
+              patch({{"master_enable", true},
+                     {"receiver_id", member(result, "receiver_id")},
+                     {"transport_params", member(result, "transport_params")},
+                     {"activation", json::object{{"mode", "activate_immediate"}}}}),
               true, go_on);
        });
 }
@@ -103,10 +122,26 @@ void Caller::activate(const Errand& errand, const std::string& sdp) {
     Called failed = failure_of("the receiver", result);
     failed.may_have_it = !result.response && result.sent;
     if (!result.response || result.response->status != kLocked) return errand.done(failed);
-    // The lock has no owner. It may be a former leader's, and in any case the salvo is the later word.
-    send(errand, staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
-         [done = errand.done, failed](const http::Result&) { done(failed); });
+    make_way(errand, staged, failed);
   });
+}
+
+// The receiver has an activation pending. The salvo is the later word, unless that is this very take from a
+// former leader, or the one before.
+void Caller::make_way(const Errand& errand, const std::string& staged, const Called& refused) {
+  send(errand, staged, {.method = "GET"}, false,
+       [this, errand, staged, refused](const http::Result& pending) {
+         if (is_pending(pending, errand.order)) return errand.done({});
+         const bool is_earlier = is_pending(pending, errand.earlier.order);
+         const bool is_anothers = !is_earlier && pending_time(pending);
+         if (errand.earlier.may_yet_cut && !is_anothers) return errand.done(refused);
+         send(errand, staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
+              [done = errand.done, refused, is_earlier](const http::Result& result) {
+                Called called = refused;
+                called.displaced_earlier = is_earlier && succeeded(result);
+                done(called);
+              });
+       });
 }
 
 void Caller::send(const Errand& errand, const std::string& href, web::Request request, bool own,

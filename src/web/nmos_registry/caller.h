@@ -13,7 +13,14 @@ namespace fabric::nmos {
 struct Called {
   std::string failure;  // or nothing
   bool worth_repeating = false;
-  bool may_have_it = false;  // the receiver was sent the take, and did not answer
+  bool may_have_it = false;        // the receiver was sent the take, and did not answer
+  bool displaced_earlier = false;  // the take before was still pending there, and has been cancelled
+};
+
+// The take that the receiver was given last.
+struct Earlier {
+  stored::Order order;
+  bool may_yet_cut = false;  // a device can activate a little after the time that it was given
 };
 
 // It calls whatever it is given, and follows no redirect. Its user checks the addresses.
@@ -28,7 +35,8 @@ class Caller {
   void allow_for(Nanos time) { allowed_until_ = Steady::now() + time; }
 
   // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`. `api` ends in a slash.
-  void call(const std::string& api, const stored::Order& order, Nanos patience, Done done);
+  void call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
+            Done done);
 
  private:
   using Steady = std::chrono::steady_clock;
@@ -36,6 +44,7 @@ class Caller {
   struct Errand {
     std::string api;
     stored::Order order;
+    Earlier earlier;
     Steady::time_point deadline;
     Done done;
   };
@@ -43,6 +52,7 @@ class Caller {
   void start_sender(const Errand& errand);
   void fetch_sdp(const Errand& errand);
   void activate(const Errand& errand, const std::string& sdp);
+  void make_way(const Errand& errand, const std::string& staged, const Called& refused);
   void send(const Errand& errand, const std::string& href, web::Request request, bool own,
             std::function<void(http::Result)> done);
 

@@ -28,6 +28,17 @@ std::string server_of(const std::string& href) {
   return url ? std::string(url->encoded_origin()) : "";
 }
 
+// The entry that puts a take's failure in its salvo's record.
+std::string undelivered(const stored::Order& order, const std::string& reason) {
+  pb::Entry entry;
+  entry.set_format(registry::kStoredFormat);
+  entry.mutable_amend()->set_key(order.salvo());
+  pb::Note& note = *entry.mutable_amend()->add_undelivered();
+  note.set_name(order.name());
+  note.set_reason(reason);
+  return entry.SerializeAsString();
+}
+
 }  // namespace
 
 SteadyTime Dispatcher::poll() {
@@ -66,8 +77,9 @@ void Dispatcher::consider(const stored::Resource& receiver) {
     return conclude(order, attempt, "");
   if (now > time_of(order) + kGiveUp)
     return conclude(order, attempt, "the receiver was not known to have the take in time");
-  const std::string obstacle = obstacle_to(context_, ledger_, order);
-  if (obstacle.empty()) return call(receiver, attempt);
+  stored::Order renewed = order;
+  const std::string obstacle = renew(context_, ledger_, *names_, renewed);
+  if (obstacle.empty()) return call(receiver, renewed, attempt);
   if (now > time_of(order) + kLastAnswer) conclude(order, attempt, obstacle);
 }
 
@@ -82,15 +94,8 @@ void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const
   attempt.on_record = true;
 }
 
-void Dispatcher::call(const stored::Resource& receiver, Attempt& attempt) {
-  const stored::Order& order = receiver.routing().waiting(0);
-
-  // The device may have registered other addresses, or the plant file changed, since the take was accepted.
-  const std::string api = connection_api(context_.plant, ledger_, receiver);
-  if (api.empty() ||
-      !(order.own_sender() || order.sender().empty() || may_call(context_.plant, order.manifest())))
-    return conclude(order, attempt, "an address is no longer within allowed_networks");
-
+void Dispatcher::call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
+  const std::string api = connection_api(context_.plant, finder(ledger_), receiver);
   const std::string servers = server_of(api) + ' ' + server_of(order.manifest());
   const auto known = calls_to_.find(servers);
   const std::size_t open = known == calls_to_.end() ? 0 : known->second;
@@ -99,8 +104,14 @@ void Dispatcher::call(const stored::Resource& receiver, Attempt& attempt) {
   ++calls_to_[servers];
   attempt.busy = true;
   const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
-  caller_->call(api, order, patience, [this, order, servers](Called called) {
-    on_machine_([this, order, servers, called = std::move(called)] {
+  const stored::Order& last = receiver.routing().delivered();
+  const bool is_over = has_spoken_since(receiver, last) && receiver.peer() == last.sender();
+  const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
+  caller_->call(api, order, earlier, patience, [this, order, last, servers](Called called) {
+    on_machine_([this, order, last, servers, called = std::move(called)] {
+      if (called.displaced_earlier)
+        context_.log->propose(context_.now,
+                              undelivered(last, "its device had still not cut when the next take was due"));
       --calls_;
       if (!called.worth_repeating && calls_to_[servers] >= kOwnCalls) look_again();  // others may be waiting
       if (--calls_to_[servers] == 0) calls_to_.erase(servers);
@@ -142,18 +153,13 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
 void Dispatcher::record(const stored::Order& order, Attempt& attempt) {
   attempt.busy = true;
   if (!attempt.on_record) {
-    pb::Entry entry;
-    entry.set_format(registry::kStoredFormat);
-    entry.mutable_amend()->set_key(order.salvo());
-    pb::Note& note = *entry.mutable_amend()->add_undelivered();
-    note.set_name(order.name());
-    note.set_reason(attempt.outcome->failure());
     const auto on_fate = [this, &attempt](LocalTime, log::Fate fate) {
       attempt.busy = false;
       attempt.on_record = fate == log::Fate::committed;
       look_again();
     };
-    if (!context_.log->propose(context_.now, entry.SerializeAsString(), on_fate)) attempt.busy = false;
+    if (!context_.log->propose(context_.now, undelivered(order, attempt.outcome->failure()), on_fate))
+      attempt.busy = false;
     return;
   }
   stored::Change change;

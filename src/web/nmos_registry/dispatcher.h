@@ -4,6 +4,7 @@
 
 #include "web/nmos_registry/caller.h"
 #include "web/nmos_registry/outbox.h"
+#include "web/nmos_registry/own_names.h"
 
 namespace fabric::nmos {
 
@@ -11,10 +12,11 @@ class Dispatcher {
  public:
   using OnMachine = std::function<void(std::function<void()>)>;
 
-  Dispatcher(registry::Context& context, const Ledger& ledger, Outbox& outbox, http::Access own_access,
-             OnMachine on_machine)
+  Dispatcher(registry::Context& context, const Ledger& ledger, const std::shared_ptr<const OwnNames>& names,
+             Outbox& outbox, http::Access own_access, OnMachine on_machine)
       : context_(context),
         ledger_(ledger),
+        names_(names),
         outbox_(outbox),
         own_access_(std::move(own_access)),
         on_machine_(std::move(on_machine)) {}
@@ -36,7 +38,7 @@ class Dispatcher {
 
   void consider(const stored::Resource& receiver);
   void begin(const stored::Resource& receiver, Attempt& attempt) const;
-  void call(const stored::Resource& receiver, Attempt& attempt);
+  void call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
   void on_called(const stored::Order& order, const Called& called);
   bool has_cut(const stored::Order& order) const;
   void conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
@@ -45,6 +47,7 @@ class Dispatcher {
 
   registry::Context& context_;
   const Ledger& ledger_;
+  const std::shared_ptr<const OwnNames>& names_;  // of the present edition
   Outbox& outbox_;
   const http::Access own_access_;
   const OnMachine on_machine_;

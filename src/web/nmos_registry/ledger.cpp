@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <boost/json.hpp>
+
+#include "plant/text.h"
 #include "registry/state/state.h"
 
 namespace fabric::nmos {
@@ -23,7 +26,21 @@ std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo
   return order;
 }
 
+// Unless its device has since said that it plays something else, or nothing.
+bool holds_spare(const stored::Resource& receiver, const stored::Order& order) {
+  return order.spare() && (!has_spoken_since(receiver, order) || receiver.peer() == order.sender() ||
+                           plays_an_unnamed_sender(receiver));
+}
+
 }  // namespace
+
+bool plays_an_unnamed_sender(const stored::Resource& receiver) {
+  if (!receiver.peer().empty()) return false;
+  boost::json::error_code error;
+  const boost::json::value data = boost::json::parse(receiver.json(), error);
+  const boost::json::value* active = data.find_pointer("/subscription/active", error);
+  return active != nullptr && *active == true;
+}
 
 bool is_sound(const stored::Change& change) {
   return change.kind_case() != stored::Change::KIND_NOT_SET && change.sender().flow() < kMaxFlows &&
@@ -145,21 +162,20 @@ Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders) {
   return {204};
 }
 
-// For as long as it has takes waiting.
 void Ledger::keep_departed(const stored::Resource& receiver) {
-  if (receiver.routing().waiting().empty()) {
-    departed_.erase(receiver.id());
-    awaiting_orders_.erase(receiver.id());
-    return;
-  }
   auto kept = std::make_shared<stored::Resource>();
   kept->set_kind(static_cast<std::uint32_t>(Kind::receiver));
   kept->set_id(receiver.id());
   kept->set_label(receiver.label());
   kept->set_essence(receiver.essence());
-  *kept->mutable_routing() = receiver.routing();
-  awaiting_orders_.insert(receiver.id());
-  departed_[receiver.id()] = std::move(kept);
+  stored::Routing& routing = *kept->mutable_routing() = receiver.routing();
+  if (routing.delivered().spare())
+    routing.mutable_delivered()->set_spare(holds_spare(receiver, routing.delivered()));
+  awaiting_orders_.erase(receiver.id());
+  departed_.erase(receiver.id());
+  if (!routing.waiting().empty()) awaiting_orders_.insert(receiver.id());
+  if (!routing.waiting().empty() || !routing.alarm().empty() || routing.delivered().spare())
+    departed_[receiver.id()] = std::move(kept);
 }
 
 std::vector<Record> Ledger::departed() const {
@@ -176,7 +192,10 @@ Record Ledger::find_or_departed(const std::string& id) const {
 
 Ledger Ledger::orders_alone() const {
   Ledger left([](const Record&, bool) {}, limits_);
-  for (const std::string& id : awaiting_orders_) left.keep_departed(*find_or_departed(id));
+  for (const auto& [id, receiver] : departed_) left.keep_departed(*receiver);
+  for (const auto& [id, place] : places_) {
+    if (contents_.records[place.slot]->has_routing()) left.keep_departed(*contents_.records[place.slot]);
+  }
   return left;
 }
 
@@ -227,7 +246,10 @@ Stamp Ledger::take_stamps(Stamp time, Stamp count) {
 }
 
 void Ledger::clear_alarm(const std::string& receiver) {
-  change_routing(receiver, [](stored::Routing& routing) { routing.clear_alarm(); });
+  change_routing(receiver, [gone = departed_.contains(receiver)](stored::Routing& routing) {
+    routing.clear_alarm();
+    if (gone && routing.has_delivered()) routing.mutable_delivered()->clear_spare();
+  });
 }
 
 void Ledger::add_order(const stored::Order& order) {
@@ -264,8 +286,8 @@ void Ledger::deliver(const stored::Delivery& delivery) {
     if (!order) return;
     if (!delivery.needless()) routing.set_alarm(delivery.failure());
     if (!delivery.failure().empty()) return;
-    routing.clear_before();
-    if (delivery.followed()) *routing.mutable_before() = routing.delivered();
+    routing.set_followed(delivery.followed());
+    if (routing.has_delivered()) *routing.mutable_before() = routing.delivered();
     *routing.mutable_delivered() = std::move(*order);
   });
 }
@@ -308,11 +330,33 @@ bool Ledger::trespasses(const stored::Change& change) const {
 
 Record Ledger::named(Kind kind, const std::string& name) const {
   if (Record record = find(name); record && kind_of(*record) == kind) return record;
+  if (name.empty()) return nullptr;
+  const Record exact = only_with(labels_, kind, name);
+  return exact ? exact : only_with(folded_labels_, kind, fold_name(name));
+}
+
+Record Ledger::only_with(const Labels& labels, Kind kind, const std::string& label) const {
   const auto bears = [&](auto at) {
-    return at != labels_.end() && get<0>(*at) == kind && get<1>(*at) == name;
+    return at != labels.end() && get<0>(*at) == kind && get<1>(*at) == label;
   };
-  const auto first = labels_.lower_bound({kind, name, ""});
-  return !name.empty() && bears(first) && !bears(std::next(first)) ? find(get<2>(*first)) : nullptr;
+  const auto first = labels.lower_bound({kind, label, ""});
+  return bears(first) && !bears(std::next(first)) ? find(get<2>(*first)) : nullptr;
+}
+
+bool Ledger::borrows(const std::string& sender, Stamp now) const {
+  const auto wants = [&](const stored::Resource& receiver) {
+    const stored::Routing& routing = receiver.routing();
+    const auto holds = [&](const stored::Order& order) {
+      return order.sender() == sender && holds_spare(receiver, order);
+    };
+    return receiver.peer() == sender || holds(routing.delivered()) ||
+           (routing.delivered().time() > now && holds(routing.before())) ||
+           std::ranges::count(routing.waiting(), sender, &stored::Order::sender) != 0;
+  };
+  for (auto at = listeners_.lower_bound({sender, ""}); at != listeners_.end() && at->first == sender; ++at) {
+    if (wants(*find(at->second))) return true;
+  }
+  return std::ranges::any_of(departed_, [&](const auto& each) { return wants(*each.second); });
 }
 
 void Ledger::store(const Record& record) {
@@ -342,13 +386,20 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
   bytes_ = held ? bytes_ + resource.json().size() : bytes_ - resource.json().size();
   const Kind kind = kind_of(resource);
   if (kind != Kind::sender && kind != Kind::receiver) return;
-  if (held) {
-    labels_.emplace(kind, resource.label(), resource.id());
-    if (resource.routing().waiting_size() > 0) awaiting_orders_.insert(resource.id());
-  } else {
-    labels_.erase({kind, resource.label(), resource.id()});
-    if (!departed_.contains(resource.id())) awaiting_orders_.erase(resource.id());
+  const auto note = [held](auto& index, const auto&... key) {
+    typename std::remove_reference_t<decltype(index)>::key_type entry(key...);
+    held ? void(index.insert(std::move(entry))) : void(index.erase(entry));
+  };
+  note(labels_, kind, resource.label(), resource.id());
+  note(folded_labels_, kind, fold_name(resource.label()), resource.id());
+  if (kind != Kind::receiver) return;
+  const stored::Routing& routing = resource.routing();
+  for (const std::string* sender :
+       {&resource.peer(), &routing.delivered().sender(), &routing.before().sender()}) {
+    if (!sender->empty()) note(listeners_, *sender, resource.id());
   }
+  for (const stored::Order& order : routing.waiting()) note(listeners_, order.sender(), resource.id());
+  if (!routing.waiting().empty()) note(awaiting_orders_, resource.id());
 }
 
 }  // namespace fabric::nmos

@@ -36,6 +36,13 @@ inline Verdict not_its_own() { return {403, "it was registered from another devi
 bool is_sound(const stored::Change& change);
 bool is_sound(const stored::Batch& batch);
 
+inline bool has_spoken_since(const stored::Resource& receiver, const stored::Order& order) {
+  return receiver.updated() > order.time();
+}
+
+// As after an activation with an SDP file alone.
+bool plays_an_unnamed_sender(const stored::Resource& receiver);
+
 // Null for a node of the plant that has been there ever since the plant was described.
 const stored::Absence* find_absence(const stored::Head& head, const std::string& node);
 
@@ -73,6 +80,7 @@ class Ledger {
 
   const stored::Head& head() const { return contents_.head; }
   std::size_t size() const { return places_.size(); }
+  bool empty() const { return places_.empty() && departed_.empty(); }
   OwnSender sender(FlowId flow) const {
     return flow < contents_.senders.size() ? contents_.senders[flow] : nullptr;
   }
@@ -86,16 +94,23 @@ class Ledger {
   bool trespasses(const std::string& device, const std::string& id) const;
   bool trespasses(const stored::Change& change) const;
 
-  // By id, or by a label that no other of that kind has. Senders and receivers only.
+  // By id, or by a label that no other of that kind has, or else by the only one that differs from it in case
+  // or accents. Senders and receivers only.
   Record named(Kind kind, const std::string& name) const;
+
+  // Whether some receiver plays a spare input's sender, or has a take waiting for it.
+  bool borrows(const std::string& sender, Stamp now) const;
 
   const std::set<std::string>& awaiting_orders() const { return awaiting_orders_; }
 
-  // Receivers that have left while takes wait for them. Each has only its id, label, essence and routing.
+  // Receivers that have left with a take waiting, an alarm or a spare input. Each has only its id, label,
+  // essence and routing.
   std::vector<Record> departed() const;
   Record find_or_departed(const std::string& id) const;
 
  private:
+  using Labels = std::set<std::tuple<Kind, std::string, std::string>>;  // and ids
+
   struct Place {
     std::size_t slot = 0;
     std::set<std::string> children;
@@ -112,6 +127,7 @@ class Ledger {
   void deliver(const stored::Delivery& delivery);
   void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);
 
+  Record only_with(const Labels& labels, Kind kind, const std::string& label) const;
   Stamp take_stamps(Stamp time, Stamp count);
   void store(const Record& record);
   void erase(const Record& record);
@@ -122,7 +138,9 @@ class Ledger {
   Contents contents_;
   std::unordered_map<std::string, Place> places_;
   std::vector<std::size_t> gaps_;
-  std::set<std::tuple<Kind, std::string, std::string>> labels_;  // and ids
+  Labels labels_;
+  Labels folded_labels_;
+  std::set<std::pair<std::string, std::string>> listeners_;  // senders, each with a receiver that may want it
   std::set<std::string> awaiting_orders_;
   std::map<std::string, Record> departed_;
   std::size_t bytes_ = 0;

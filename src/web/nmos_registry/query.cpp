@@ -113,8 +113,9 @@ Query read_query(Kind kind, Minor minor, std::string_view target) {
     // Browsers and most libraries write a space as a plus.
     const std::string value =
         boost::replace_all_copy(parameter.substr(std::min(equals + 1, parameter.size())), "+", "%20");
-    // Those that encode a whole value leave RQL no bracket of its own.
-    const bool split_first = key == "query.rql" && value.find('(') != std::string::npos;
+    // Those that encode a whole value leave RQL no comma of its own, though some leave its brackets.
+    const bool split_first =
+        key == "query.rql" && value.find('(') != std::string::npos && value.find(',') != std::string::npos;
     reader.add(key, split_first ? value : percent_decode(value));
     if (!key.starts_with("paging.") || key == "paging.order") reader.query.lasting += parameter + '&';
   }

@@ -2,7 +2,7 @@
 
 #include "control/digest.h"
 #include "control/timing.h"
-#include "web/nmos_registry/third_parties.h"
+#include "web/nmos_registry/receiver_rows.h"
 
 namespace fabric::nmos {
 namespace {
@@ -16,6 +16,7 @@ void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
     if (!order.ParseFromString(bytes)) throw registry::FormatError();
     order.set_salvo(digest(salvo.result().id()));
     order.set_time(salvo.result().time());
+    order.set_scheduled(!salvo.immediate());
     ledger.add_order(order);
   }
 }
@@ -26,17 +27,17 @@ Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Acce
     : registry_(registry),
       context_(registry.wake(now)),
       first_resources_(*context_.shared_plant, std::move(url_of)),
-      url_(resources_.url_of(context_.self)),
+      url_(first_resources_.url_of(context_.self)),
       ledger_(std::bind_front(&Registrar::on_change, this)),
       outbox_(context_),
-      dispatcher_(context_, ledger_, outbox_, std::move(own_access),
+      dispatcher_(context_, ledger_, names_, outbox_, std::move(own_access),
                   std::bind_front(&Registrar::on_machine, this)) {
   context_.annex = this;
 }
 
 // Subscribers must hear of it, so the next description does not wait for a query.
 void Registrar::take_edition() {
-  resources_ = resources_.of_edition(*context_.shared_plant);
+  names_ = std::make_shared<OwnNames>(first_resources_.of_edition(*context_.shared_plant));
   described_ = false;
   briefed_ = 0;
 }
@@ -107,7 +108,7 @@ void Registrar::consult(QueryDesk::Work work, OnVerdict refuse) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
       if (nodes_.is_behind()) return refuse({503, "a silent node has yet to be dropped; ask again shortly"});
-      if (!desk_) desk_ = std::make_unique<QueryDesk>(resources_, context_.io.random());
+      if (!desk_) desk_ = std::make_unique<QueryDesk>(names_->resources(), context_.io.random());
       brief_library();
       if (briefed_ == 0 || !desk_->consult(work))
         refuse({503, "too many queries are waiting; ask again shortly"});
@@ -122,7 +123,7 @@ void Registrar::consult(QueryDesk::Work work, OnVerdict refuse) {
 void Registrar::describe(const OnVerdict& done) {
   if (described_ && ledger_.head().described() != 0) return done({});
   stored::Change change;
-  change.set_describe(description_of(resources_) ^ context_.catalog);
+  change.set_describe(description_of(names_->resources()) ^ context_.catalog);
   outbox_.submit(std::move(change), [this, done](const Verdict& verdict) {
     described_ = described_ || verdict.status == 200;
     done(verdict);
@@ -135,7 +136,7 @@ void Registrar::brief_library() {
   if (desk_->overwhelmed()) {
     briefed_ = 0;  // it is sent everything, once it has caught up
   } else if (briefed_ != described) {
-    desk_->replace(resources_, ledger_.freeze(), context_.state.freeze_timelines(),
+    desk_->replace(names_->resources(), ledger_.freeze(), context_.state.freeze_timelines(),
                    context_.state.settings());
     briefed_ = described;
   } else if (!news_.empty()) {
@@ -292,11 +293,15 @@ void Registrar::count(const CounterSink& sink) const {
 }
 
 std::optional<registry::Relay> Registrar::check(const RouteRequest& route, bool force) const {
-  return check_order(ledger_, resources_, route, force, context_.time());
+  return check_order(ledger_, *names_, route, force, context_.time());
 }
 
 std::string Registrar::undo(SalvoKey salvo, RouteRequest& route) const {
-  return undo_order(ledger_, resources_, salvo, route, context_.time());
+  return undo_order(ledger_, *names_, salvo, route, context_.time());
+}
+
+bool Registrar::borrows(FlowId spare) const {
+  return !ledger_.empty() && ledger_.borrows(names_->resources().sender_id(spare), epoch_ns(context_.time()));
 }
 
 std::vector<std::string> Registrar::salvage(const registry::State& state) const {
@@ -316,7 +321,8 @@ std::vector<std::string> Registrar::salvage(const registry::State& state) const 
 
 std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& name) const {
   Record receiver = ledger_.named(Kind::receiver, name);
-  for (const Record& gone : receiver ? std::vector<Record>() : ledger_.departed()) {
+  for (const Record& gone : ledger_.departed()) {
+    if (receiver && (receiver->id() == name || receiver->label() == name)) break;
     if (gone->id() == name || gone->label() == name) receiver = gone;
   }
   if (!receiver) return std::nullopt;
@@ -334,10 +340,9 @@ std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& na
 }
 
 ListThirdParties Registrar::freeze_destinations() {
-  if (ledger_.size() == 0 && ledger_.awaiting_orders().empty()) return nullptr;
-  return [&plant = *context_.shared_plant, edition = keep_alive(context_.plant),
-          records = ledger_.freeze().records, departed = ledger_.departed(),
-          now = context_.time()] { return list_receivers(plant, records, departed, now); };
+  if (ledger_.empty()) return nullptr;
+  return [names = names_, records = ledger_.freeze().records, departed = ledger_.departed(),
+          now = context_.time()] { return list_receivers(*names, records, departed, now); };
 }
 
 }  // namespace fabric::nmos

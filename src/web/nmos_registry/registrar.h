@@ -37,6 +37,7 @@ class Registrar final : public registry::Annex {
   void count(const CounterSink& sink) const override;
   std::optional<registry::Relay> check(const RouteRequest& route, bool force) const override;
   std::string undo(SalvoKey salvo, RouteRequest& route) const override;
+  bool borrows(FlowId spare) const override;
   std::vector<std::string> salvage(const registry::State& state) const override;
   std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const override;
   ListThirdParties freeze_destinations() override;
@@ -61,7 +62,7 @@ class Registrar final : public registry::Annex {
   Registry& registry_;
   registry::Context& context_;
   const Resources first_resources_;  // for other threads
-  Resources resources_ = first_resources_;
+  std::shared_ptr<const OwnNames> names_ = std::make_shared<OwnNames>(first_resources_);
   const std::string url_;
   Ledger ledger_;
   Outbox outbox_;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "registry/planning/context.h"
-#include "web/nmos/resources.h"
 #include "web/nmos_registry/ledger.h"
+#include "web/nmos_registry/own_names.h"
 
 namespace fabric::nmos {
 
@@ -15,27 +15,35 @@ inline PlantTime time_of(const stored::Order& order) { return PlantTime{Nanos{or
 // In its salvo's record, or null.
 const RouteResult* route_of(const registry::State& state, const stored::Order& order);
 
-// Why a take cannot be handed over just now, or nothing.
-std::string obstacle_to(const registry::Context& context, const Ledger& ledger, const stored::Order& order);
+using FindRecord = std::function<Record(const std::string& id)>;
+
+inline FindRecord finder(const Ledger& ledger) { return std::bind_front(&Ledger::find, &ledger); }
+
+inline constexpr const char* kDeparted = "the receiver is no longer registered";
+
+// Gives the order the address that its sender has now. Returns why it cannot be handed over yet, or nothing.
+std::string renew(const registry::Context& context, const Ledger& ledger, const OwnNames& names,
+                  stored::Order& order);
 
 // Nothing unless the route's destination is a registered receiver.
-std::optional<registry::Relay> check_order(const Ledger& ledger, const Resources& resources,
+std::optional<registry::Relay> check_order(const Ledger& ledger, const OwnNames& names,
                                            const RouteRequest& route, bool force, PlantTime now);
 
+// Whether a route could give it that sender, or none.
+bool can_take(const OwnNames& names, const FindRecord& find, const stored::Resource& receiver,
+              const std::string& sender);
+
 // Returns why a salvo's take of the receiver `route.name` is not to be undone, or else fills in the route.
-std::string undo_order(const Ledger& ledger, const Resources& resources, SalvoKey salvo, RouteRequest& route,
+std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey salvo, RouteRequest& route,
                        PlantTime now);
 
 // The flow of the plant that an order needs, or kNoFlow.
-FlowId flow_of(const Plant& plant, const stored::Order& order, const std::string& essence);
+FlowId flow_of(const OwnNames& names, const stored::Order& order, const std::string& essence);
 
 // The first Connection API of the receiver's device that the plant may call, or nothing.
-std::string connection_api(const Plant& plant, const Ledger& ledger, const stored::Resource& receiver);
+std::string connection_api(const Plant& plant, const FindRecord& find, const stored::Resource& receiver);
 
 // Whether `href` is a plain web address whose host is within the plant's allowed networks.
 bool may_call(const Plant& plant, std::string_view href);
-
-std::vector<ThirdParty> list_receivers(const Plant& plant, const registry::Paged<Record>& records,
-                                       std::span<const Record> departed, PlantTime now);
 
 }  // namespace fabric::nmos

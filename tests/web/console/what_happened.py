@@ -5,6 +5,7 @@ import unittest
 from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
 
+import devices
 from running_plant import wait_until
 from selenium.webdriver.common.keys import Keys
 from with_console import WithConsole, named
@@ -39,6 +40,23 @@ class Troubles(WithConsole):
 
         wait_until(stumble, "the wall is degraded")
         self.page.see(".alarms li", "Degradedwall (")
+
+
+class ThirdParties(WithConsole):
+    def test_a_receiver_is_listed_and_its_failed_take_is_an_alarm(self) -> None:
+        self.open("status")
+        node = devices.node("maker")
+        device = devices.device(node, "http://127.0.0.1:1/")
+        booth = devices.receiver("booth", device)
+        for kind, data in (("node", node), ("device", device), ("receiver", booth)):
+            url = f"{self.plant.url}{devices.REGISTRATION}/resource"
+            self.assertEqual(devices.call("POST", url, {"type": kind, "data": data})[0], 201)
+        self.change("POST", "salvos", routes=[{"destination": "booth", "source": None}])
+        self.page.see(".alarms li", "Take failed: the receiver")
+        self.page.see(named(".states", "booth") + " .badge", "unverified")
+        self.page.click(".alarms button", "Acknowledge")
+        row = "/api/v1/destinations/booth"
+        wait_until(lambda: "alarm" not in self.plant.call("GET", row)[1], "it is acknowledged")
 
 
 class Log(WithConsole):

@@ -97,7 +97,8 @@ class Box(ThreadingHTTPServer):
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def patches(self, of: Json) -> list[Json]:
-        return [body for path, body in self.requests if path == f"/single/receivers/{of['id']}/staged"]
+        staged = f"/single/receivers/{of['id']}/staged"
+        return [body for path, body in self.requests if path == staged and body is not None]
 
 
 class BoxHandler(BaseHTTPRequestHandler):

@@ -7,7 +7,7 @@
 #include "plant/load.h"
 #include "web/http/server.h"
 #include "web/nmos_registry/caller.h"
-#include "web/nmos_registry/third_parties.h"
+#include "web/nmos_registry/receiver_rows.h"
 
 namespace fabric::nmos {
 namespace {
@@ -50,7 +50,7 @@ class Orders : public testing::Test {
 
   registry::Relay check() const {
     const RouteRequest route{.name = "speaker", .asked = R"({"source": null})"};
-    return check_order(ledger, resources, route, false, now).value_or(registry::Relay{});
+    return check_order(ledger, names, route, false, now).value_or(registry::Relay{});
   }
 
   stored::Order order_in(Nanos time) const {
@@ -61,10 +61,34 @@ class Orders : public testing::Test {
     return order;
   }
 
+  void hand_over(stored::Order order, const std::string& source, const std::string& failure = "") {
+    order.set_source(source);
+    order.set_sender(source);
+    order.set_spare(source == "spare");
+    ledger.add_order(order);
+    stored::Change change;
+    change.mutable_delivery()->set_receiver("speaker");
+    change.mutable_delivery()->set_salvo(order.salvo());
+    change.mutable_delivery()->set_failure(failure);
+    commit(change);
+  }
+
+  ThirdParty row_in(Nanos time) {
+    return list_receivers(names, ledger.freeze().records, ledger.departed(), now + time).at(0);
+  }
+
+  bool borrows_in(Nanos time) const { return ledger.borrows("spare", epoch_ns(now + time)); }
+
+  void pass_through_a_snapshot() {
+    std::vector<std::string> pieces;
+    for (const auto next = ledger.snapshot(); auto piece = next();) pieces.push_back(*piece);
+    ledger.restore(pieces);
+  }
+
   int waiting() const { return ledger.find("speaker")->routing().waiting_size(); }
 
   const Plant plant = load_plant(FABRIC_SOURCE_DIR "/tests/web/nmos_registry/plant.toml");
-  const Resources resources{plant, [](ProcessId) { return "http://127.0.0.1"; }};
+  const OwnNames names{Resources{plant, [](ProcessId) { return "http://127.0.0.1"; }}};
   const PlantTime now{1'800'000'000s};
   Ledger ledger{[](const Record&, bool) {}};
 
@@ -77,9 +101,7 @@ TEST_F(Orders, WaitThroughASnapshotForAReceiverThatHasLeft) {
   const stored::Order on_its_way = order_in(6s);
   leave(true);
   ledger.add_order(on_its_way);
-  std::vector<std::string> pieces;
-  for (const auto next = ledger.snapshot(); auto piece = next();) pieces.push_back(*piece);
-  ledger.restore(pieces);
+  pass_through_a_snapshot();
   EXPECT_TRUE(ledger.awaiting_orders().contains("speaker"));
   come();
   EXPECT_EQ(waiting(), 2);
@@ -106,24 +128,78 @@ TEST_F(Orders, HoldUpATakeOnlyIfTheDeviceMayHaveThem) {
   EXPECT_EQ(check().earliest, now + 1s + kDeliveryTime);
 }
 
+TEST_F(Orders, ThatAreScheduledAreWantedFromTheirFrameThoughHandedOverBefore) {
+  hand_over(order_in(-5s), "mic");
+  stored::Order cue = order_in(1s);
+  cue.set_scheduled(true);
+  hand_over(cue, "sting");
+  EXPECT_EQ(row_in(999ms).wanted, "mic");
+  EXPECT_EQ(row_in(1s).wanted, "sting");
+}
+
+TEST_F(Orders, LeaveAnAlarmThatOutlastsTheRegistrationUntilItIsAcknowledged) {
+  hand_over(order_in(-5s), "mic", "refused");
+  leave(true);
+  pass_through_a_snapshot();
+  EXPECT_THAT(row_in(0s).alarm, HasSubstr("refused"));
+  come();
+  EXPECT_EQ(row_in(0s).alarm, "refused");
+  leave(true);
+  ledger.clear_alarm("speaker");
+  EXPECT_TRUE(ledger.empty());
+}
+
+TEST_F(Orders, KeepASpareUntilTheNextHasCut) {
+  hand_over(order_in(-5s), "spare");
+  hand_over(order_in(1s), "mic");
+  EXPECT_TRUE(borrows_in(999ms));
+  EXPECT_FALSE(borrows_in(1s));
+}
+
+TEST_F(Orders, KeepASpareForAReceiverThatHasLeftUntilThatIsAcknowledged) {
+  hand_over(order_in(-5s), "spare");
+  leave(true);
+  pass_through_a_snapshot();
+  EXPECT_TRUE(borrows_in(0s));
+  EXPECT_THAT(row_in(0s).alarm, HasSubstr("is kept for it"));
+  ledger.clear_alarm("speaker");
+  EXPECT_FALSE(borrows_in(0s));
+}
+
 class Calls : public testing::Test {
  protected:
   ~Calls() override { device_.stop(); }
 
-  Called call() {
+  Called call(const Earlier& earlier = {}) {
     std::promise<Called> called;
-    caller.call(fmt::format("http://127.0.0.1:{}/", server_.port()), {}, 60s,
+    caller.call(fmt::format("http://127.0.0.1:{}/", server_.port()), at(kDue), earlier, 60s,
                 [&](Called result) { called.set_value(std::move(result)); });
     return called.get_future().get();
   }
 
+  static stored::Order at(std::int64_t second) {
+    stored::Order order;
+    order.set_time(second * kNanosPerSecond);
+    return order;
+  }
+
+  static constexpr std::int64_t kDue = 100;
+  std::atomic<std::int64_t> pending = 0;  // the second for which the device has an activation
+  std::atomic<bool> shows_staged = true;
   std::atomic<Nanos> delay;
   std::atomic<int> patches = 0;
   Caller caller{{}};
 
  private:
-  void answer(const web::Request& /*request*/, const web::Reply& reply) {
+  void answer(const web::Request& request, const web::Reply& reply) {
+    if (request.method == "GET") {
+      const std::string staged =
+          fmt::format(R"({{"activation": {{"requested_time": "{}:0"}}}})", pending.load());
+      return reply(web::Ready{shows_staged ? web::Response{.body = staged} : web::Response{.status = 404}});
+    }
     ++patches;
+    if (request.body == R"({"activation":{"mode":null}})") pending = 0;
+    if (pending != 0) return reply(web::Ready{web::Response{.status = 423}});
     timer_.expires_after(delay.load());
     timer_.async_wait([reply](auto) { reply(web::Ready{web::Response{.status = 202}}); });
   }
@@ -138,6 +214,37 @@ TEST_F(Calls, WaitForASlowDevice) {
   caller.allow_for(60s);
   EXPECT_EQ(call().failure, "");
   EXPECT_EQ(patches, 1);
+}
+
+TEST_F(Calls, LeaveTheTakeBeforeToADeviceThatCutsALittleLate) {
+  pending = kDue - 1;
+  caller.allow_for(60s);
+  for (const bool shows : {true, false}) {
+    shows_staged = shows;
+    EXPECT_TRUE(call({at(kDue - 1), true}).worth_repeating);
+    EXPECT_EQ(pending, kDue - 1);
+  }
+}
+
+TEST_F(Calls, SayThatTheyCancelledTheTakeBeforeOnceItWasOverdue) {
+  pending = kDue - 1;
+  caller.allow_for(60s);
+  EXPECT_TRUE(call({at(kDue - 1), false}).displaced_earlier);
+  EXPECT_EQ(pending, 0);
+}
+
+TEST_F(Calls, CancelAnotherControllersActivationAtOnce) {
+  pending = kDue + 7;
+  caller.allow_for(60s);
+  EXPECT_FALSE(call({at(kDue - 1), true}).displaced_earlier);
+  EXPECT_EQ(pending, 0);
+}
+
+TEST_F(Calls, LeaveWhatAFormerLeaderHandedOver) {
+  pending = kDue;
+  caller.allow_for(60s);
+  EXPECT_EQ(call().failure, "");
+  EXPECT_EQ(pending, kDue);
 }
 
 TEST_F(Calls, DoNotLeaveOnceTheLeadIsInDoubt) {

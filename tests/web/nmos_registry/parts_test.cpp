@@ -145,6 +145,13 @@ TEST(Rql, MatchesValuesHoweverTheTextSpellsThem) {
     EXPECT_THROW(parse_rql(text), api::BadRequest) << text;
 }
 
+TEST(Rql, IsReadHoweverMuchOfItIsEncoded) {
+  const std::string text = R"({"label":"a"})";
+  const Leaves resource(boost::json::parse(text), text);
+  for (const std::string rql : {"eq(label,a)", "eq(label%2Ca)", "eq%28label%2Ca%29"})
+    EXPECT_TRUE(read_query(Kind::node, 3, "/?query.rql=" + rql).filter.matches(resource)) << rql;
+}
+
 // A socket whose client reads only when the test says so.
 struct StalledStream : web::Stream {
   bool send(std::shared_ptr<const std::string> message) override {

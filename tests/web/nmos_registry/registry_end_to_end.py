@@ -20,8 +20,10 @@ from running_plant import RunningPlant, wait_until
 
 
 class WithRegistry(unittest.TestCase):
+    plant_file = Path(__file__).with_name("plant.toml")
+
     def setUp(self) -> None:
-        self.plant = RunningPlant(Path(__file__).with_name("plant.toml"))
+        self.plant = RunningPlant(self.plant_file)
         self.addCleanup(self.plant.stop)
         self.urls = [self.plant.processes[f"reg{n}"]["url"] for n in (1, 2, 3)]
 

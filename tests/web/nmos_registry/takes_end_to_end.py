@@ -12,7 +12,7 @@ from typing import Any
 import devices
 from devices import QUERY, REGISTRATION, Json, call
 from registry_end_to_end import WithBox
-from running_plant import wait_until
+from running_plant import claim_ports, wait_until
 
 HOUR = 3600
 
@@ -32,6 +32,21 @@ class Takes(WithBox):
 
         wait_until(has_it, "the device is given the take")
 
+    def pass_frame_of(self, salvo: Json) -> None:
+        wait_until(lambda: self.frame_in(0) > salvo["frame"] + 5, "the take's frame has passed")
+
+    def undo(self, salvo: Json, **more: Any) -> Any:
+        self.beat(self.node)
+        body = {"id": str(uuid.uuid4()), "salvo": salvo["id"], **more}
+        return self.plant.call("POST", "/api/v1/undo", body)[1]
+
+    def says(self, receiver: Json, sender: str | None) -> None:
+        self.beat(self.node)
+        self.add("receiver", {**receiver, "subscription": {"sender_id": sender, "active": True}})
+
+    def row(self, name: str = "speaker") -> Any:
+        return self.plant.get(f"/api/v1/destinations/{name}")
+
 
 class Waiting(Takes):
     def leave(self) -> None:
@@ -42,12 +57,37 @@ class Waiting(Takes):
         self.leave()
         for kind, resource in (("node", self.node), ("device", self.device), ("receiver", self.speaker)):
             self.add(kind, resource)
+        self.add("flow", self.flow)
+        self.add("sender", self.mic)
         self.handed_over(salvo)
 
     def test_a_take_fails_if_its_receiver_stays_away(self) -> None:
         salvo = self.take("mic", frame=self.frame_in(6))
         self.leave()
         self.failure_of(salvo)
+        self.assertEqual(self.box.patches(self.speaker), [])
+        wait_until(lambda: "waiting" not in self.row().get("alarm", "waiting"), "only its alarm is left")
+        self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
+        self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
+
+    def test_a_take_is_listed_as_waiting(self) -> None:
+        route = {"destination": "speaker", "source": "mic"}
+        self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})
+        waiting = self.plant.get("/api/v1/history?waiting=true")
+        self.assertEqual([(each["id"], each["results"]) for each in waiting], [("cue", {"waiting": 1})])
+
+    def test_a_take_fetches_the_sdp_from_where_its_sender_has_it_by_then(self) -> None:
+        moving = devices.sender("moving", self.device, self.flow, f"{self.box.url}/secret")
+        self.add("sender", moving)
+        salvo = self.take("moving", frame=self.frame_in(6))
+        self.add("sender", {**moving, "manifest_href": f"{self.box.url}/sdp"})
+        self.handed_over(salvo)
+        self.assertNotIn(("/secret", None), self.box.requests)
+
+    def test_a_take_fails_if_its_sender_stays_away(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(6))
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/senders/{self.mic['id']}")[0], 204)
+        self.assertIn('"mic" is no longer registered', self.failure_of(salvo))
         self.assertEqual(self.box.patches(self.speaker), [])
 
     def test_a_restore_cancels_a_take_and_names_the_lock_that_it_lifts(self) -> None:
@@ -91,11 +131,6 @@ class Rules(Takes):
         self.handed_over(salvo)
         self.add("receiver", {**self.speaker, "subscription": {"sender_id": sender["id"], "active": True}})
         return salvo
-
-    def undo(self, salvo: Json, **more: Any) -> Any:
-        self.beat(self.node)
-        body = {"id": str(uuid.uuid4()), "salvo": salvo["id"], **more}
-        return self.plant.call("POST", "/api/v1/undo", body)[1]
 
     def test_an_undo_restores_it_or_says_why_not(self) -> None:
         first = self.play(self.mic)
@@ -145,12 +180,119 @@ class Rules(Takes):
         self.assertEqual(self.apply("mon{1..2}", "mon{1..3}")["edition"], 1)
         self.assertTrue(self.ask("GET", f"{QUERY}/senders/{sender}")[1]["subscription"]["active"])
 
+    def test_a_sender_is_enabled_without_what_a_controller_has_only_staged(self) -> None:
+        node = self.plant.processes["in"]["url"]
+        sender = call("GET", f"{node}/x-nmos/node/v1.3/senders")[1][1]
+        self.assertEqual(sender["label"], "cam1 audio")
+        end = f"{node}/x-nmos/connection/v1.1/single/senders/{sender['id']}"
+        params = {"transport_params": [{"destination_port": 5550}, {"destination_port": 5552}]}
+        wait_until(lambda: call("PATCH", f"{end}/staged", params)[0] == 200, "they are staged")
+        self.handed_over(self.take("cam1", frame=self.frame_in(4)))
+        self.assertIn("m=audio 5004 ", self.box.patches(self.speaker)[0]["transport_file"]["data"])
+
     def test_of_two_takes_on_one_frame_only_the_later_is_handed_over(self) -> None:
         frame = self.frame_in(8)
         earlier, later = self.take("cam1", frame=frame), self.take("mic", frame=frame)
         self.assertIn("later take", self.failure_of(earlier))
         self.handed_over(later)
         self.assertEqual({each["sender_id"] for each in self.box.patches(self.speaker)}, {self.mic["id"]})
+
+
+class Names(Takes):
+    def exported(self) -> dict[str, Any]:
+        """The third parties' routes, of an export that can be put back whole."""
+        routes = json.loads(self.plant.fabric("export", "--json").stdout)["routes"]
+        tried = self.plant.post({"id": str(uuid.uuid4()), "dry_run": True, "routes": routes})[1]
+        self.assertEqual(tried["rejected"], 0, tried)
+        return {route["destination"]: route["audio"] for route in routes if "video" not in route}
+
+    def test_a_label_that_would_mean_a_destination_of_the_plant_is_not_its_name(self) -> None:
+        twin = self.add("receiver", devices.receiver("MON2", self.device))
+        self.assertEqual(self.exported(), {"speaker": None, twin["id"]: None})
+
+    def test_they_match_in_any_case(self) -> None:
+        for asked, source in (("CAM1", "cam1"), ("Mic", "mic")):
+            salvo = self.take(asked, "SPEAKER")
+            self.assertEqual(salvo["rejected"], 0, salvo)
+            self.assertEqual(self.row("Speaker")["wanted"], {"audio": source})
+        self.assertEqual(len(self.plant.get(f"/api/v1/as-run?destination={self.speaker['id']}")), 2)
+
+    def test_a_lock_is_listed_under_a_name_that_unlocks_it(self) -> None:
+        self.assertEqual(self.lock("speaker")[0], 201)
+        self.add("receiver", {**self.speaker, "label": "booth"})
+        self.add("receiver", devices.receiver("speaker", self.device))
+        self.assertEqual([lock["destination"] for lock in self.plant.get("/api/v1/locks")], ["booth"])
+        self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")
+        self.assertEqual(self.plant.get("/api/v1/locks")[0]["destination"], self.speaker["id"])
+
+    def test_an_export_has_what_the_device_says_since_the_last_take(self) -> None:
+        salvo = self.take("mic")
+        self.handed_over(salvo)
+        self.assertEqual(self.exported(), {"speaker": "mic"})
+        self.pass_frame_of(salvo)
+        self.says(self.speaker, self.ask("GET", f"{QUERY}/senders?label=cam2%20audio")[1][0]["id"])
+        self.assertEqual(self.exported(), {"speaker": "cam2"})
+
+    def test_an_export_leaves_out_what_no_route_could_put_back(self) -> None:
+        self.says(devices.receiver("by sdp", self.device), None)
+        self.says(devices.receiver("by a stranger", self.device), str(uuid.uuid4()))
+        far = self.add("device", devices.device(self.node, "http://127.0.0.2/"))
+        self.add("receiver", devices.receiver("out of reach", far))
+        self.assertEqual(self.exported(), {"speaker": None})
+        self.assertEqual(self.row("by%20sdp")["active"], {"audio": "(unknown)"})
+
+
+class Spares(Takes):
+    def setUp(self) -> None:
+        spare = '{ name = "spare", node = "out", spare = true }, '
+        text = self.plant_file.read_text().replace("source = [", f"source = [{spare}")
+        self.plant_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        self.plant_file.write_text(text)
+        super().setUp()
+        self.first = claim_ports(self.enterContext(socket.socket(socket.AF_UNIX)))
+        self.second = self.first + 2
+        wait_until(lambda: self.connect(self.first) == 200, "a stream is connected")
+        self.spare = self.ask("GET", f"{QUERY}/senders?label=spare%20audio")[1][0]["id"]
+
+    def connect(self, port: int) -> int:
+        """Gives mon1 a stream from outside, for which the only spare must be free."""
+        self.beat(self.node)
+        receiver = self.ask("GET", f"{QUERY}/receivers?label=mon1%20audio")[1][0]["id"]
+        staged = f"/x-nmos/connection/v1.1/single/receivers/{receiver}/staged"
+        sdp = devices.SDP.replace("5004", str(port)).replace("L24/48000/2", "L16/48000/1") + "a=ptime:4\r\n"
+        patch = {
+            "master_enable": True,
+            "transport_file": {"type": "application/sdp", "data": sdp},
+            "activation": {"mode": "activate_immediate"},
+        }
+        return call("PATCH", self.plant.processes["out"]["url"] + staged, patch)[0]
+
+    def cut(self, source: str) -> Any:
+        """mon1 leaves the spare too."""
+        salvo = self.take(source, force=True)
+        self.handed_over(salvo)
+        self.pass_frame_of(salvo)
+        wait_until(lambda: self.row("mon1")["active"]["audio"] == "cam2", "mon1 has cut")
+        return salvo
+
+    def assert_that_it_is_kept(self) -> None:
+        until = self.frame_in(2)
+        while self.frame_in(0) < until:
+            self.assertEqual(self.connect(self.second), 500)
+
+    def test_one_keeps_its_stream_while_a_third_party_is_routed_to_it(self) -> None:
+        self.cut("spare")
+        self.assert_that_it_is_kept()
+        self.says(self.speaker, self.spare)
+        mistake = self.cut("mic")
+        self.says(self.speaker, self.mic["id"])
+        wait_until(lambda: self.connect(self.second) == 200, "the spare is free again")
+        self.assertIn("another stream", self.undo(mistake, force=True)["routes"][0]["reason"])
+
+    def test_one_keeps_its_stream_while_a_third_party_says_that_it_plays_it(self) -> None:
+        self.says(self.speaker, self.spare)
+        self.plant.post({"id": "away", "routes": [{"destination": "mon1", "source": "cam2"}]})
+        self.assert_that_it_is_kept()
 
 
 if __name__ == "__main__":
