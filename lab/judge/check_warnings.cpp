@@ -9,6 +9,7 @@ namespace {
 constexpr int kLosingSeconds = 4;
 constexpr double kUnbearableLoss = 0.2;
 constexpr Nanos kLossShownWithin = 3s;
+constexpr Nanos kSteadyFor = 2500ms;
 
 // Whether it began to lose frames anew in each of the last seconds.
 bool keeps_losing(const Tape& tape, TrueTime now) {
@@ -79,11 +80,45 @@ void check_protection(Hearing& hearing, const StatusAnswer& answer, DestinationI
   }
 }
 
+bool loses_one_part(const Plant& plant, const FaultNote& fault) {
+  if (fault.kind == FaultNote::Kind::cut) return fault.links.size() == 1;
+  return fault.kind == FaultNote::Kind::down && fault.processes.size() == 1 &&
+         plant.processes[fault.processes.front()].role == Role::router;
+}
+
+// What `both` promises: if it was last shown so, on a plant that has only been delayed and for long, then the
+// loss of one router or link costs no frame.
+void check_loss_of_one(Hearing& hearing, const FaultNote& loss, DestinationId id) {
+  const Window window{loss.from - kSteadyFor, loss.from + 1s};
+  const auto disturbs = [&](const FaultNote& other) {
+    const bool delays = other.kind == FaultNote::Kind::delay && covers(other, window);
+    return &other != &loss && other.from <= window.until && !delays;
+  };
+  if (std::ranges::any_of(hearing.faults.all(), disturbs) || hearing.faults.host_spoiled(window) ||
+      !hearing.ledger.takes_for(id).empty() || !hearing.ledger.editions_asked.empty())
+    return;
+  const StatusAnswer* last = nullptr;
+  for (const StatusAnswer& answer : hearing.ledger.destination_answers) {
+    if (answer.answered < loss.from && answer.asked > loss.from - 500ms) last = &answer;
+  }
+  if (last == nullptr || last->rows[id].word != StatusAnswer::Word::live ||
+      last->rows[id].protection != Protection::both)
+    return;
+  for (const Run& run : hearing.tapes[id].from(loss.from)) {
+    if (run.flaw != Flaw::marked || run.due > window.until) continue;
+    return hearing.accuse("P6", "false_protection", hearing.plant.destinations[id].name, run.due,
+                          "it showed both planes, and lost a frame with one router or link");
+  }
+}
+
 }  // namespace
 
 void check_warnings(Hearing& hearing) {
   for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
     const Destination& destination = hearing.plant.destinations[id];
+    for (const FaultNote& fault : hearing.faults.all()) {
+      if (hearing.options.strict && loses_one_part(hearing.plant, fault)) check_loss_of_one(hearing, fault, id);
+    }
     std::vector<const Take*> failures;
     std::ranges::copy_if(hearing.ledger.takes_for(id), std::back_inserter(failures),
                          [](const Take* take) { return take->state == Take::State::failed; });

@@ -29,6 +29,7 @@ constexpr double kLowestMark = 0.6;
 constexpr std::chrono::duration<double> kMarkMemory = 10s;  // for each step back up
 constexpr Nanos kProbation = 5s;
 constexpr Nanos kLately = 500ms;
+constexpr Nanos kCalm = 20s;       // with no late turn, after which it is as if it had never been overloaded
 constexpr int kSheddingTakes = 5;  // times as long to help as an overload takes to be seen
 
 constexpr Nanos kShortestHold = 1s;
@@ -93,6 +94,10 @@ void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
   // A second plane costs less than the first, so there is no need to wait and then try it.
   if (share_explains_ && recent_share_ < full_at_ / 2) overloaded_.hold = swamped_.hold = 0ns;
   full_at_ = std::min(full_at_ + kMarkStep * (elapsed / kMarkMemory), kFullAt);
+  if (age_ > late_at_ + kCalm) {
+    full_ = false;
+    relieved_at_ = -1h;
+  }
   if (overloaded_.on || (full_ && age_ < relieved_at_ + kRelapse)) relieved_at_ = age_;
   const bool pressed = age_ < late_at_ + kLately && lasting_share() > full_at_;
   const bool refilled = age_ < relieved_at_ + kRelapse && recent_share_ > full_at_;
@@ -105,8 +110,10 @@ void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
 void StrainGauge::note(Nanos late, Nanos elapsed) {
   const Nanos lost = std::min(late, elapsed);
   if (late > kLateTurn) late_at_ = age_;
+  // While it is full nothing comes back, so a lowered mark has nothing to guard against, and would stay low.
+  const double mark = strain() >= Strain::full ? kFullAt : full_at_;
   const bool brimming =
-      (lasting_share() > full_at_ + kBrim || recent_share_ > kSaturated) && age_ < late_at_ + kLately;
+      (lasting_share() > mark + kBrim || recent_share_ > kSaturated) && age_ < late_at_ + kLately;
   overloaded_.note(age_, late > kLateTurn || brimming ? elapsed : -2 * elapsed);
   const Nanos behind = std::max(elapsed, std::min(late, kLongestTurn));
   // One that has skipped frames is on time for a few turns, which must not undo a long spell of late ones.

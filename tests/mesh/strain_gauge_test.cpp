@@ -115,6 +115,37 @@ TEST_F(Gauge, ARelapseLowersTheMarkForAWhile) {
   EXPECT_LT(held, 10s);
 }
 
+TEST_F(Gauge, ALoweredMarkDoesNotKeepItselfLow) {
+  share = 0.63;
+  for (int relapse = 0; relapse < 3; ++relapse) {
+    run_until(Strain::overloaded, 5ms);
+    run(2200ms, 0ms);
+  }
+  // Its load has ended, and now and then a share of 62% swells and makes a turn late.
+  Strain best = Strain::overloaded;
+  for (int swell = 0; swell < 10; ++swell) {
+    share = 0.68;
+    run(1500ms, 0ms);
+    turn(5ms);
+    run(200ms, 0ms);
+    share = 0.62;
+    run(1500ms, 0ms);
+    best = std::min(best, gauge.strain());
+  }
+  EXPECT_EQ(best, Strain::none);
+}
+
+TEST_F(Gauge, CpusThatHaveLongMadeNothingLateAreNoLongerFull) {
+  share = 0.69;
+  run_until(Strain::overloaded, 5ms);
+  run_until(Strain::full, 0ms);
+  EXPECT_LT(run_until(Strain::none, 0ms), 21s);
+  share = 0.85;
+  worst = Strain::none;
+  run(10s, 0ms);
+  EXPECT_EQ(worst, Strain::none);
+}
+
 TEST_F(Gauge, OnlyAnOverloadThatSheddingDoesNotEndSwampsIt) {
   run(400ms, 5ms);
   run(10s, 0ms);
