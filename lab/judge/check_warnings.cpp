@@ -117,7 +117,8 @@ void check_warnings(Hearing& hearing) {
   for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
     const Destination& destination = hearing.plant.destinations[id];
     for (const FaultNote& fault : hearing.faults.all()) {
-      if (hearing.options.strict && loses_one_part(hearing.plant, fault)) check_loss_of_one(hearing, fault, id);
+      if (hearing.options.strict && loses_one_part(hearing.plant, fault))
+        check_loss_of_one(hearing, fault, id);
     }
     std::vector<const Take*> failures;
     std::ranges::copy_if(hearing.ledger.takes_for(id), std::back_inserter(failures),

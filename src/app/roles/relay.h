@@ -10,11 +10,11 @@
 
 namespace fabric {
 
-// Neither side ever waits for the other. Its layout is shared between releases, and changes only with
+// Neither side ever waits for the other. Its layout, and what processes say to each other, change only with
 // kVersion.
 class Relay {
  public:
-  static constexpr std::uint32_t kVersion = 1;
+  static constexpr std::uint32_t kVersion = 2;
 
   enum class Kind : std::uint32_t {
     wrap,
