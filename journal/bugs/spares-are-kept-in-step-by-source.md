@@ -16,3 +16,7 @@ is connected, or for lack of a free spare, moves for all who play it.
 **What failed first.** Choosing the spare beside the picture's is not enough: a change of sound needs a second spare while the first still plays.
 
 **Tests.** `Pairs` in `tests/web/nmos_node/pairs.py`.
+
+**Still open.** If that picture is too late for the buffer, the shared sound is muted for all. `Pairs.test_known_issue_*` shows it. Moving the sound to
+another spare in the picture's salvo would refuse a controller's PATCH of the sound at that moment with 423, and a spare for every receiver would
+run nodes out of them. Neither was built.

@@ -12,3 +12,6 @@ Found by a model that tested the connectors and had written none of them.
 overlap: with n flows, about n times in 260,000. Where `allowed_networks` has only part of 239.192.0.0/12, groups may count from its start as before.
 
 **Tests.** `Groups` in `tests/web/nmos_node/editions.py`.
+
+**Still open.** `FewGroups` shows the last case, and is expected to fail. Groups made from names would collide more often in a large plant. Only the
+registry could hand them out without fail, and it does not read senders' parameters.

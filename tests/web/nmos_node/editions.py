@@ -52,10 +52,12 @@ class Editions(PlantTest):
         wait_until(lambda: self.labels().get("booth") == "Booth", "it is taken")
 
 
-class Groups(PlantTest):
+class WithGroups(PlantTest):
+    allowed = "239.192.0.0/12"
+
     @classmethod
     def edited(cls, plant: str) -> str:
-        return plant.replace("233.252.0.0/24", "239.192.0.0/12")
+        return plant.replace("233.252.0.0/24", cls.allowed)
 
     def activate(self, label: str) -> str:
         legs = [{"destination_ip": "auto", "rtp_enabled": False}] * 2
@@ -65,7 +67,7 @@ class Groups(PlantTest):
     def group_of(self, label: str) -> str:
         return str(self.get(self.sender(label) + "/active")["transport_params"][0]["destination_ip"])
 
-    def test_another_plant_file_gives_no_sender_a_group_that_one_has_kept(self) -> None:
+    def assert_another_file_gives_another_group(self) -> None:
         kept = self.activate("cam1 video")
         self.plant.up.terminate()
         self.plant.up.wait()
@@ -78,6 +80,19 @@ class Groups(PlantTest):
         self.addCleanup(self.plant.stop)
         self.assertEqual(self.group_of("cam1 video"), kept)
         self.assertNotEqual(self.activate("cam0 video"), kept)
+
+
+class Groups(WithGroups):
+    def test_another_plant_file_gives_no_sender_a_group_that_one_has_kept(self) -> None:
+        self.assert_another_file_gives_another_group()
+
+
+class FewGroups(WithGroups):
+    allowed = "239.192.0.0/32"
+
+    @unittest.expectedFailure
+    def test_known_issue_with_no_room_a_kept_group_is_given_again(self) -> None:
+        self.assert_another_file_gives_another_group()
 
 
 class FailingBack(PlantTest):

@@ -149,7 +149,7 @@ class Backups(Keeping):
             self.assertEqual(self.plant.get(DELAY)["samples"], 96)
             self.hear(0x22)
 
-            gone = {**backup["settings"][0], "node": "gone"}
+            gone = {**backup["settings"][-1], "node": "gone"}  # not the delay, which goes by its source
             reply = self.restore({**backup, "settings": [*backup["settings"], gone]})
             self.assertIn('no node "gone"', reply["skipped"][0])
             self.hear(0x11)

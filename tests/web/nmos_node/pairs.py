@@ -1,4 +1,5 @@
 """Foreign streams are kept in step with what they are played with, whichever spares they have."""
+import itertools
 import struct
 import time
 import unittest
@@ -97,6 +98,16 @@ class Pairs(PlantTest):
             self.connect("mon2 video", VIDEO_SDP.format(other))
             self.plant.wait_for("mon2", video=self.plant.wanted()["show"]["audio"])
             self.hear(0x44)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_late_picture_mutes_sound_that_was_shared_before_it_came(self) -> None:
+        port, leg = free_port(), ("127.0.0.1", free_port())
+        with pictures(port, 15), tone(0x55, leg):
+            self.connect("show audio", audio_sdp(leg))
+            self.connect("mon1 audio", audio_sdp(leg))
+            self.connect("mon1 video", VIDEO_SDP.format(port))
+            heard = itertools.islice(packets(self.outputs["audio"]), 3000, 3500)
+            self.assertIn(0x55, {each[-1] for each in heard})
 
 
 if __name__ == "__main__":
