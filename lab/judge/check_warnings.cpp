@@ -91,8 +91,9 @@ bool loses_one_part(const Plant& plant, const FaultNote& fault) {
 void check_loss_of_one(Hearing& hearing, const FaultNote& loss, DestinationId id) {
   const Window window{loss.from - kSteadyFor, loss.from + 1s};
   const auto disturbs = [&](const FaultNote& other) {
-    const bool delays = other.kind == FaultNote::Kind::delay && covers(other, window);
-    return &other != &loss && other.from <= window.until && !delays;
+    const bool delays = other.kind == FaultNote::Kind::delay ||
+                        (other.kind == FaultNote::Kind::clock && other.processes.empty());
+    return &other != &loss && other.from <= window.until && !(delays && covers(other, window));
   };
   if (std::ranges::any_of(hearing.faults.all(), disturbs) || hearing.faults.host_spoiled(window) ||
       !hearing.ledger.takes_for(id).empty() || !hearing.ledger.editions_asked.empty())
