@@ -103,13 +103,11 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   Pooled<pb::Control> control;
   if (!control.parse(message) || std::ranges::count(plant_->replicas, from) == 0) {
     ++malformed_;
-  } else if (!channel_.same_origin(*control)) {
-    ++other_plant_;
-  } else if (control->has_ask_holdings()) {
+  } else if (control->has_ask_holdings() && channel_.same_origin(*control)) {
     send_holdings(from, control->ask_holdings());
-  } else if (control->has_edition()) {
+  } else if (control->has_edition() && channel_.same_origin(*control)) {
     if (on_edition) on_edition(control->edition());
-  } else if (!channel_.same_plant(*control)) {
+  } else if (!channel_.same_origin(*control) || !channel_.same_plant(*control)) {
     ++other_plant_;
   } else if (control->has_grant()) {
     on_grant(now, from, control->grant());

@@ -379,7 +379,8 @@ class InputPorts(Hosts):
         self.squatter.bind(("127.0.0.1", self.taken))
 
     def with_input(self, text: str, port: int) -> str:
-        return text.replace("source = [", f'source = [{{ name = "mic", node = "in", audio.input = {port} }}, ')
+        mic = f'{{ name = "mic", node = "in", audio.input = {port} }}'
+        return text.replace("source = [", f"source = [{mic}, ")
 
     def test_a_change_is_refused_if_an_input_cannot_have_its_port(self) -> None:
         self.start(PLANT, "main")

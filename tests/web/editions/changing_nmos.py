@@ -2,20 +2,11 @@
 import json
 import unittest
 
-from nmos_plant import NOW, Device, PlantTest
+from nmos_plant import NOW, Registering
 from running_plant import wait_until
 
 
-class Nmos(PlantTest):
-    registry: Device
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        registry = Device(lambda _, path: (200 if "/health/" in path else 201, "{}"))
-        cls.registry = cls.enterClassContext(registry)
-        cls.registries = [cls.registry.url]
-        super().setUpClass()
-
+class Nmos(Registering):
     def registered(self) -> set[str]:
         labels: dict[str, str] = {}
         for method, path, body in list(self.registry.heard):

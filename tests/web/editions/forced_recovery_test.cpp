@@ -28,7 +28,7 @@ class ForcedRecovery : public Apply {
   }
 
   std::string change(ProcessId via, const Edits& edits, json::object body = {}) {
-    const std::string said = verdict(await(order(via, edits, std::move(body))));
+    std::string said = verdict(await(order(via, edits, std::move(body))));
     run(1s);
     return said;
   }

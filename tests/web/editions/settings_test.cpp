@@ -33,7 +33,7 @@ class NodeSettings : public Apply {
   }
 
   json::value restore(const json::value& backup, const std::string& more = "") {
-    const json::value plan = await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0" + more, backup));
+    json::value plan = await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0" + more, backup));
     EXPECT_EQ(verdict(plan), "\"accepted\"");
     run(3s);
     return plan;

@@ -5,7 +5,7 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
-from nmos_plant import NOW, Device, PlantTest, audio_sdp, free_port, request, tone, with_file
+from nmos_plant import NOW, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
 
 DELAY = "/api/v1/sources/cam1/audio-delay"
@@ -92,16 +92,7 @@ class Versions(Keeping):
         self.assertEqual([self.agreed(*end) for end in ends], before)
 
 
-class VersionGoesBack(Keeping):
-    registry: Device
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        registry = Device(lambda _, path: (200 if "/health/" in path else 201, "{}"))
-        cls.registry = cls.enterClassContext(registry)
-        cls.registries = [cls.registry.url]
-        super().setUpClass()
-
+class VersionGoesBack(Keeping, Registering):
     def test_an_outside_registry_loses_only_that_resource(self) -> None:
         first = self.resource("senders", "small video")
 

@@ -282,3 +282,16 @@ class PlantTest(unittest.TestCase):
             return False
 
         wait_until(answers, "it is back")
+
+
+class Registering(PlantTest):
+    """Its nodes register with an outside registry, which accepts everything."""
+
+    registry: Device
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        registry = Device(lambda _, path: (200 if "/health/" in path else 201, "{}"))
+        cls.registry = cls.enterClassContext(registry)
+        cls.registries = [cls.registry.url]
+        super().setUpClass()
