@@ -100,8 +100,8 @@ std::vector<std::string> Lookout::next_others(const Plant& file) {
   const bool first = others_.empty();
   if (first) others_ = likely_urls(file, former_edition(options_, file).get(), options_.base_port, tls_);
   const std::size_t count = std::min(first ? kOthersAtFirst : kOthersAtOnce, others_.size());
-  const auto asked = std::ranges::rotate(others_, others_.begin() + static_cast<std::ptrdiff_t>(count));
-  return {asked.begin(), asked.end()};
+  const auto next = others_.begin() + static_cast<std::ptrdiff_t>(count);
+  return {std::rotate(others_.begin(), next, others_.end()), others_.end()};
 }
 
 }  // namespace fabric::launch

@@ -24,6 +24,7 @@ void Raft::lead(Mandate mandate) {
   may_vote_ = false;
   alone_ = mandate == Mandate::forced || seats().all([&](Replica id) { return id == self_; });
   founding_ = mandate == Mandate::everyone && !alone_;
+  unearned_.clear();
   lost_elections_ = 0;
   led_since_ = now_;
   deadline_ = now_ + timing_.resign;

@@ -170,6 +170,8 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   const Roster& roster = roster_.voters;
   const Epoch place = std::ranges::find(roster, self_) - roster.begin();
   while (epoch % roster.size() != place % roster.size()) ++epoch;
+  Roster newcomers = roster;
+  std::erase_if(newcomers, [&](Replica id) { return seats().has(id); });
   enter_term({epoch, term() + 1});
   if (state) local_.replace_all({local_.last() + 1, term(), std::move(*state)});
   // The application starts over from the snapshot, which must not move ahead of it meanwhile.
@@ -178,6 +180,7 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   restore_due_ = true;
   for (auto& [id, other] : peers_) other.unproven = true;
   lead(Mandate::forced);
+  unearned_ = std::move(newcomers);
   return epoch;
 }
 

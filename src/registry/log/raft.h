@@ -213,6 +213,7 @@ class Raft final : public Log {
   Index roster_at_ = 0;  // the last entry when the roster was set
   LocalTime led_since_;
   bool alone_ = false;
+  Roster unearned_;  // newcomers that this leader's forced recovery seated, and that have yet to catch up
   bool founding_ = false;  // elected only by everyone's vote, and not all hold its first entry yet
   std::optional<Replica> successor_;
   LocalTime transfer_ends_;

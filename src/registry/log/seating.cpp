@@ -77,7 +77,8 @@ void Raft::vouch_for_peers() {
 void Raft::reseat() {
   if (!leading() || local_.seats_index() > commit_) return;
   const Seats& now = seats();
-  if (!now.changing() && now.voters == roster_.voters) return;
+  std::erase_if(unearned_, [&](Replica id) { return hears(id) || !now.has(id); });
+  if (!now.changing() && now.voters == roster_.voters && (alone_ || unearned_.empty())) return;
   const auto votes_on = [&](Replica id) { return std::ranges::count(now.voters, id) != 0; };
   if (!roster_.has(self_) || !votes_on(self_)) {
     // The roster may have changed so often that no voter stays. This one then brings its heirs in itself.
@@ -92,8 +93,9 @@ void Raft::reseat() {
   } else if (now.changing()) {
     next.voters = now.voters;
   } else {
-    std::ranges::copy_if(roster_.voters, std::back_inserter(next.voters),
-                         [&](Replica id) { return now.has(id) || hears(id); });
+    std::ranges::copy_if(roster_.voters, std::back_inserter(next.voters), [&](Replica id) {
+      return (now.has(id) && std::ranges::count(unearned_, id) == 0) || hears(id);
+    });
     next.before = now.voters;
     // One voter would trust its own disk, however old.
     if (next.voters == next.before || next.voters.size() < 2) return;

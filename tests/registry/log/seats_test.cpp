@@ -69,6 +69,20 @@ TEST(Seats, ADeadReplicaIsNoLongerAwaitedAndItsSuccessorVotesOnlyOnceCaughtUp) {
   EXPECT_THAT(cluster.violations(3), IsEmpty());
 }
 
+TEST(Seats, ARestoreLeavesAbsentNewcomersWithoutAVote) {
+  Cluster cluster(1);
+  cluster.commit(cluster.await_leader(), 10);
+  change(cluster, {0, 1, 2, 3, 4});
+  cluster.start_epoch(0, {{"one\n"}});
+  cluster.run(1s);
+  ASSERT_THAT(voters(cluster), ElementsAre(0, 1, 2));
+  cluster.stop(2);
+  cluster.commit(cluster.await_leader(), 10);
+  for (const Replica id : {3, 4}) cluster.start(id);
+  cluster.run(2s);
+  EXPECT_THAT(voters(cluster), ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST(Seats, ALeaderThatLeavesHandsOverFirst) {
   Cluster cluster(1, {.roster = {0, 1, 2, 3, 4}});
   const Replica leader = cluster.await_leader();

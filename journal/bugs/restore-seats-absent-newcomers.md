@@ -1,0 +1,13 @@
+# A restore gave votes to newcomers that had never started
+
+Found by a model that tested the operator's tools and had written none of them.
+
+**How it showed.** During a change from three replicas to five, a restore made all five voters. One more stop then ended the quorum.
+
+**Cause.** A new epoch seats every replica of the plant, since any of them may be the one that returns.
+
+**Fix.** It still does. Once it has a majority, its leader unseats the newcomers that have not caught up, by an ordinary change of voters.
+
+**Cost.** If that leader fails in the moment between, they keep their seats.
+
+**Test.** `Seats.ARestoreLeavesAbsentNewcomersWithoutAVote` in `log_test`.
