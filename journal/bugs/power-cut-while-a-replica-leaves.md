@@ -12,6 +12,9 @@ leaver included.
 
 **Rejected.** Letting those that stay elect without it. If one of their disks is old, the leaver may hold the only copy of a committed entry.
 
+**What failed.** At first `apply` was answered before its replica had taken up the edition. The drill `replace-replicas` then started its newcomer on the
+wrong one, and 19 of 96 seeds missed a take where 2 had. The answer now waits.
+
 **Cost.** Takes wait for two commits when replicas are removed.
 
 **What is left.** They wait 1 s at most, so that a second failure cannot stop takes. And a leaver that is dead for good is awaited until its vote has

@@ -238,6 +238,10 @@ void Desk::on_applied(const pb::Entry& entry) {
       stopping_.push_back({waiting, key, near, !near && is_past_stopping(request)});
     } else if (waiting.errand.call == entry.salvo().call() && verb_of(request.intent) == Verb::lock) {
       stopping_.push_back({waiting, key});
+    } else if (waiting.errand.call == entry.salvo().call() && !context_.same_plant() && !closed_) {
+      // Its client may use the new edition at once, so this replica must have taken it up.
+      confirm(waiting.deadline - context_.steady(),
+              [done = waiting.done, answer = on_record(request.id)](bool) { done(answer); });
     } else if (waiting.errand.call == entry.salvo().call()) {
       waiting.done(on_record(request.id));
     } else {

@@ -37,5 +37,14 @@ TEST(LeavingReplica, NoPowerCutLeavesTheOthersWaitingForIt) {
   Cut().check(true);
 }
 
+TEST_F(Apply, AChangeOfReplicasIsAnsweredOnlyOnceItsReplicaRunsIt) {
+  const ProcessId via = process("reg1");
+  const json::value answer =
+      await(order(via, {{"reg{1..3}", "reg{1,2,4}"}, {"reg1,reg2,reg3", "reg1,reg2,reg4"}}));
+  EXPECT_EQ(verdict(answer), "\"accepted\"");
+  EXPECT_FALSE(answer.as_object().contains("resent"));
+  EXPECT_FALSE(registry(via).log().has_vote(process("reg3")));
+}
+
 }  // namespace
 }  // namespace fabric::test
