@@ -1,5 +1,6 @@
 #include "clock/asker.h"
 
+#include "clock/outskirts.h"
 #include "clock/stamp.h"
 
 namespace fabric::clock {
@@ -46,6 +47,7 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
   for (PortId port = 0; port < ports.size(); ++port) {
     if (!joins_sources(plant, ranking, plant.links[ports[port].link])) continue;
     watched_ |= std::uint64_t{1} << port;
+    if (is_brisk(plant, ranking, plant.links[ports[port].link])) tight_ = brisk_ |= std::uint64_t{1} << port;
     if (duty_ == Duty::router && plant.processes[ports[port].peer].role == Role::router &&
         leads_to_outputs(plant, self, ports[port]))
       gated_ |= std::uint64_t{1} << port;

@@ -17,7 +17,7 @@ class Asker {
   void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
 
   // The ports by which a two-clock route is hurried, so that word of its clocks cannot wait either.
-  void set_tight(std::uint64_t ports) { tight_ = ports & watched_; }
+  void set_tight(std::uint64_t ports) { tight_ = (ports & watched_) | brisk_; }
 
   // At a source, while a hurried picture waits for word of its middle, and not of the frame's end.
   void await_middles(bool on) { awaits_middles_ = on; }
@@ -28,6 +28,7 @@ class Asker {
   Nanos until_due(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours) const;
 
   Duty duty() const { return duty_; }
+  bool has_brisk_link() const { return brisk_ != 0; }
 
   // Whether the end or the middle of a frame lies between the two.
   bool is_awaited(PlantTime before, PlantTime time) const;
@@ -50,6 +51,7 @@ class Asker {
   Grid beats_;
   std::uint64_t watched_ = 0;
   std::uint64_t gated_ = 0;  // of those, where the far end holds media's word back
+  std::uint64_t brisk_ = 0;  // of those, which are always tight
   std::uint64_t tight_ = 0;
   bool awaits_middles_ = false;
   std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/io/sabotage.h"
+#include "clock/outskirts.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -23,6 +24,9 @@ constexpr Nanos kPlainStep = 1ms;
 
 // A longer gap than this is not gone by until a link has explained it.
 constexpr Nanos kLongStall = 250ms;
+
+// A step forward takes as much from the time that testimony has, of which a tight link offset can spare this.
+constexpr Nanos kBriskGap = 2ms;
 
 // After a leap, links take about half a second to measure. A clock that has none waits as long as it leapt,
 // which is what it would cost to take a step for a stall.
@@ -54,6 +58,13 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
   for (PortId port = 0; port < plant.processes[self].ports.size(); ++port) {
     neighbours_.emplace_back(plant, assumed_, self, port, io);
   }
+  look_around(plant);
+}
+
+void Clock::look_around(const Plant& plant) {
+  beside_ = outputs_ ? sources_beside(plant, follower_.ranking(), self_)
+                     : std::vector<bool>(plant.processes.size());
+  showing_around_ = showing_around(plant, assumed_, self_);
 }
 
 // No later edition may have worse oscillators, which the links' measurements so far would not allow for.
@@ -69,6 +80,7 @@ void Clock::take_edition(const Plant& plant) {
   follower_.take_edition(plant);
   asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
   rifts_.take_edition(plant);
+  look_around(plant);
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
   for (Neighbour& neighbour : neighbours_) neighbour.take_edition(plant);
@@ -209,6 +221,8 @@ void Clock::watch(LocalTime now) {
   set_back_ = is_set_back(now);
   const LocalTime before = std::exchange(latest_, now);
   leaps_.on_wake(now, now - before);
+  if (now - before > (asker_.has_brisk_link() ? leaps_.planned() + kBriskGap : leaps_.usual()))
+    gap_ = {before, now};
   if (now < before - tick_) on_own_step(true);
   if (now < before - kPlainStep) ++pass_;
   if (now > before + kLeap) leapt_ = {now, now - before};
@@ -341,7 +355,8 @@ LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap
 // A link shows a step at only one of its ends, which may be the far one.
 PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
   const Nanos way = std::max(rifts_.way_from(a), rifts_.way_from(b));
-  return end + assumed_.showing_after_frame() + way + std::min(way, assumed_.longest_link);
+  const Nanos showing = assumed_.showing_after_frame() + std::min(way, assumed_.longest_link);
+  return end + way + (beside_[a] && beside_[b] ? std::max(showing, showing_around_) : showing);
 }
 
 bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {

@@ -150,6 +150,7 @@ class Clock {
   void count(const CounterSink& sink) const;
 
  private:
+  void look_around(const Plant& plant);
   void on_exchange(LocalTime now, PortId port, clock::LinkFilter::Verdict verdict);
   void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
   void testify(LocalTime now);
@@ -159,6 +160,7 @@ class Clock {
   bool gates_nothing() const;
   void compare_times(LocalTime now);
   bool hears_one_root(LocalTime now) const;
+  std::optional<PlantTime> limit_after_gap(LocalTime now) const;
   unsigned flaws_of(LocalTime now, const clock::Neighbour& neighbour) const;
   void watch(LocalTime now);
   clock::Grade grade(LocalTime now) const;
@@ -186,6 +188,8 @@ class Clock {
   clock::Asker asker_;
   clock::Witness witness_;
   clock::Rifts rifts_;
+  std::vector<bool> beside_;  // by process: see outskirts.h
+  Nanos showing_around_{0};
   // Changes whenever plant time is seen to go back, or is made to jump. The first is drawn, since nothing
   // says that this process keeps the time that the one before it did.
   unsigned pass_;
@@ -197,6 +201,7 @@ class Clock {
 
   PlantTime founded_;
   LocalTime latest_;
+  std::pair<LocalTime, LocalTime> gap_;  // the latest long one between wake-ups
   LocalTime updated_;
   LocalTime adrift_until_;  // other links may not have joined the clocks around this one
   Nanos output_lead_{0};

@@ -11,6 +11,9 @@ namespace {
 // On a link this short, a late message is soon shown to be noise.
 constexpr Nanos kShortTrip = 30ms;
 
+// A link that says nothing for this long is dead, and a site that is cut off plays on.
+constexpr Nanos kDeadLink = 50ms;
+
 }  // namespace
 
 // Each of two clocks can have a narrow bound, and be far from the other, if the root has stepped between
@@ -53,13 +56,30 @@ unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   return vigil.thin(now) ? ClockStamp::thin : 0;
 }
 
+// A gap between wake-ups may be a step of this whole site, which brings frames due before testimony can come.
+// So word waits for a message from the plant's middle to arrive on time.
+std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
+  if (abs(now - gap_.second) > kDeadLink) return std::nullopt;
+  std::optional<LocalTime> on_time;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const Neighbour& neighbour = neighbours_[port];
+    if ((asker_.watched() >> port & 1) == 0 || neighbour.heard() < gap_.first - kDeadLink ||
+        follower_.ranking().reach(neighbour.peer()) >= follower_.ranking().reach(self_) ||
+        !neighbour.vigil().can_vouch(now, neighbour.link()))
+      continue;
+    const LocalTime arrived = neighbour.vigil().through() + to_nanos(neighbour.link().one_way());
+    on_time = std::max(on_time.value_or(gap_.first), arrived);
+  }
+  return on_time && *on_time < gap_.second ? std::optional(plant_time(*on_time)) : std::nullopt;
+}
+
 // A source has limited its word by its own link already.
 ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
   const Neighbour& neighbour = neighbours_[port];
   const Vigil& vigil = neighbour.vigil();
   const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router()) return ClockStamp::Gate(flaws);
+  if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
   if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, vigil.objects(now));
   if (!neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link())) return ClockStamp::Gate(flaws);
@@ -71,8 +91,9 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   const bool wary = trip < kShortTrip || vigil.long_late() ||
                     rifts_.heard_lately(now - trip - kShortTrip, PlantTime::max());
   const LocalTime sure = wary ? vigil.surely_through() : vigil.through();
-  const PlantTime through = plant_time(sure) - bound;
-  const PlantTime further = plant_time(vigil.through_barring_noise()) - bound;
+  const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
+  const PlantTime through = std::min(plant_time(sure) - bound, limit);
+  const PlantTime further = std::min(plant_time(vigil.through_barring_noise()) - bound, limit);
   const unsigned objection = vigil.late() ? ClockStamp::objected : 0;
   if ((!vigil.late() && sure == vigil.through()) || !asker_.is_awaited(through, further))
     return ClockStamp::Gate(flaws | objection, through);

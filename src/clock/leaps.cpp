@@ -10,8 +10,8 @@ constexpr std::size_t kMostLeaps = 16;
 }  // namespace
 
 void Leaps::on_wake(LocalTime now, Nanos gap) {
-  silence_ += std::clamp(gap, 0ns, usual_);
-  if (gap <= usual_) return;
+  silence_ += std::clamp(gap, 0ns, usual());
+  if (gap <= usual()) return;
   if (leaps_.size() < kMostLeaps) leaps_.push_back({now - gap, now, gap});
   leaps_.back().end = now;
   leaps_.back().length = std::max(leaps_.back().length, gap);

@@ -14,8 +14,9 @@ class Leaps {
   static constexpr Nanos kLeast = 10ms;
 
   // The longest gap that is none: more than kLeast where the process meant to sleep for long.
-  void plan_sleep(Nanos sleep) { usual_ = std::max(kLeast, sleep + kLeast / 2); }
-  Nanos usual() const { return usual_; }
+  void plan_sleep(Nanos sleep) { planned_ = sleep; }
+  Nanos planned() const { return planned_; }
+  Nanos usual() const { return std::max(kLeast, planned_ + kLeast / 2); }
 
   void on_wake(LocalTime now, Nanos gap);
   void on_exchange() { silence_ = 0ns; }
@@ -45,7 +46,7 @@ class Leaps {
   };
 
   std::vector<Leap> leaps_;
-  Nanos usual_ = kLeast;
+  Nanos planned_ = kLeast / 2;
   Nanos silence_ = kPatience;  // time spent awake since the last exchange
 };
 

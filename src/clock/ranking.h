@@ -25,6 +25,8 @@ class Ranking {
   // Host clocks first, then by the priorities in the plant file, and then as for the root.
   std::uint32_t as_founder(ProcessId process) const { return as_founder_[process]; }
 
+  bool is_central(ProcessId process) const { return reach_[process] == radius_; }
+
   // No further from some source node than the most central router is from all: it may lie between two.
   bool is_inner(ProcessId process) const { return nearest_[process] <= radius_; }
 

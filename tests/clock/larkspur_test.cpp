@@ -61,5 +61,14 @@ INSTANTIATE_TEST_SUITE_P(Each, LarkspurLoses,
                          testing::Values("core-red1", "core-blue1", "venue6-red-border",
                                          "venue6-red-access"));
 
+// The other tests wake between beats too, which only a hurried route is given.
+TEST_F(Larkspur, ProvesEveryPairOnItsBeatsAlone) {
+  network.wakes_a_beat = 1;
+  settle(network);
+  expect_clean(network.run(20s));
+  network["venue6-node1"].step(network.now(), 30us);
+  expect_recovery(network);
+}
+
 }  // namespace
 }  // namespace fabric::test

@@ -92,7 +92,7 @@ Network::Network(Plant plant, std::uint64_t seed) : plant_(std::move(plant)), le
 
 Tally Network::run(Nanos span) {
   Tally tally;
-  const Nanos step = beat_period(plant_) / (beats_per_slot(plant_) > 1 ? 2 : 1);
+  const Nanos step = beat_period(plant_) / (beats_per_slot(plant_) > 1 ? wakes_a_beat : 1);
   for (const TrueTime end = now_ + span; now_ < end; now_ += step) {
     if (beats_per_slot(plant_) > 1) keep_to_beats();
     for (const auto& [phase, id] : phases_) {
@@ -109,14 +109,14 @@ Tally Network::run(Nanos span) {
   return tally;
 }
 
-// As a station does, and once between beats, as on a hurried route. With a stated tick the phases stay as
+// As a station does, and perhaps between beats. With a stated tick the phases stay as
 // they were drawn, which is harder on the clocks.
 void Network::keep_to_beats() {
   for (auto& [phase, id] : phases_) {
     const Host& host = hosts_[id];
     if (!host.clock || !host.clock->locked()) continue;
     const PlantTime time = host.clock->plant_time(host.oscillator.read(now_));
-    phase = beats_of(plant_, id).divided(2).next_after(time) - time;
+    phase = beats_of(plant_, id).divided(wakes_a_beat).next_after(time) - time;
   }
   std::ranges::sort(phases_);
 }

@@ -83,5 +83,14 @@ TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
   expect_clean(network.run(5s));
 }
 
+// Every stamp is what it would be with an even path, and a far oscillator that was 40 us ahead.
+TEST(Asymmetry, KnownIssueThatWasAlwaysThereIsNotSeen) {
+  Network network(two_sites("2ms", 0));
+  network.allowance = 16ms;
+  lengthen(network, 40us, -40us);
+  network.run_until_locked();
+  EXPECT_EQ(network.run(5s).leaked, 0U);
+}
+
 }  // namespace
 }  // namespace fabric::test

@@ -298,6 +298,10 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   // Word that noise has held back by a slot is worth a moment's wait, unless the sound is out anyway.
   const bool may_wait = !last_chance || (group.rescues && !output.sent_out && output.was_whole);
   if (may_wait && std::ranges::any_of(levels, unconfirmed)) return false;
+  // On the very tightest link offsets, so is the testimony of a step that took the routers along.
+  if (group.rescues && !output.sent_out &&
+      clock_.plant_time(now) < std::min(told_by_, group.end + clock::kShortestBlip))
+    return false;
   output.was_whole =
       std::ranges::all_of(levels, [](const OutputLevel& level) { return level.mark <= Mark::unrouted; });
 

@@ -1,0 +1,21 @@
+// Routes that stay on one side of the plant's middle. A step of that whole side takes along every router that
+// confirms their clocks, and only the links that lead in to the middle can show it.
+#pragma once
+
+#include <vector>
+
+#include "clock/assumptions.h"
+#include "clock/ranking.h"
+
+namespace fabric::clock {
+
+// By process: whether it has sources whose media comes to `node` without passing the middle.
+std::vector<bool> sources_beside(const Plant& plant, const Ranking& ranking, ProcessId node);
+
+// Whether it leads out to two source nodes, and to a destination that cannot wait for the usual exchanges.
+bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link);
+
+// After a frame's end, until the links around `node` have shown a step within it.
+Nanos showing_around(const Plant& plant, const Assumptions& assumed, ProcessId node);
+
+}  // namespace fabric::clock
