@@ -62,6 +62,8 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
   const bool stranger = active(arrived) && leg.sender.value_or(sender) != sender;
   if (!stranger && !has_right_format(leg_index, *piece)) {
     ++counts_.malformed;
+    // A step can look like one packet of another width. The next then bears this one out.
+    if (leg.sender == sender && surveys_[leg_index].may_have_stepped()) leg.stray.hold(arrived, bytes, from);
     return Event::none;
   }
   if (flow_.locked_within && !keeps_plant_time(*piece, stranger)) return Event::none;
@@ -81,10 +83,7 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
   if (!active(arrived)) return start(leg, *piece) ? Event::started : Event::none;
   if (const auto event = confirms ? take_stray(leg, *piece) : std::nullopt) return *event;
   ++counts_.stray;
-  Leg::Stray& stray = leg.stray_of(sender);
-  stray.bytes.assign(bytes.begin(), bytes.end());
-  stray.arrived = arrived;
-  stray.from = from;
+  leg.stray_of(sender).hold(arrived, bytes, from);
   return Event::none;
 }
 

@@ -56,7 +56,7 @@ bool ForeignStream::is_step(const Piece& piece) const {
 // A pause or an overlap, unless the packet is odd. Data may have nothing more to send for long.
 bool ForeignStream::is_leap(const Piece& piece) const {
   if (!framed()) return std::abs(piece.jump) > 1;
-  return flow_.format.essence == Essence::video && time_of(piece.jump) > frame() / 2;
+  return flow_.format.essence == Essence::video && time_of(piece.jump) > frame() / 2 - kRounding;
 }
 
 // Two packets in a row must agree before they change anything.
@@ -72,7 +72,8 @@ bool ForeignStream::confirms_stray(Leg& leg, const Piece& piece) const {
   if (leg.sender != piece.sender || !is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
   if (!framed()) return near(stray->place.next - stray->place.ticks);
   if (advance == 0) return !stray->ends_field || piece.second_field;
-  return stray->ends_field && (near(ticks_in(frame())) || near(ticks_in(frame() / 2)));
+  const bool has_fields = flow_.format.interlaced || flow_.format.essence == Essence::data;
+  return stray->ends_field && (near(ticks_in(frame())) || (has_fields && near(ticks_in(frame() / 2))));
 }
 
 std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece confirming) {

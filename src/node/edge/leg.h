@@ -40,6 +40,12 @@ struct Leg {
     std::vector<std::uint8_t> bytes;  // empty for none
     PlantTime arrived;
     EdgePeer from = 0;
+
+    void hold(PlantTime time, Bytes packet, EdgePeer peer) {
+      bytes.assign(packet.begin(), packet.end());
+      arrived = time;
+      from = peer;
+    }
   };
   Stray stray;     // its sender's last, if that did not belong
   Stray stranger;  // any other's last

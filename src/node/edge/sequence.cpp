@@ -43,7 +43,8 @@ std::optional<double> Sequence::surplus(const Place& place) const {
 }
 
 bool Sequence::belies(const Place& place) const {
-  if (!newest_ || frame_ticks_ == 0 || place.next == newest_->next) return false;
+  if (!newest_ || frame_ticks_ == 0) return false;
+  if (place.next == newest_->next) return place.along != 0 && surplus(place).value_or(0) != 0;
   if (uneven_) return is_next(place.sequence) && !newest_->marker;
   return place.along != 0 && (is_next(place.sequence) || !accounts_for_rows(place));
 }

@@ -85,6 +85,7 @@ void Survey::check_sound(const wire::RtpPacket& packet) {
   const wire::RtpHeader before = std::exchange(last_, packet.header);
   const auto bytes = static_cast<std::int64_t>(std::exchange(last_bytes_, packet.payload.size()));
   last_width_ = Width::unknown;
+  same_size_ = std::cmp_equal(bytes, last_bytes_);
   if (before.ssrc != last_.ssrc || wrapped_lead(last_.sequence, before.sequence) != 1) return;
   const std::int64_t instants = wrapped_lead(last_.timestamp, before.timestamp);
   if (instants <= 0 || bytes % instants != 0) return;

@@ -18,6 +18,7 @@ class Survey {
   // What that packet showed of the width of the one before it.
   enum class Width : std::uint8_t { unknown, right, wrong };
   Width last_width() const { return last_width_; }
+  bool may_have_stepped() const { return last_width_ == Width::wrong && same_size_; }
 
  private:
   // How many times in a row one value has been seen.
@@ -54,6 +55,7 @@ class Survey {
   std::size_t last_bytes_ = 0;
   std::int64_t instant_bytes_ = 0;  // of sound, once it is sure
   Width last_width_ = Width::unknown;
+  bool same_size_ = false;  // as the one before
   Streak shapes_;
   Streak rates_;
   std::int64_t wrong_rate_ = 0;  // once it is sure: a picture's period in ticks, or sound's rate in Hz

@@ -59,18 +59,19 @@ class Studio : public EdgeBench {
       : EdgeBench(rate, picture, source), sent_format(plant.flows[0].format) {}
 
   void video(const Stretch& stretch) {
-    const wire::VideoPacker packer(sent_format, 4);
+    const wire::VideoPacker packer(sent_format, packets_per_picture);
     const Rate rate = sent_format.rate;
     for (FrameNumber frame = frame_at(kBegin + stretch.from, rate) + 1;
          frame <= frame_at(kBegin + stretch.until, rate); ++frame) {
       const PlantTime captured = frame_start(frame, rate) + stretch.phase;
       const Packet picture = words((sent_format.max_frame_bytes() + 3) / 4, sample_at(captured).value, 0);
-      for (std::int64_t part = 0; part < 4; ++part) {
+      for (std::int64_t part = 0; part < packets_per_picture; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, picture, 0, payload.data()));
-        send(stretch, Essence::video, captured + frame_period(rate) * (stretch.paced ? part : 0) / 4,
+        send(stretch, Essence::video,
+             captured + frame_period(rate) * (stretch.paced ? part : 0) / packets_per_picture,
              {.marker = packer.ends_field(part),
-              .sequence = static_cast<std::uint16_t>(4 * frame.value + part),
+              .sequence = static_cast<std::uint16_t>(packets_per_picture * frame.value + part),
               .timestamp = stamp(stretch, Essence::video, captured) + packer.tick_offset(part)},
              payload);
       }
@@ -134,6 +135,7 @@ class Studio : public EdgeBench {
   InputTrouble trouble(FlowId flow) { return edges.inputs().trouble(now, flow); }
 
   Format sent_format;
+  std::int64_t packets_per_picture = 4;
   std::multimap<PlantTime, std::pair<EdgeSocket, Packet>> arrivals;
   std::map<EdgePeer, decltype(arrivals)> elsewhere;  // from other addresses
   PlantTime now;

@@ -58,6 +58,57 @@ TEST(Step, DuringALongOutageIsNotProven) {
   }
 }
 
+// Restamps all that is sent to a socket from its `first` packet on, and loses one.
+void step_from(Studio& studio, EdgeSocket socket, int first, std::int64_t ticks, int lost = -1) {
+  int number = 0;
+  for (auto each = studio.arrivals.begin(); each != studio.arrivals.end();) {
+    auto& [to, packet] = each->second;
+    if (to == socket && number >= first) wire::put32(&packet[4], wire::get32(&packet[4]) + ticks);
+    each = to == socket && number++ == lost ? studio.arrivals.erase(each) : std::next(each);
+  }
+}
+
+TEST(Step, OfAPictureIsTakenOffWhereverItComesAndWhateverIsLost) {
+  for (const int frames : {-10, -2, -1, 1, 2, 10, 25}) {
+    for (int variant = 0; variant < 40; ++variant) {
+      SCOPED_TRACE(testing::Message() << frames << " frames, variant " << variant);
+      Studio studio("", "25", variant < 20 ? "" : ", interlaced = true");
+      studio.both({.until = 7s});
+      const int first = 200 + variant % 4;
+      const int lost = variant / 4 % 5;
+      step_from(studio, Studio::kVideo, first, 3600 * frames, lost == 4 ? -1 : first - 1 + lost);
+      expect_in_step_throughout(studio);
+    }
+  }
+}
+
+TEST(Step, OfSoundByWholePacketsIsNoChangeOfItsFormat) {
+  for (const Nanos from : {2001ms, 2004ms}) {
+    SCOPED_TRACE(from / 1ms);
+    Studio studio;
+    studio.both({.until = 7s});
+    step_from(studio, Studio::kAudio, 2000, 144);  // as if the packet before had one byte to a sample
+    // The packets after the step are late, so their arrival hardly shows it.
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const bool held = at > kBegin + from && at < kBegin + 2004ms;
+      studio.arrivals.insert({held ? kBegin + 2004ms : at, std::move(sent)});
+    }
+    expect_in_step_throughout(studio);
+  }
+}
+
+TEST(OddPacket, ThatIsAWholePictureLeavesLipSyncAlone) {
+  for (const std::int64_t ticks : {-3600, -1800, 1799, 1800, 1801, 3600}) {
+    SCOPED_TRACE(ticks);
+    Studio studio;
+    studio.packets_per_picture = 1;
+    studio.both({.until = 7s});
+    step_from(studio, Studio::kVideo, 50, ticks);
+    step_from(studio, Studio::kVideo, 51, -ticks);
+    expect_in_step_throughout(studio);
+  }
+}
+
 TEST(Step, ReachesALegThatIsSlowerOrDown) {
   const Way down{.gap_from = 1500ms, .gap_until = 3s};
   const Way ends{.gap_from = 1900ms, .gap_until = 7s};
