@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
@@ -21,7 +22,29 @@ bool confirmed(const web::Response& response) {
   return header != response.headers.end() && header->second == "true";
 }
 
+std::string saved_path(std::string_view name) {
+  return "/api/v1/saved/" + boost::urls::encode(name, boost::urls::unreserved_chars);
+}
+
+// A salvo with "saved" is fired by its id as a name. The judge is shown the routes that it stands for.
+web::Request as_sent(web::Request request) {
+  if (request.target != "/api/v1/salvos" || request.body.find(R"("saved":true)") == std::string::npos)
+    return request;
+  boost::json::object body = parse_json(request.body).as_object();
+  body.erase("saved");
+  body.erase("routes");
+  body.emplace("require", "any");
+  request.target = saved_path(body.at("id").as_string()) + "/fire";
+  request.body = serialize(body);
+  return request;
+}
+
 }  // namespace
+
+web::Request save_salvo(const std::string& name, const boost::json::value& routes) {
+  return {"PUT", saved_path(name),
+          serialize(boost::json::object{{"id", "save-" + name}, {"routes", routes}})};
+}
 
 web::Request salvo_request(const std::string& method, const std::string& id) {
   return {method, "/api/v1/salvos/" + boost::urls::encode(id, boost::urls::unreserved_chars)};
@@ -89,11 +112,12 @@ void Clients::record(ProcessId via, const web::Request& request, TrueTime due,
 void Clients::ask(ProcessId via, web::Request request, TrueTime due, OnResponse done) {
   ++waiting_;
   if (!request.body.empty()) request.headers["content-type"] = "application/json";
-  harness_.request(via, request, [=, this, done = std::move(done)](std::optional<web::Response> response) {
-    --waiting_;
-    record(via, request, due, response);
-    if (done) done(std::move(response));
-  });
+  harness_.request(via, as_sent(request),
+                   [=, this, done = std::move(done)](std::optional<web::Response> response) {
+                     --waiting_;
+                     record(via, request, due, response);
+                     if (done) done(std::move(response));
+                   });
 }
 
 void Clients::operate(ProcessId home, web::Request request, TrueTime due, OnResponse done) {
@@ -142,7 +166,7 @@ void Clients::attempt(const std::shared_ptr<Errand>& errand) {
   harness_.at(harness_.now() + patience_, go_on);
   carry(*errand, desk, via, [=, this](bool arrived) {
     if (!arrived) return answered({});
-    harness_.request(via, errand->request, [=, this](std::optional<web::Response> response) {
+    harness_.request(via, as_sent(errand->request), [=, this](std::optional<web::Response> response) {
       carry(*errand, via, desk, [answered, response = std::move(response)](bool back) {
         answered(back ? response : std::nullopt);
       });

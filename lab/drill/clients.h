@@ -11,6 +11,7 @@ namespace fabric::lab {
 
 web::Request salvo_request(const std::string& method, const std::string& id);  // GET or DELETE
 web::Request post_salvo(std::string body);
+web::Request save_salvo(const std::string& name, const boost::json::value& routes);
 
 // A reply's `outcome`, or "unknown" where there is no reply.
 std::string outcome_of(const std::optional<web::Response>& response);

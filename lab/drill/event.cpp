@@ -46,7 +46,7 @@ std::optional<ProcessId> read_via(const Plant& plant, JsonFields& fields) {
 void read_salvo(JsonFields& fields, Call& call) {
   call.scheduled_in = fields.time("scheduled_in");
   call.body["id"] = call.id;
-  for (const auto* key : {"frame", "require", "force", "override", "dry_run", "routes"}) {
+  for (const auto* key : {"frame", "require", "force", "override", "dry_run", "saved", "routes"}) {
     if (const auto* value = fields.find(key)) call.body[key] = *value;
   }
   if (!call.body.contains("routes")) throw std::invalid_argument("\"routes\" is missing");

@@ -118,7 +118,8 @@ void Script::fire(const Cue& cue, TrueTime due) {
   spdlog::debug("{:.4f} s: {}, with {} leading", to_seconds(due - start_), serialize(cue.line->json),
                 plant_.processes[clients_->leader()].name);
   Event event = parse_event(plant_, *cue.line, clients_->leader());
-  if (auto* call = std::get_if<Call>(&event.action)) send(cue, std::move(*call), due);
+  if (auto* call = std::get_if<Call>(&event.action))
+    call->body.contains("saved") ? save_and_send(cue, *call, due) : send(cue, std::move(*call), due);
   if (const auto* expectation = std::get_if<Expectation>(&event.action)) check(cue, *expectation);
   if (const auto* change = std::get_if<ProcessChange>(&event.action)) injuries_->change(*change);
   if (auto* weather = std::get_if<Weather>(&event.action)) {
@@ -130,6 +131,16 @@ void Script::fire(const Cue& cue, TrueTime due) {
     fault->start = due;
     injuries_->inject(std::move(*fault));
   }
+}
+
+void Script::save_and_send(const Cue& cue, Call call, TrueTime due) {
+  const auto saved = [this, cue, call, due](const std::optional<web::Response>& response) mutable {
+    const TrueTime now = harness_->now();
+    if (call.scheduled_in) *call.scheduled_in -= now - due;
+    if (outcome_of(response) == "accepted" && now < start_ + length_) send(cue, call, now);
+  };
+  clients_->operate(dice_.pick(editions_.lasting().replicas), save_salvo(call.id, call.body.at("routes")),
+                    due, saved);
 }
 
 void Script::send(const Cue& cue, Call call, TrueTime due) {

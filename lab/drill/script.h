@@ -31,6 +31,7 @@ class Script {
   void send_traffic(std::size_t index);
   void trigger(Event::Anchor anchor, const std::string& id);
   void fire(const Cue& cue, TrueTime due);
+  void save_and_send(const Cue& cue, Call call, TrueTime due);
   void send(const Cue& cue, Call call, TrueTime due);
   void check(const Cue& cue, const Expectation& expectation);
   void report(const Cue& cue, std::string what);

@@ -100,7 +100,8 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     if (source.empty()) continue;
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
-    takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate});
+    takes.push_back(
+        {source, first_frame_due(named, destination.rate, destination.link_offset), immediate, named});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate)
       steps.push_back(

@@ -11,7 +11,7 @@ enum class Standing : std::uint8_t { absent, waiting, wanted, withdrawn };
 struct State {
   std::vector<bool> done;          // by step
   std::vector<Standing> standing;  // by take
-  std::vector<std::size_t> order;  // of the committed takes: by place, then commit
+  std::vector<std::size_t> order;  // of the committed takes: by place, instant and commit
 
   auto operator<=>(const State&) const = default;
 };
@@ -60,8 +60,11 @@ class Search {
 
   bool commit(std::size_t index, State& state) const {
     const LevelTake& take = takes_[index];
-    const auto later = std::ranges::find_if(
-        state.order, [&](std::size_t other) { return takes_[other].place > take.place; });
+    const auto later = std::ranges::find_if(state.order, [&](std::size_t at) {
+      const LevelTake& other = takes_[at];
+      if (other.place != take.place) return other.place > take.place;
+      return other.instant > take.instant && !(other.immediate && take.immediate);
+    });
     const auto overrides = [&](std::size_t other) {
       return takes_[other].immediate && state.standing[other] == Standing::wanted;
     };

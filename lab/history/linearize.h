@@ -12,6 +12,7 @@ struct LevelTake {
   std::string source;
   FrameNumber place;  // the frame first named
   bool immediate = false;
+  PlantTime instant;  // of its salvo
 };
 
 // Each takes effect at one instant from `from` to `until`.
@@ -31,8 +32,9 @@ struct Step {
 };
 
 // The model: the wanted source is that of the take with the latest place, and on one frame of the later
-// commit. No immediate take is placed before an immediate one that was committed earlier.
-// Returns null, or the step at which every order was stuck.
+// instant, and then commit. Immediate takes of one frame go by commit alone. No immediate take is placed
+// before an immediate one that was committed earlier. Returns null, or the step at which every order was
+// stuck.
 const Step* find_unexplained(const std::string& first_source, const std::vector<LevelTake>& takes,
                              const std::vector<Step>& steps);
 

@@ -105,12 +105,13 @@ bool hidden(const Hearing& hearing, const Take& take) {
          });
 }
 
-// Whether later takes for its frame set all its levels, and a fault let one of them fire though it was
-// withdrawn. This one then never had that frame, and is wanted only once the other is put back.
+// Whether later takes for its frame set all its levels, and a fault let one of them be seen to play though it
+// was withdrawn. This one then never had that frame, and is wanted only once the other is put back.
 bool displaced(const Hearing& hearing, const Take& take) {
   const DestinationId id = *take.destination;
   Route left = take.flows;
   bool by_withdrawn = false;
+  const Run* shown = hearing.tapes[id].known_from(take.planned);
   for (const Take* other : hearing.ledger.takes_for(id)) {
     if (other->named.empty() || other->planned != take.planned) continue;
     // Of two that were under way at once, either may be the later. Then the other must be seen to have cut.
@@ -122,7 +123,8 @@ bool displaced(const Hearing& hearing, const Take& take) {
     for (std::size_t level = 0; level < left.size(); ++level) {
       if (other->flows[level] == kLeftAlone || take.flows[level] == kLeftAlone) continue;
       left[level] = kLeftAlone;
-      by_withdrawn |= other->withdrawn();
+      by_withdrawn |= other->withdrawn() && shown != nullptr &&
+                      hearing.tapes[id].route(*shown)[level] == other->flows[level];
     }
   }
   return by_withdrawn && std::ranges::count(left, kLeftAlone) == std::ssize(left);
@@ -191,6 +193,27 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
                   hearing.plant.destinations[*(*unexcused)->destination].name));
 }
 
+void check_failure(Hearing& hearing, const Take& take) {
+  const Destination& destination = hearing.plant.destinations[*take.destination];
+  const TrueTime due = hearing.tapes[*take.destination].due(take.planned);
+  if (!take.blames_source || !hearing.options.strict ||
+      !hearing.faults.spare_all_but(destination.node, {due - kCalm, take.failed_by}))
+    return;
+  hearing.accuse("P1", "false_failure", destination.name, due,
+                 fmt::format("salvo {} failed for an absent source, and none was absent", take.salvo->id));
+}
+
+void check_undoes_last(Hearing& hearing, const Salvo& undo) {
+  const Salvo* subject = undo.undoes_last ? hearing.ledger.find(*undo.undoes) : nullptr;
+  if (subject == nullptr || hearing.faults.may_have_lost_log({subject->due, undo.acknowledged})) return;
+  const auto later = std::ranges::find_if(hearing.ledger.salvos, [&](const Salvo& other) {
+    return other.due > subject->acknowledged && other.acknowledged < undo.due;
+  });
+  if (later == hearing.ledger.salvos.end()) return;
+  hearing.accuse("P2", "wrong_undo", undo.id, undo.due,
+                 fmt::format("it undid salvo {}, though {} was its sender's last", subject->id, later->id));
+}
+
 void check_remembered(Hearing& hearing, const Salvo& salvo) {
   if (salvo.forgotten < salvo.acknowledged || !hearing.ledger.must_remember(salvo.due, salvo.forgotten))
     return;
@@ -214,9 +237,11 @@ void check_salvos(Hearing& hearing) {
     }
     check_remembered(hearing, salvo);
     check_split(hearing, salvo);
+    check_undoes_last(hearing, salvo);
     for (const Take& take : salvo.takes) {
       if (!take.destination || take.named.empty()) continue;
       check_cut_off(hearing, salvo, hearing.plant.destinations[*take.destination]);
+      check_failure(hearing, take);
       if (take.state == Take::State::accepted) check_applied(hearing, take, *take.destination);
     }
   }

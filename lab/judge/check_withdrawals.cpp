@@ -1,7 +1,7 @@
 // Holds takes to the locks and cancels that should have stopped them.
 #include <fmt/format.h>
 
-#include "lab/judge/hearing.h"
+#include "lab/judge/put_backs.h"
 
 namespace fabric::lab {
 namespace {
@@ -17,7 +17,11 @@ void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
   const Salvo& salvo = *take.salvo;
   const Hold& lock = hearing.ledger.holds.lock(*take.destination);
   if (salvo.overrides) return;
-  if (lock.surely_on({salvo.due, salvo.acknowledged})) {
+  // A saved one passes a lock that was there before it, and must then change nothing until that is lifted.
+  const bool passes = salvo.saved && lock.may_be_on({salvo.due, salvo.acknowledged});
+  if (passes && (!take.fired || take.withdrawn())) return;
+  const TrueTime cut = passes ? hearing.tapes[*take.destination].due(*take.fired) : salvo.acknowledged;
+  if (lock.surely_on({salvo.due, cut})) {
     return hearing.accuse("P2", "cut_through_lock", where, salvo.due,
                           fmt::format("salvo {} was accepted while it was locked", salvo.id));
   }
@@ -25,6 +29,7 @@ void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
     if (!change.on || change.done == TrueTime::max() || salvo.due > change.done) continue;
     const bool came_first = salvo.acknowledged < change.sent ||
                             lock.surely_on({change.done, std::max(change.done, salvo.acknowledged)});
+    if (passes && change.sent < salvo.acknowledged) continue;
     if (!came_first || !outlived(hearing, take, change.done)) continue;
     return hearing.accuse("P2", "cut_through_lock", where, change.done,
                           fmt::format("salvo {} cut on frame {}, long after lock {}, and was not withdrawn",
@@ -41,6 +46,40 @@ TrueTime first_stop(const Hearing& hearing, const Take& take) {
   return first;
 }
 
+// Whether each of its flows was playing when it was stopped, or another take had been asked to put it there
+// first.
+bool may_restate(const Hearing& hearing, const Take& take, TrueTime stopped) {
+  if (stopped == TrueTime::max()) return true;
+  const Tape& tape = hearing.tapes[*take.destination];
+  const Run* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    const FlowId flow = take.flows[level];
+    const auto sets_it = [&](const Take* other) {
+      return other != &take && other->flows[level] == flow && !other->named.empty() &&
+             !take.precedes(*other) && tape.due(other->named.back()) > stopped - kCalm;
+    };
+    if (flow != kLeftAlone && run != nullptr && tape.route(*run)[level] != flow &&
+        std::ranges::none_of(hearing.ledger.takes_for(*take.destination), sets_it))
+      return false;
+  }
+  return true;
+}
+
+// What any replica has shown as cut is known to have, unless a fault may have kept that replica from saying
+// so.
+void check_shown_cut(Hearing& hearing, const AsRun& row) {
+  const Take& take = *row.take;
+  if (!row.cut || take.state != Take::State::cancelled || take.salvo->requires_all) return;
+  const Destination& destination = hearing.plant.destinations[*take.destination];
+  const TrueTime stopped = first_stop(hearing, take);
+  if (!hearing.options.strict || stopped < row.answered || stopped == TrueTime::max() ||
+      !hearing.faults.spare_all_but(destination.node, {row.answered - kCalm, stopped + kCalm}))
+    return;
+  hearing.accuse(
+      "P2", "cut_withdrawn", destination.name, stopped,
+      fmt::format("salvo {} had been shown as cut, and a later cancel or lock withdrew it", take.salvo->id));
+}
+
 // A cancel or lock that is in the log before its frame leaves all of an all-or-nothing salvo, or none.
 void check_whole(Hearing& hearing, const Salvo& salvo) {
   const auto stands = [](const Take& take) { return take.state == Take::State::accepted && take.fired; };
@@ -49,8 +88,10 @@ void check_whole(Hearing& hearing, const Salvo& salvo) {
   const TrueTime due = hearing.tapes[*played->destination].due(played->planned);
   TrueTime sent = TrueTime::max();
   for (const Take& take : salvo.takes) {
-    if (take.state == Take::State::cancelled && take.destination)
-      sent = std::min(sent, first_stop(hearing, take));
+    if (take.state != Take::State::cancelled || !take.destination) continue;
+    const TrueTime stop = first_stop(hearing, take);
+    if (!salvo.saved || stop == salvo.cancel_sent || !may_restate(hearing, take, stop))
+      sent = std::min(sent, stop);
   }
   if (sent > due - hearing.reach || std::ranges::any_of(hearing.plant.replicas, [&](ProcessId replica) {
         return hearing.faults.may_hold_up(replica, {sent - 1s, due + 1s});
@@ -63,6 +104,7 @@ void check_whole(Hearing& hearing, const Salvo& salvo) {
 }  // namespace
 
 void check_withdrawals(Hearing& hearing) {
+  for (const AsRun& row : hearing.ledger.as_run) check_shown_cut(hearing, row);
   for (const Salvo& salvo : hearing.ledger.salvos) {
     check_whole(hearing, salvo);
     for (const Take& take : salvo.takes) {

@@ -105,6 +105,13 @@ bool FaultLog::may_hold_up(ProcessId node, Window window) const {
   return is_hit(node) || std::ranges::any_of(plant_.replicas, is_troubled);
 }
 
+bool FaultLog::spare_all_but(ProcessId node, Window window) const {
+  return !host_spoiled(window) && std::ranges::all_of(faults_, [&](const FaultNote& fault) {
+    return !overlaps(fault, window) ||
+           (fault.kind == FaultNote::Kind::partition && fault.processes == std::vector{node});
+  });
+}
+
 bool FaultLog::may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const {
   const Paths& paths = intact_paths({window.until, window.until});
   const auto is_troubled = [&](FlowId flow) {

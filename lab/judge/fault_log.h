@@ -61,7 +61,10 @@ class FaultLog {
   // Whether faults may have kept an entry from the node: by hitting it, a replica or its way to one.
   bool may_hold_up(ProcessId node, Window window) const;
 
-  // The same for a take of these flows, which also waits for their sources and paths.
+  // Whether nothing was wrong then, but that the node was partitioned from some or all of the rest.
+  bool spare_all_but(ProcessId node, Window window) const;
+
+  // The same as may_hold_up for a take of these flows, which also waits for their sources and paths.
   bool may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const;
 
   // All through the window.

@@ -96,7 +96,10 @@ bool Take::rejected() const { return state == State::rejected || salvo->all_atte
 
 bool Take::precedes(const Take& other) const {
   if (named.empty() || other.named.empty()) return false;
-  return planned != other.planned ? planned < other.planned : salvo->acknowledged < other.salvo->due;
+  if (planned != other.planned) return planned < other.planned;
+  if (salvo->frame != other.salvo->frame && (salvo->asked_frame || other.salvo->asked_frame))
+    return salvo->frame < other.salvo->frame;
+  return salvo->acknowledged < other.salvo->due;
 }
 
 void Ledger::record(const Exchange& exchange, const json::value& reply) {
@@ -107,7 +110,7 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
   } else if (exchange.method == "POST") {
     record_other_change(exchange, reply);
   } else if (target.starts_with(kAsRun)) {
-    if (exchange.status == 200) record_as_run(reply);
+    if (exchange.status == 200) record_as_run(reply, exchange.answered);
   } else if (target == kListPutBacks) {
     if (exchange.status == 200) list_put_backs(reply);
   } else if (exchange.status == 200 && unread_put_backs_.contains(text(field(reply, "id")))) {
@@ -158,14 +161,14 @@ void Ledger::record_stoppages(const json::value& route) {
   }
 }
 
-void Ledger::record_as_run(const json::value& reply) {
+void Ledger::record_as_run(const json::value& reply, TrueTime answered) {
   const Salvo* salvo = find(std::string(text(field(reply, "id"))));
   const auto routes = items(field(reply, "routes"));
   if (!salvo || salvo->takes.size() != routes.size()) return;
   for (std::size_t i = 0; i < routes.size(); ++i) {
     const Take& take = salvo->takes[i];
     if (!take.destination || take.named.empty()) continue;
-    AsRun& row = as_run.emplace_back(AsRun{&take, field(routes[i], "result") == "cut"});
+    AsRun& row = as_run.emplace_back(AsRun{&take, field(routes[i], "result") == "cut", {}, answered});
     for (const Level& level : plant_.destinations[*take.destination].levels) {
       const json::value& said = said_of(routes[i], level.name);
       const auto flow = [&](std::string_view key) {
@@ -233,6 +236,8 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
     salvo.forced = field(request, "force") == true;
     salvo.overrides = field(request, "override") == true;
     salvo.requires_all = field(request, "require") == "all";
+    salvo.saved = field(request, "saved") == true;
+    salvo.undoes_last = undo && !member(request, "salvo");
     if (undo) salvo.undoes = text(field(request, "salvo"));
     add_takes(salvo, field(request, "routes"));
   }
@@ -319,6 +324,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
                     salvo.asked_frame.value_or(*frame) != *frame;
   if (!frame || routes.size() != salvo.takes.size()) return;
 
+  salvo.frame = *frame;
   const Nanos instant = Grid(plant_.house_rate, 0ns).start(*frame);
   for (std::size_t i = 0; i < routes.size(); ++i) {
     Take& take = salvo.takes[i];
@@ -339,6 +345,8 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     name_frame(take, named);
     if (named != planned) take.why_renamed = text(field(routes[i], "reason"));
     if (state >= Take::State::failed) take.withdrawn_on = std::min(take.withdrawn_on.value_or(named), named);
+    take.blames_source |=
+        state == Take::State::failed && text(field(routes[i], "reason")).starts_with("its source was absent");
     if (state == Take::State::failed) take.failed_by = std::min(take.failed_by, exchange.answered);
   }
 }

@@ -35,7 +35,8 @@ struct Take {
   std::optional<std::int64_t> withdrawn_on;  // its frame, when an answer first showed it cancelled or failed
   TrueTime failed_by = TrueTime::max();
 
-  std::string why_renamed;  // as the registry says
+  std::string why_renamed;     // as the registry says
+  bool blames_source = false;  // it failed, and the registry says that its source was absent
 
   bool renamed() const { return named.size() > 1; }
   bool rejected() const;  // by itself, or with its whole salvo
@@ -52,6 +53,8 @@ struct Salvo {
   bool forced = false;
   bool overrides = false;
   bool requires_all = false;
+  bool saved = false;        // it was fired by name, so it passes a lock that it would not change
+  bool undoes_last = false;  // an undo that named no salvo
   bool id_disputed = false;  // it was also sent with other contents
 
   // Of an undo: the id of the salvo that it undoes, once known. Its routes come from its answer, and their
@@ -68,6 +71,7 @@ struct Salvo {
   std::optional<TrueTime> cancel_decided;  // the first answer that granted one, or said that it was too late
   std::optional<TrueTime> cancel_unanswered;  // or the last lock of one of its destinations
   std::optional<std::int64_t> asked_frame;
+  std::int64_t frame = 0;  // the house frame that it was given
   bool all_attempts_rejected = true;
   bool refusals_kept = false;
   bool contradicted = false;  // two replies disagree on whether a route was accepted
@@ -108,6 +112,7 @@ struct AsRun {
   const Take* take = nullptr;
   bool cut = false;
   std::vector<Level> levels;
+  TrueTime answered;
 };
 
 // One answer to a request for the list of destinations or of nodes.
@@ -180,7 +185,7 @@ class Ledger {
   void record_other_change(const Exchange& exchange, const boost::json::value& reply);
   void record_acknowledgement(const Exchange& exchange, const boost::json::value& reply);
   void record_stoppages(const boost::json::value& route);
-  void record_as_run(const boost::json::value& reply);
+  void record_as_run(const boost::json::value& reply, TrueTime answered);
   void keep_refusals(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void add_takes(Salvo& salvo, const boost::json::value& routes);
   void apply(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);

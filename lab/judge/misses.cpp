@@ -37,7 +37,18 @@ class Miss {
     return !faults_.empty() && (media_is_held_up() || entry_is_held_up());
   }
 
-  bool control_meets_a_fault() const { return entry_is_held_up(); }
+  // A cancel goes to the leader, which needs a follower. Every replica then pushes it, so one follower's way
+  // to the node is not needed.
+  bool control_meets_a_fault() const {
+    const auto is_off = [&](ProcessId replica) { return way_is_spoiled(replica, node_); };
+    return std::ranges::count_if(plant_.replicas, is_off) > 1 ||
+           std::ranges::any_of(plant_.replicas, [&](ProcessId leader) {
+             return may_lead(leader) &&
+                    (is_off(leader) || std::ranges::any_of(plant_.replicas, [&](ProcessId other) {
+                       return other != leader && way_is_spoiled(leader, other);
+                     }));
+           });
+  }
 
  private:
   bool any_fault(const std::function<bool(const FaultNote&)>& test) const {
@@ -123,6 +134,17 @@ class Miss {
       }
     }
     return false;
+  }
+
+  // Unless the answers of that time all name others.
+  bool may_lead(ProcessId replica) const {
+    bool another = false;
+    for (const StatusAnswer& answer : hearing_.ledger.process_answers) {
+      if (answer.answered < window_.from - kMending || answer.asked > window_.until + kMending) continue;
+      if (answer.leader.value_or(replica) == replica) return true;
+      another = true;
+    }
+    return !another;
   }
 
   bool entry_is_held_up() const {

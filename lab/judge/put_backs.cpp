@@ -40,11 +40,13 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   const TrueTime answered = salvo.cancel_decided.value_or(TrueTime::max());
   const bool too_near =
       salvo.cancel_sent > until - way && salvo.cancel_sent < until + way && answered > until - kWritingAhead;
-  // Where times do not bind, it needs no fault to be held up by that little, and elsewhere a lossy way will
-  // do. But one that was sent after the cut must wait for the node's word.
+  // Where times do not bind or the host stalled, it needs no fault to be held up by that little, and
+  // elsewhere a lossy way will do. But one that was sent after the cut must wait for the node's word.
   constexpr Nanos kWaitForNode = 1s;
-  const bool held_up = too_near &&
-                       (!hearing_.options.strict || control_meets_a_fault(hearing_, take, {until, until})) &&
+  const bool may_stall =
+      !hearing_.options.strict &&
+      (!hearing_.options.hitless || hearing_.faults.host_spoiled({until - way, until + kWaitForNode}));
+  const bool held_up = too_near && (may_stall || control_meets_a_fault(hearing_, take, {until, until})) &&
                        (salvo.cancel_sent < until || answered > *salvo.cancel_sent + kWaitForNode);
   const bool afterwards =
       too_near || unreported_at(salvo.cancel_sent) || unreported_at(salvo.cancel_unanswered);

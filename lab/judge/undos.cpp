@@ -23,14 +23,15 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
   const Tape& tape = hearing.tapes[*undo.destination];
   const Run* after = tape.known_from(undo.named.back());
   const Route& first = hearing.plant.destinations[*undo.destination].first_route;
+  // Of a take that had not played by the undo's frame, it is what played while the undo was on its way.
+  const bool unplayed = undone.replaced || undone.named.back() > undo.planned;
+  const std::int64_t end = unplayed ? undo.planned : undone.named.back();
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
-    if (!run->route_known || run->frame >= undone.named.back()) continue;
+    if (!run->route_known || run->frame >= end) continue;
     const FlowId flow = tape.route(*run)[level];
     const bool chosen = is_recorded(hearing, undo, level, flow) ||
                         (!undo.replaced && after != nullptr && tape.route(*after)[level] == flow);
-    // A take that had not played by the undo's frame has no one frame before which to look.
-    const bool unplayed = undone.replaced || undone.named.back() > undo.planned;
-    const bool meanwhile = unplayed && run->frame >= undone.planned;
+    const bool meanwhile = unplayed && run->due > undo.salvo->due;
     if (chosen || (!meanwhile && !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)))
       return flow;
   }

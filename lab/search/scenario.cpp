@@ -9,13 +9,13 @@
 namespace fabric::lab {
 namespace {
 
-constexpr std::string_view kPlant = R"(house_rate = "{rate}"
+constexpr std::string_view kPlant = R"(house_rate = "{house}"
 tick = "4ms"
 allow_faults = true
 formats.small = {{ width = 32, height = 2 }}
 formats.mono = {{ channels = 1, encoding = "L16", packet_time = "4ms" }}
-defaults.source = {{ video = "small", audio = "mono", data = true }}
-defaults.destination = {{ video = "small", audio = "mono", data = true, link_offset = "{offset}ms" }}
+defaults.source = {{ video = "small", audio = "mono", data = true{own} }}
+defaults.destination = {{ video = "small", audio = "mono", data = true, link_offset = "{offset}ms"{own} }}
 defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
 defaults.link = {{ max_asymmetry = "1us", asymmetry = "random" }}
 registry = [{{ name = "reg1", site = "{first_site}" }}, {{ name = "reg{{2..3}}", site = "room" }}]
@@ -109,8 +109,12 @@ class Author : Pen {
     const int red = 1000 * away_ms + roll(200, 4000);
     const int blue = red + roll(0, 3000);
     const int jitter = roll(0, 500);
-    return fmt::format(kPlant, fmt::arg("rate", rate), fmt::arg("offset", offset), fmt::arg("red", red),
-                       fmt::arg("first_site", replica_away ? "venue" : "room"),
+    const bool european = rate == "25" || rate == "50";
+    const std::string_view house = !theme_.half_rate ? rate : european ? "50" : "59.94";
+    const std::string own =
+        theme_.half_rate ? fmt::format(R"(, rate = "{}")", european ? "25" : "29.97") : "";
+    return fmt::format(kPlant, fmt::arg("house", house), fmt::arg("own", own), fmt::arg("offset", offset),
+                       fmt::arg("red", red), fmt::arg("first_site", replica_away ? "venue" : "room"),
                        fmt::arg("first_end", replica_away ? 1 : 2), fmt::arg("blue", blue),
                        fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));
   }

@@ -1,32 +1,11 @@
 #include "lab/search/themes.h"
 
 #include "lab/search/clock_scenario.h"
+#include "lab/search/cue_themes.h"
+#include "lab/search/phrases.h"
 
 namespace fabric::lab {
 namespace {
-
-std::string at_ms(int time) { return fmt::format("at_ms = {}", time); }
-
-void post(Pen& pen, const std::string& when, std::string_view path, const std::string& body) {
-  pen.begin("request", when);
-  pen.add(R"(method = "POST", path = "/api/v1/{}", body = {{ {} }})", path, body);
-  pen.end();
-}
-
-void add_lock(Pen& pen, const std::string& when, std::string_view id, int monitor) {
-  post(pen, when, "locks",
-       fmt::format(R"(id = "{}", destinations = ["mon{}"], reason = "on air")", id, monitor));
-}
-
-// Leaves the line open.
-void begin_take(Pen& pen, const std::string& when, int monitor) {
-  pen.begin("salvo", when);
-  pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", source = "cam{}" }}])", ++pen.salvos, monitor,
-          pen.roll(1, 4));
-}
-
-// Destinations are dealt to the nodes in equal runs.
-std::string node_of(int monitor) { return fmt::format("out{}", (monitor + 1) / 2); }
 
 void write_locks(Pen& pen) {
   for (int count = pen.roll(1, 3); count > 0; --count) {
@@ -66,9 +45,7 @@ void write_cut_off(Pen& pen) {
   pen.end();
   const std::string later = at_ms(sent + pen.roll(20, length));
   if (const int choice = pen.roll(1, 5); choice <= 2) {
-    pen.begin("cancel", later);
-    pen.add("id = \"s{}\"", pen.salvos);
-    pen.end();
+    add_cancel(pen, later, pen.salvos);
   } else if (choice <= 4) {
     add_lock(pen, later, "lock", monitor);
   } else {
@@ -91,9 +68,7 @@ void write_all_or_nothing(Pen& pen) {
   const std::string when =
       at_ms(std::max(sent, frame + (pen.dice.chance(0.7) ? pen.roll(-50, 10) : pen.roll(-300, 400))));
   if (pen.dice.chance(0.3)) {
-    pen.begin("cancel", when);
-    pen.add("id = \"s{}\"", pen.salvos);
-    pen.end();
+    add_cancel(pen, when, pen.salvos);
   } else {
     const int monitor = pen.roll(1, 4);
     for (int count = pen.roll(1, 2); count > 0; --count) add_lock(pen, when, "lock", monitor);
@@ -119,9 +94,7 @@ void write_crowd(Pen& pen) {
     if (pen.dice.chance(0.3)) pen.add("scheduled_in_ms = {}", pen.roll(50, 400));
     pen.end();
     if (!pen.dice.chance(0.25)) continue;
-    pen.begin("cancel", pen.during(pen.salvos, 300'000));
-    pen.add("id = \"s{}\"", pen.salvos);
-    pen.end();
+    add_cancel(pen, pen.during(pen.salvos, 300'000), pen.salvos);
   }
   if (pen.dice.chance(0.4)) add_lock(pen, soon(), "lock", monitor);
   for (int count = pen.roll(0, 2); count > 0; --count)
@@ -276,6 +249,9 @@ constexpr Theme kThemes[] = {
     {"weather", write_weather},
     {"far-venue", write_nothing, 100},
     {"long-link", write_nothing, 300},
+    {.name = "running-order", .write = write_running_order, .half_rate = true},
+    {"saved", write_saved},
+    {"readings", write_readings},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -285,8 +261,13 @@ std::span<const Theme> themes() { return kThemes; }
 
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
+  // The journal cites lower seeds, so those keep the themes that they had.
+  constexpr std::uint64_t kAllThemesFrom = 500'000'000;
+  constexpr std::size_t kFirstThemes = 13;
   Dice dice(seed, 4);
-  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(std::size(kThemes) - 2)];
+  return kThemes[dice.chance(0.5)
+                     ? 0
+                     : 1 + dice.below(seed < kAllThemesFrom ? kFirstThemes : std::size(kThemes) - 2)];
 }
 
 }  // namespace fabric::lab
