@@ -1,18 +1,19 @@
-# A scheduled saved salvo lost its route to a locked destination
+# A scheduled saved salvo lost its route to a destination that had been locked
 
-Found by a model that tested the life of a take, and had written none of it.
+Found by two models that tested the takes and the core, and had written none of the code.
 
-**How it showed.** The destination was locked on the same source when the salvo was scheduled. It was then unlocked and switched. On the frame only
-the other routes cut, and the history said `done`.
+**How it showed.** The destination was locked on the same source, before or after the salvo was scheduled. It was then unlocked and switched. On the
+frame only the other routes of the all-or-nothing salvo cut.
 
-**Cause.** A route that passes a lock made no take, however far off its frame, lest it cut through the lock after an override.
+**Cause.** A route that passed a lock made no take, and a later lock that spared the salvo still withdrew that take. Both were lest it cut through the
+lock after an override.
 
-**Fix.** A scheduled one makes a take. The entry of an override that disagrees withdraws that take, so a node never has one without the other. The
-route is rejected as locked while an earlier override that disagrees is undecided.
+**Fix.** The take stays, marked as a restatement. Any entry after which it would change a locked destination withdraws it, so a node never has the one
+without the other.
 
 **Cost.** Such a route is checked like any other, so an absent source or node now rejects it. It ends as `cut`, not `done`.
 
-**What failed.** Two designs were dropped unbuilt. Rejecting the salvo refuses what the manual allows. Making the take at the unlock would pass by
-admission.
+**What failed.** The first fix covered only a lock that came first, and only overrides. A second tester found the other order. Rejecting the salvo was
+dropped unbuilt, since the manual allows it.
 
-**Tests.** `registry.SavedSalvo.SetsADestinationThatWasLocked*`, `DoesNotPassALock*` and `PassesALockedDestinationOnlyIfItLeavesItAsItIs`.
+**Tests.** `registry.SavedSalvo.*`.

@@ -19,6 +19,7 @@ Take decode(const pb::Take& take) {
           .immediate = take.immediate(),
           .renames = static_cast<std::uint8_t>(take.renames()),
           .closing = take.closing(),
+          .restates = take.restates(),
           .late = take.late(),
           .awaited = take.awaited() & kAllLevels};
 }
@@ -230,6 +231,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_immediate(take.immediate);
   out.set_renames(take.renames);
   out.set_closing(take.closing);
+  out.set_restates(take.restates);
   out.set_awaited(take.awaited);
 }
 

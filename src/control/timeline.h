@@ -40,8 +40,9 @@ struct Take {
   bool repair = false;  // the registry's own: it sets every level to what the takes before it say
   bool immediate = false;
   std::uint8_t renames = 0;
-  bool closing = false;  // a node that starts after `frame` must not start on it; no push is sent for this
-  bool late = false;     // only in a push: the replica learned of `frame` too late to vouch for it
+  bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
+  bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
+  bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
 
   // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
   std::uint32_t awaited : kMaxLevels = 0;

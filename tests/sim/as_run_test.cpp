@@ -49,8 +49,8 @@ class AsRunLog : public testing::Test {
                     source));
   }
 
-  std::vector<std::string> lines() {
-    const boost::json::value log = ask("GET", "/api/v1/as-run");
+  std::vector<std::string> lines(const char* target = "/api/v1/as-run") {
+    const boost::json::value log = ask("GET", target);
     std::vector<std::string> found;
     for (const auto& line : log.as_array()) {
       const auto text = [&](const char* key) { return line.at(key).as_string().c_str(); };
@@ -63,6 +63,20 @@ class AsRunLog : public testing::Test {
 
   Simulation world_{one_monitor(), 1, TrueTime{} + 1'700'000'000s, start_role};
 };
+
+TEST_F(AsRunLog, TakesThatAreStillToComeCrowdOutNoneThatPlayed) {
+  take("aired", "video", "cam2");
+  const std::int64_t tomorrow = ask("GET", "/api/v1/plant").at("frame").as_int64() + 4'000'000;
+  for (int cue = 0; cue < 4; ++cue) {
+    ask("POST", "/api/v1/salvos",
+        fmt::format(
+            R"({{"id": "cue{}", "frame": {}, "routes": [{{"destination": "mon", "video": "cam1"}}]}})", cue,
+            tomorrow + cue));
+  }
+  wait(1s);
+  EXPECT_THAT(lines("/api/v1/as-run?limit=3"),
+              testing::ElementsAre("cue1 video waiting", "cue0 video waiting", "aired video cut"));
+}
 
 TEST_F(AsRunLog, ALevelThatAiredUnreportedBeforeAKillIsUnconfirmedThoughALaterTakeSetIt) {
   Fault unheard{.kind = FaultKind::partition, .start = world_.now(), .targets = {id_of("out")}};

@@ -66,7 +66,7 @@ struct AsRunCommand {
       print_table(table);
     }
     if (!limit && std::ssize(lines.as_array()) >= kMostLines)
-      std::cerr << "these are only the latest lines; name a destination to see earlier ones\n";
+      std::cerr << "the list is cut short; name a destination to see the rest\n";
     return all_printed();
   }
 

@@ -66,6 +66,11 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   errand.request = resolve(context_, under_way_, errand.request);
   if (awaits_reports(errand)) return;
   Plan plan = planner_.plan(*errand.request, errand.hinted);
+  if (verb_of(errand.request->intent) == Verb::undo) {
+    plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
+                       return passes_scheduled_take(context_, route);
+                     });
+  }
   if (plan.undecided) return under_way_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(key, *errand.request, plan);

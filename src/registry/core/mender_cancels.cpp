@@ -27,6 +27,7 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
   const bool whole =
       salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
   const bool overdue = context_.steady() - awaited_since > timing::kContact;
+  const bool in_time = is_still_stoppable(salvo, closing);
   pb::Entry entry;
   for (const DestinationId id : closing) {
     const Destination& destination = context_.plant.destinations[id];
@@ -39,7 +40,7 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     if (whole && !stands) undecided_.insert(salvo.key);
     if (stands) {
       next_settle_ = {};
-    } else if (has_missed(said) || said == TakeState::unknown || still_ahead) {
+    } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
       entry.mutable_amend()->add_withdrawn(id);
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
       if (due > context_.time() || hearsay_.inquire(destination.node, awaited_since))
@@ -62,6 +63,21 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   propose_amend(entry);
+}
+
+// A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.
+bool Mender::is_still_stoppable(const Record& salvo, std::span<const DestinationId> closing) {
+  const Nanos gained = frames_.recovered_by();
+  const auto goes_on = [&](const RouteResult& route) {
+    const Take* take = is_pending(route.state)
+                           ? context_.state.timeline(route.destination).find(salvo.entry, route.frame)
+                           : nullptr;
+    return route.state == TakeState::relayed || (take != nullptr && take->immediate);
+  };
+  return gained > 0ns &&
+         frames_.earliest(closing) - gained + context_.clock.rough_bound(context_.now) + timing::kMissGather <
+             salvo.result.time &&
+         std::ranges::none_of(salvo.result.routes, goes_on);
 }
 
 // Until the takes that a lock or cancel has met are decided, the rest of an all-or-nothing salvo may yet have

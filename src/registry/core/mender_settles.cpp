@@ -45,7 +45,8 @@ void Mender::settle() {
   }
   settle_from_ = done < slice.size() ? slice[done] : id;
   if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
-  if (settle.entries_size() > 0 && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+  const bool is_needed = settle.entries_size() > 0 || (settling_ == 0 && frames_.wants_commit());
+  if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
 }
 
 void Mender::inquire_if_silent(DestinationId id) {

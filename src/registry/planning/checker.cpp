@@ -210,29 +210,14 @@ std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* loc
 }
 
 // A saved salvo's route that would leave a locked destination as it is. One that is fired now makes no take.
-// A scheduled one does, since the lock may be gone by then, and so no override that is undecided may
-// disagree.
+// A scheduled one does, since the lock may be gone by then.
 bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route) const {
   const DestinationId id = route.destination;
-  if (verb_of(request.intent) != Verb::fire || request.override_locks || under_way_.is_locking(id) ||
-      under_way_.is_changing(id))
-    return false;
   const Timeline& timeline = context_.state.timeline(id);
-  const FrameNumber frame = frame_at_instant(id);
-  if (!changes_nothing(wanted_at(timeline, frame), route.flows)) return false;
-  if (!request.frame) return true;
-  Flows aired = timeline.base;
-  for (const Take& take : timeline.takes) {
-    if (take.place > frame) break;
-    Flows next = aired;
-    overlay(next, take.flows);
-    if (has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state)) {
-      aired = next;
-    } else if (!changes_nothing(next, route.flows)) {
-      return false;
-    }
-  }
-  return changes_nothing(aired, route.flows);
+  const bool overrides = request.override_locks && is_seen(request.seen_locks, timeline.lock->since());
+  return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
+         !under_way_.is_changing(id) &&
+         changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows);
 }
 
 // A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.

@@ -323,4 +323,13 @@ void FrameNamer::note_commit(SteadyTime proposed) {
   overrun_ = sorted[sorted.size() / 2];
 }
 
+Nanos FrameNamer::recovered_by() const {
+  return std::max(overrun_ - overruns_[(commits_ + overruns_.size() - 1) % overruns_.size()], 0ns);
+}
+
+bool FrameNamer::wants_commit() const {
+  constexpr Nanos kNoticeable = 20ms;
+  return overrun_ > kNoticeable && context_.steady() - last_commit_ > timing::kContact;
+}
+
 }  // namespace fabric::registry

@@ -26,6 +26,8 @@ class FrameNamer {
 
   // So that the leader allows for a disk or a network that stays slower than the plant file says.
   void note_commit(SteadyTime proposed);
+  Nanos recovered_by() const;  // how much less than that allowance the last commit needed
+  bool wants_commit() const;   // to learn whether a large allowance is still needed
 
  private:
   // One node of a salvo.

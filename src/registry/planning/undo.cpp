@@ -23,7 +23,12 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   const Timeline& timeline = context.state.timeline(id);
   LastChange last{timeline.last_salvo, timeline.before_last, timeline.base};
   Flows played = timeline.base;
-  bool certain = true;
+  const auto may_have_cut = [&](const Withdrawal& each) {
+    return each.due <= due_at(context.plant.destinations[id], last_due + 1);
+  };
+  bool certain = std::ranges::none_of(timeline.withdrawn, may_have_cut) &&
+                 std::ranges::none_of(timeline.takes, &Take::repair) &&
+                 !context.evidence.takes().is_astray(context.plant, id);
   bool restarted = false;  // then only the log works out which levels are in doubt
   // A scheduled take that is not yet due still plays before any that was asked for at once and follows it.
   const auto is_ahead = [&](const Take& take) {
@@ -144,6 +149,14 @@ std::vector<LevelChange> preview_undo(const Context& context, const RouteRequest
                               Flows(route.flows.begin(), route.flows.end()));
   for (LevelChange& change : levels) change.aired = false;
   return levels;
+}
+
+bool passes_scheduled_take(const Context& context, const RouteResult& undo) {
+  if (undo.state != TakeState::accepted || undo.destination == kNoDestination) return false;
+  const FrameNumber next = first_due(context.plant.destinations[undo.destination], context.time());
+  return std::ranges::any_of(context.state.timeline(undo.destination).takes, [&](const Take& take) {
+    return !take.immediate && !take.repair && take.place >= next && take.place <= undo.frame;
+  });
 }
 
 bool awaits_report(const RouteRequest& route) { return route.refusal == kUnreported; }

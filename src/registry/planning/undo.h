@@ -15,4 +15,7 @@ bool awaits_report(const RouteRequest& route);
 // What one of those routes would change, for a dry run.
 std::vector<LevelChange> preview_undo(const Context& context, const RouteRequest& route);
 
+// Whether a scheduled take falls due before this route of an undo would cut. The undo then waits for it.
+bool passes_scheduled_take(const Context& context, const RouteResult& undo);
+
 }  // namespace fabric::registry

@@ -106,7 +106,7 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
 
 Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
   Changed changed;
-  std::vector<DestinationId> through_locks;
+  std::vector<DestinationId> locked;
   changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) expect(route.destination);
@@ -114,10 +114,8 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
     if (route.state != TakeState::accepted) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
     const Timeline& timeline = schedule_[route.destination];
-    if (route.locked && timeline.lock) {
-      note_override(record.result, route, *timeline.lock);
-      through_locks.push_back(route.destination);
-    }
+    if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
+    if (timeline.lock) locked.push_back(route.destination);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
     const int accepted = static_cast<int>(changed.size());
@@ -134,6 +132,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
               .force = entry.force() && !std::ranges::binary_search(entry.unforced(), changed.size()),
               .repair = entry.repair(),
               .immediate = entry.immediate(),
+              .restates = rules_ > 0 && timeline.lock && !route.locked && record.result.verb == Verb::fire,
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
     flows = flows.subspan(levels);
@@ -144,7 +143,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
     });
     changed.push_back(route.destination);
   }
-  if (rules_ > 0 && !through_locks.empty()) takes().stop_restatements(through_locks, record.result);
+  if (!locked.empty()) takes().follow_takes(locked);
   for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
     if (overridden.route() >= record.result.routes.size()) throw FormatError();
     if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))

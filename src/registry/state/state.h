@@ -17,7 +17,7 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - salvos that wait do not count against the history's limits;
 // - the takes of one frame are in the order of the instants named for them;
 // - a take that cuts after another has failed clears that failure;
-// - an override withdraws the takes of saved salvos that would then cut through the lock;
+// - a scheduled saved salvo keeps its take to a locked destination, for as long as that would change nothing;
 // - a put-back that never played says why.
 inline constexpr std::uint32_t kRules = 1;
 

@@ -123,7 +123,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result) : Changed{};
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, rules_) : Changed{};
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

@@ -203,6 +203,7 @@ void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime
     }
     abandon_withdrawals(destination);
     schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
+    changed_.push_back(destination);
   }
   commit();
 }
@@ -210,6 +211,9 @@ void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime
 Changed TakeChanges::commit() {
   std::ranges::sort(changed_);
   changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
+  const std::size_t changes = changed_.size();
+  for (std::size_t at = 0; at < changes; ++at) stop_false_restatements(changed_[at]);
+  changed_.resize(changes);  // those added none that is new
   for (const DestinationId destination : changed_) {
     if (!has_gaps_) break;
     schedule_.edit(destination, [](Timeline& timeline) {

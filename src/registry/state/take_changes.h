@@ -24,8 +24,9 @@ class TakeChanges {
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
-  void stop_restatements(std::span<const DestinationId> overridden, const SalvoResult& by);
-  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
+  void follow_takes(std::span<const DestinationId> locked);  // that have just been added to these
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
+                   std::uint32_t rules);
 
  private:
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
@@ -43,6 +44,7 @@ class TakeChanges {
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
   void set_closing(const Record& record, RouteResult& route, bool closing);
+  void stop_false_restatements(DestinationId destination);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(const Record& record);

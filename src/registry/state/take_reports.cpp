@@ -76,6 +76,12 @@ void TakeReports::forget_removed(const Plant& plant) {
   }
 }
 
+bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const {
+  const auto said = troubled_.find(plant.destinations[destination].node);
+  return said != troubled_.end() &&
+         std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
+}
+
 const TakeReports::OfNode* TakeReports::since(const Plant& plant, DestinationId destination, Era era,
                                               Revision entry) const {
   const auto found = nodes_.find(plant.destinations[destination].node);

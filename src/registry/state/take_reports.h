@@ -39,6 +39,8 @@ class TakeReports {
 
   const Nodes& troubled() const { return troubled_; }  // those with misses, strays or timelines set aside
 
+  bool is_astray(const Plant& plant, DestinationId destination) const;  // and awaits a put-back
+
   // `accepted` until the node has said what became of the frame that is named now.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
 

@@ -124,7 +124,8 @@ TakeChanges::Waiting TakeChanges::find_waiting(const pb::SalvoEntry& entry, cons
 }
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
+Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
+                              std::uint32_t rules) {
   const PlantTime from = decode_time(entry.binds_from());
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
@@ -138,8 +139,8 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       const Take* take = schedule_.find(route, record->entry);
       return salvo.time < from || (take != nullptr && take->immediate);
     };
-    const bool whole =
-        salvo.require_all && std::ranges::count(entry.spared(), key) == 0 && !has_partly_aired(salvo);
+    const bool spared = std::binary_search(entry.spared().begin(), entry.spared().end(), key);
+    const bool whole = salvo.require_all && !spared && !has_partly_aired(salvo);
     // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
     const bool under_way =
         whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, [&](const auto& route) {
@@ -150,6 +151,10 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       RouteResult& route = salvo.routes[place];
       const auto by = locked.find({route.destination, route.name});
       if (by == locked.end() || !stands(route.state)) continue;
+      if (rules > 0 && spared && route.state == TakeState::accepted && !is_near(route)) {
+        change_take(route, record->entry, [](Timeline&, auto take) { take->restates = true; });
+        continue;
+      }
       result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
       if (!whole || under_way) {
         stop(*record, route, describe(lock), under_way || is_near(route));
@@ -171,24 +176,27 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   return commit();
 }
 
-// A saved salvo's take passed a lock because it would change nothing. After this entry's override it would.
-void TakeChanges::stop_restatements(std::span<const DestinationId> overridden, const SalvoResult& by) {
-  for (const DestinationId destination : overridden) {
-    const Timeline timeline = schedule_[destination];
-    const Take* override = timeline.find(revision_);
-    for (const Take& take : std::span(override + 1, timeline.takes.data() + timeline.takes.size())) {
-      Flows both = take.flows;
-      overlay(both, override->flows);
-      if (changes_nothing(both, take.flows)) continue;
-      Record* record = drafts_.record(take.key);
-      if (record == nullptr || record->result.verb != Verb::fire) continue;
-      RouteResult* route = drafts_.take(take.key, destination, take.route);
-      if (route == nullptr || route->locked || route->state != TakeState::accepted) continue;
-      withdraw(*record, *route,
-               fmt::format("{}, and changed by salvo \"{}\"", describe(*timeline.lock), by.id));
-    }
-  }
+void TakeChanges::follow_takes(std::span<const DestinationId> locked) {
+  changed_.assign(locked.begin(), locked.end());
   commit();
+}
+
+// A saved salvo's take passes a lock because it would change nothing. What comes before it may end that.
+void TakeChanges::stop_false_restatements(DestinationId destination) {
+  if (!schedule_[destination].lock) return;
+  Flows flows = schedule_[destination].base;
+  for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
+    const Take& take = schedule_[destination].takes[at];
+    RouteResult* route = take.restates && !changes_nothing(flows, take.flows)
+                             ? drafts_.take(take.key, destination, take.route)
+                             : nullptr;
+    if (route == nullptr || !is_pending(route->state)) {
+      overlay(flows, take.flows);
+      continue;
+    }
+    withdraw(*drafts_.record(take.key), *route,
+             describe(*schedule_[destination].lock) + ", and it has other sources now");
+  }
 }
 
 std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::string& cause) const {

@@ -28,15 +28,17 @@ class AsRunLog {
     if (name_ && destination_ == kNoDestination && takes.empty() &&
         find_third_party(guests, *name_) == nullptr)
       return not_in_plant(NotInPlant(names_->destinations().unknown(*name_, true), 404), status);
-    const auto last = takes.begin() + static_cast<std::ptrdiff_t>(std::min(limit_, takes.size()));
-    std::partial_sort(takes.begin(), last, takes.end(), [](const Listed& a, const Listed& b) {
-      return std::tie(a.time, a.salvo->entry, a.route) > std::tie(b.time, b.salvo->entry, b.route);
+    // What is still to come gets only the room that the past leaves.
+    const auto future = std::partition(takes.begin(), takes.end(), [&](const Listed& take) {
+      return take.time <= status.contents().time || has_aired(take.route->state);
     });
+    std::size_t lines = 0;
+    const auto past = fill({takes.begin(), future}, std::greater(), status, lines);
+    const auto ahead = fill({future, takes.end()}, std::less(), status, lines);
     JsonText json;
     json.open('[');
-    std::size_t lines = 0;
-    for (auto take = takes.begin(); take != last && lines < limit_; ++take)
-      lines += write_take(json, status, *take);
+    std::for_each(ahead.rbegin(), ahead.rend(), [&](const Listed& take) { write_take(json, status, take); });
+    for (const Listed& take : past) write_take(json, status, take);
     return finish(json.close(']'), status);
   }
 
@@ -45,7 +47,21 @@ class AsRunLog {
     PlantTime time;
     const registry::Record* salvo;
     const RouteResult* route;
+
+    std::tuple<PlantTime, Revision, const RouteResult*> order() const { return {time, salvo->entry, route}; }
   };
+
+  // The first takes in that order, until `lines` reaches the limit.
+  std::span<Listed> fill(std::span<Listed> takes, auto order, const StatusSnapshot& status,
+                         std::size_t& lines) const {
+    const std::span first = takes.first(std::min(limit_, takes.size()));
+    std::ranges::partial_sort(takes, first.end(), order, &Listed::order);
+    std::size_t count = 0;
+    for (; count < first.size() && lines < limit_; ++count)
+      lines +=
+          std::max<std::size_t>(status.as_run(*first[count].salvo, *first[count].route).levels.size(), 1);
+    return first.first(count);
+  }
 
   PlantTime output_time(const SalvoResult& salvo, const RouteResult& route, FrameNumber frame) const {
     if (route.aired_at != PlantTime{}) return route.aired_at;
@@ -80,8 +96,8 @@ class AsRunLog {
     return takes;
   }
 
-  // Returns how many lines that made. A take whose levels are not on record has one, without them.
-  std::size_t write_take(JsonText& json, const StatusSnapshot& status, const Listed& take) const {
+  // A take whose levels are not on record has one, without them.
+  void write_take(JsonText& json, const StatusSnapshot& status, const Listed& take) const {
     const SalvoResult& salvo = take.salvo->result;
     const RouteResult route = status.as_run(*take.salvo, *take.route);
     const Progress progress = status.progress(*take.salvo, *take.route);
@@ -104,7 +120,6 @@ class AsRunLog {
       if (!route.reason.empty()) json.key("reason").text(route.reason);
       json.close('}');
     }
-    return runs.size();
   }
 
   void write_time(JsonText& json, PlantTime time) const {

@@ -193,13 +193,96 @@ TEST_F(SavedSalvo, SetsADestinationThatWasLockedWhenItWasScheduled) {
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
-TEST_F(SavedSalvo, DoesNotPassALockOnTheStrengthOfAnOverrideThatMayYetBeCancelled) {
+TEST_F(SavedSalvo, SetsADestinationThatWasLockedForAWhileSinceItWasScheduled) {
+  submit(later(fire("cam1")));
+  submit(lock("bob", "mon1"));
+  submit(lock("bob", "mon1", Verb::unlock));
+  take("cam3");
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+}
+
+TEST_F(SavedSalvo, DoesNotCutThroughALockIfTheOverrideThatItRestatesIsCancelled) {
   submit(lock("bob", "mon1"));
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
   override.frame = frame_in(1s);
   submit(override);
-  EXPECT_EQ(submit(later(fire("cam4")))->outcome, Outcome::rejected);
   EXPECT_EQ(submit(later(fire("cam1")))->outcome, Outcome::rejected);
+  EXPECT_EQ(submit(later(fire("cam4")))->outcome, Outcome::accepted);
+  cancel(override.id);
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
+TEST_F(SavedSalvo, PassesAHarmlessLockThatItsOverrideDoesNotName) {
+  submit(lock("bob", "mon1"));
+  const PlantTime since = submit(lock("bob", "mon2"))->asked;
+  SalvoRequest request = overriding(fire("cam1"));
+  request.seen_locks = {epoch_ns(since)};
+  EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
+  run(500ms);
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+}
+
+class SlowDisksOnce : public Life {
+ protected:
+  // Returns as they recover, with every commit that the leader remembers a slow one.
+  void suffer() {
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + 6s,
+                .targets = plant.replicas,
+                .amount = 400ms});
+    keep_sending(5s, [&] { return lock("bob", "far1"); });
+    run(1500ms);
+  }
+};
+
+TEST_F(SlowDisksOnce, ACancelOrLockJustAfterStillStopsATakeThatIsFarEnoughOff) {
+  for (const bool locks : {false, true}) {
+    const std::string id = take("cam2", 6800ms);
+    suffer();
+    EXPECT_EQ((locks ? submit(lock("bob", "mon1")) : cancel(id))->outcome, Outcome::accepted);
+    run(5s);
+    EXPECT_EQ(fired(), 0) << locks;
+  }
+}
+
+TEST_F(SlowDisksOnce, TakesAreQuickAgainAfterARest) {
+  suffer();
+  run(5s);
+  const Answer answer = submit(by("ada", {route("mon1", "cam2")}));
+  EXPECT_LT(answer->time - answer->asked, 100ms);
+}
+
+TEST_F(Ending, UndoDoesNotOverrideAScheduledTakeThatFallsDueOnItsWay) {
+  for (Nanos before = 2ms; before < 40ms; before += 4ms) {
+    take("cam2");
+    SalvoRequest cue = by("bob", {route("mon1", "cam3")});
+    cue.frame = frame_in(1s);
+    sim.run_until(TrueTime{submit(cue)->time.time_since_epoch()} - before);
+    undo("ada");
+    run(1s);
+    EXPECT_EQ(playing("mon1"), "cam3 cam3") << before.count();
+    take("cam1");
+  }
+}
+
+TEST_F(Ending, AnEarlyUndoGoesBackToAWithdrawnTakeIfThatIsWhatPlayed) {
+  const std::string stray = take("cam2", 500ms, "bob");
+  run(20ms);
+  cut_off("out1");
+  cancel(stray);
+  run(1s);
+  tap = {};
+  for (int tries = 0; tries < 500 && submit(by("ada", {route("mon1", "cam3")}))->outcome != Outcome::accepted;
+       ++tries)
+    run(1ms);
+  const Answer answer = undo("ada");
+  run(1s);
+  ASSERT_EQ(as_run(answer->subject).at(0), "cam2>cam3");
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
 }  // namespace

@@ -284,8 +284,10 @@ TEST_F(SavedSalvo, PassesALockedDestinationOnlyIfItLeavesItAsItIs) {
 
 TEST_F(SavedSalvo, GoesOnWithoutADestinationThatIsLockedAsItWouldLeaveIt) {
   submit(later(fire("cam1")));
-  EXPECT_FALSE(submit(lock("bob", "mon1"))->stopped.at(0).whole);
+  EXPECT_TRUE(submit(lock("bob", "mon1"))->stopped.empty());
+  submit(overriding(by("bob", {route("mon1", "cam4")})));
   run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
