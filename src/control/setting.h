@@ -28,6 +28,8 @@ using SenderOnAir = std::string (*)(const Plant&, std::span<const FlowId>, const
 // destination may be routed to that spare, and must not find its earlier stream there.
 inline bool is_input(const pb::Setting& setting) { return setting.key().starts_with("input "); }
 
+inline bool is_sender(const pb::Setting& setting) { return setting.key().starts_with("sender "); }
+
 // The keys of the settings that a source, one of its levels, or a destination's level may have.
 namespace setting_key {
 

@@ -2,6 +2,7 @@
 
 #include "control/catalog.h"
 #include "control/codec.h"
+#include "control/digest.h"
 #include "control/timing.h"
 #include "registry/core/adoption.h"
 #include "registry/state/soundness.h"
@@ -106,11 +107,32 @@ void record_overrides(const Context& context, State& state, const Restored& rest
   }
 }
 
-void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
+// A sender's version is the time of its value, and must not go back. An empty value stands for none.
+void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revision revision) {
+  const auto was =
+      std::find_if(old.values().rbegin(), old.values().rend(),
+                   [&](const pb::Setting::Value& value) { return value.time() <= epoch_ns(now); });
+  if (was == old.values().rend()) return;
+  const SettingPtr restored = find_setting(settings.of(old.node()).by_key, old.key());
+  pb::Setting::Value value = restored ? restored->values(0) : pb::Setting::Value();
+  if (value.time() > was->time()) return;
+  value.set_time(value.content() == was->content() ? was->time() : epoch_ns(now));
+  value.set_salvo(digest(value.SerializeAsString()));
+  pb::Setting dated = old;
+  dated.clear_values();
+  *dated.add_values() = std::move(value);
+  dated.set_revision(revision);
+  settings.put(std::move(dated));
+}
+
+void replace_settings(State& state, const std::vector<pb::Setting>& restored, PlantTime now) {
   Settings settings;
   for (pb::Setting setting : restored) {
     setting.set_revision(state.revision());
     settings.put(std::move(setting));
+  }
+  for (const SettingPtr& old : state.settings().all()) {
+    if (is_sender(*old)) date_sender(settings, *old, now, state.revision());
   }
   state.set_settings(std::move(settings));
 }
@@ -146,7 +168,7 @@ void start_epoch(Context& context, const Restored* restored) {
     if (!restored->overridden.empty()) record_overrides(context, state, *restored);
     if (restored->library) state.set_library(*restored->library);
     if (restored->locks) state.set_locks(restored->third_party_locks);
-    if (restored->settings) replace_settings(state, *restored->settings);
+    if (restored->settings) replace_settings(state, *restored->settings, context.time());
     for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
       state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
   }

@@ -94,9 +94,9 @@ std::string Changes::advance_salvos(const StatusSnapshot& status) {
     const registry::Record& salvo = *records[at];
     const auto sent = was_open.find(salvo.key);
     if (!first && sent == was_open.end() && holds(before, at, records[at])) continue;
-    const bool open = !is_edit(salvo.result.verb) &&
-                      (std::ranges::any_of(salvo.result.routes, is_pending, &RouteResult::state) ||
-                       is_open(status, salvo));
+    const bool open =
+        !is_edit(salvo.result.verb) &&
+        (std::ranges::any_of(salvo.result.routes, is_pending, &RouteResult::state) || is_open(status, salvo));
     if (first && !open) continue;
     std::string row = salvo_row(*names_, status, salvo);
     const auto old = displaced.find(salvo.key);

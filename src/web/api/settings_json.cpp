@@ -68,7 +68,7 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
     const auto& values = setting->values();
     const auto value =
         is_input(*setting) ? values.rbegin() : std::find_if(values.rbegin(), values.rend(), in_force);
-    if (value == values.rend()) continue;
+    if (value == values.rend() || (is_sender(*setting) && value->content().empty())) continue;
     json.open('{').key("node").text(setting->node()).key("key").text(setting->key());
     json.key("since").plain(time_text(decode_time(value->time())));
     json.key("value").plain(boost::algorithm::hex(value->content())).close('}');
@@ -101,7 +101,8 @@ JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::ve
   std::map<std::pair<std::string_view, std::string_view>, std::pair<const pb::Setting*, const pb::Setting*>>
       all;
   for (const SettingPtr& setting : before) {
-    if (setting->values_size() > 0) all[{setting->node(), setting->key()}].first = setting.get();
+    if (setting->values_size() > 0 && !(is_sender(*setting) && stays_at(*setting, now, "")))
+      all[{setting->node(), setting->key()}].first = setting.get();
   }
   for (const pb::Setting& setting : after) all[{setting.node(), setting.key()}].second = &setting;
   json.open('[');

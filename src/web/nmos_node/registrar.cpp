@@ -28,7 +28,7 @@ void Registrar::start() {
     removed_.insert(removed_.end(), gone.begin(), gone.end());
     if (!registered_) return;
     gone_.insert(gone_.end(), gone.begin(), gone.end());
-    list_all();
+    list_all(Kind::node);
     if (!sending_ && is_attached()) send_next(200);
   });
   on_found({});
@@ -43,8 +43,8 @@ void Registrar::start() {
 void Registrar::on_change(const End& end) {
   changed_.insert(&end);
   if (!registered_) return;
-  // A restore turns a version back, as does a change that is about to remove it. A registry takes that only
-  // as a new resource.
+  // A version goes back in a change that is about to remove it, or in a restore that knew nothing of it. A
+  // registry takes that only as a new resource.
   if (end.version < versions_[&end]) {
     versions_.erase(&end);
     gone_.emplace_back(end.kind, end.id);
@@ -97,15 +97,17 @@ void Registrar::on_node(int status) {
   fixed_.clear();
   versions_.clear();
   gone_.clear();
-  list_all();
+  list_all(Kind::device);
   beat();
   send_next(status);
 }
 
-void Registrar::list_all() {
-  for (const Kind kind : {Kind::device, Kind::source, Kind::flow})
+void Registrar::list_all(Kind from) {
+  for (const Kind kind : {Kind::node, Kind::device, Kind::source, Kind::flow}) {
+    if (kind < from) continue;
     service_.mirror().each_resource(kind,
                                     [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
+  }
   for (const End& end : service_.mirror().ends()) changed_.insert(&end);
 }
 
@@ -149,7 +151,7 @@ void Registrar::on_beat(int status) {
   if (std::exchange(told_, url_) != url_) {
     gone_ = removed_;
     fixed_.clear();
-    list_all();
+    list_all(Kind::node);
   }
   if (!sending_) send_next(status);
 }

@@ -22,7 +22,7 @@ class Registrar {
   void post(nmos::Kind kind, boost::json::object resource, Step next);
   void register_node();
   void on_node(int status);
-  void list_all();
+  void list_all(nmos::Kind from);
   void on_deleted(int status);
   void on_gone(int status);
   void send_next(int status);

@@ -125,6 +125,16 @@ class FailingBack(PlantTest):
         type(self).working = 0
         self.wait_until_told()
 
+    def test_a_registry_is_told_of_the_node_itself_after_a_change_to_the_plant(self) -> None:
+        self.wait_until_told()
+        file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        file.write_text(self.plant.plant_file.read_text().replace("cam{1..2}", "cam{1..3}"))
+        self.assertEqual(self.plant.fabric("apply", str(file), "--timeout", "30").returncode, 0)
+        own = f"{self.url('out')}{NODE}/self"
+        wait_until(lambda: self.get(own)["version"] != "0:0", "the node has a new version")
+        heard = self.outside[self.working].heard
+        wait_until(lambda: self.get(own) in [body["data"] for *_, body in heard if body], "it is told")
+
 
 if __name__ == "__main__":
     unittest.main()

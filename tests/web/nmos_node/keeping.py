@@ -1,5 +1,6 @@
 """What must stay as it is: a spare that another node uses, and the settings in a backup."""
 import json
+import time
 import unittest
 import uuid
 from typing import Any
@@ -103,9 +104,11 @@ class VersionGoesBack(Keeping, Registering):
                 if first["id"] == (body["data"]["id"] if body else path.split("/")[-1])
             ]
 
-        backup = self.backup()
         self.patch(self.sender("small video"), {"master_enable": False, "activation": NOW})
         wait_until(lambda: "new" in story(), "the change is registered")
+        backup = self.backup()
+        later = f"{int(time.time()) + 3600}:000000000"  # so that the sender has yet to be activated
+        backup["settings"][0]["since"] = later
         self.restore(backup)
         wait_until(lambda: story()[-1] == "old", "it is posted again")
         self.assertIn("DELETE", story())

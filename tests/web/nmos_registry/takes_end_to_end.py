@@ -190,6 +190,27 @@ class Rules(Takes):
         self.handed_over(self.take("cam1", frame=self.frame_in(4)))
         self.assertIn("m=audio 5004 ", self.box.patches(self.speaker)[0]["transport_file"]["data"])
 
+    def test_a_sender_that_a_restore_stops_gets_a_later_version_and_can_be_taken_again(self) -> None:
+        def sender() -> Any:
+            return self.ask("GET", f"{QUERY}/senders?label=cam1%20audio")[1][0]
+
+        backup = self.plant.dir / "backup.json"
+        wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
+        self.handed_over(self.take("cam1", frame=self.frame_in(4)))
+        wait_until(lambda: sender()["subscription"]["active"], "it is listed as active")
+        before = int(sender()["version"].split(":")[0])
+        wait_until(lambda: self.frame_in(0) > 25 * (before + 1), "a second has passed")
+        restore = f"/api/v1/admin/restore?confirm={self.plant.get('/api/v1/admin/log')['epoch']}"
+        self.assertEqual(self.plant.call("POST", restore, backup.read_text())[0], 201)
+        wait_until(lambda: not sender()["subscription"]["active"], "it is listed as stopped")
+        self.assertGreater(int(sender()["version"].split(":")[0]), before)
+        preview = self.plant.call("POST", "/api/v1/admin/restore", backup.read_text())[1]
+        self.assertEqual(preview["settings"], [])
+
+        for kind, resource in (("node", self.node), ("device", self.device), ("receiver", self.speaker)):
+            self.add(kind, resource)
+        self.handed_over(self.take("cam1", frame=self.frame_in(4)))
+
     def test_of_two_takes_on_one_frame_only_the_later_is_handed_over(self) -> None:
         frame = self.frame_in(8)
         earlier, later = self.take("cam1", frame=frame), self.take("mic", frame=frame)
