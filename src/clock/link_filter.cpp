@@ -202,8 +202,9 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     slipped_at_ = std::max(std::exchange(slipping_, true) ? slipped_at_ : agreed_at_, in.here);
     slip_ = to_nanos(both_late ? std::abs(skew) : -std::min(excess_in, excess_out));
   }
-  if (disagreement_ >= kJumpCount && settled_ >= kJumpCount / 2 &&
-      abs(in.here - disagreeing_since_) >= kJumpSpan)
+  // What a queue held comes at once, with corrections that date it earlier and earlier. That is no span, and
+  // other links would have had no time to clear this clock.
+  if (disagreement_ >= kJumpCount && settled_ >= kJumpCount / 2 && in.here - disagreeing_since_ >= kJumpSpan)
     return conclude();
   if (early) return Verdict::slipped;
   return alike && excess_in < -tolerance_ ? Verdict::shifted : Verdict::discarded;

@@ -39,9 +39,9 @@ bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link) {
   const auto is_router = [&](ProcessId id) { return plant.processes[id].role == Role::router; };
   if (!is_router(link.a) || !is_router(link.b) || ranking.reach(link.a) == ranking.reach(link.b))
     return false;
-  const auto [inner, outer] =
-      std::ranges::minmax({link.a, link.b}, {}, [&](ProcessId id) { return ranking.reach(id); });
-  return std::ranges::any_of(kPlanes, [&, inner = inner, outer = outer](Plane plane) {
+  const ProcessId inner = ranking.reach(link.a) < ranking.reach(link.b) ? link.a : link.b;
+  const ProcessId outer = inner == link.a ? link.b : link.a;
+  return std::ranges::any_of(kPlanes, [&](Plane plane) {
     if (!link.planes.has(plane)) return false;
     const std::vector<int> from_inner = media_hops(plant, inner, plane);
     const std::vector<int> from_outer = media_hops(plant, outer, plane);
