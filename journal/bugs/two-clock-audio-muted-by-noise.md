@@ -22,7 +22,8 @@ from either side of them would have let a short blip play misaligned, so the att
 **Noise in both planes at a frame's end** (seed 122098547). Word rides on media, and the next slot came 1 ms after the wait had ended.
 
 **A router's step beside a long link.** On a link of 280 ms, a late message is cleared only a round trip later, so a third of the time one is waiting. While any link has slipped, that message may be the same step, and the
-sound plane's word is thin. Eight steps muted 10 to 26 frames in simulation, where they had muted 19 to 36. Comparing the lateness with the slip's size would clear most of them, but would pass a step that noise had added to.
-The mutes of 2.8 s on real processes did not come again.
+sound plane's word is thin. A stall does the same. Over 12 simulated runs, eight steps muted 2 to 28 frames, where they had muted 6 to 44. Comparing the lateness with the slip's size would clear most of them, but would pass a step that noise had added to.
+So would ignoring a router whose links have all slipped, if a second step hid behind it. Neither was built.
+On real processes twelve steps muted up to 4 frames each in one run, and up to 27 in another on a fuller host. The mutes of 70 frames did not come again, and were not traced.
 
 **Tests.** `drills.KnownIssue.` with `seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away` are expected to fail.
