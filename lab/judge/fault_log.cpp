@@ -106,9 +106,14 @@ bool FaultLog::may_hold_up(ProcessId node, Window window) const {
 }
 
 bool FaultLog::spare_all_but(ProcessId node, Window window) const {
+  const auto parts_node = [&](const FaultNote& fault) {
+    if (fault.kind == FaultNote::Kind::partition) return fault.processes == std::vector{node};
+    return fault.kind == FaultNote::Kind::cut && fault.links.empty() && fault.hindered.size() == 2 &&
+           std::ranges::count(fault.hindered, node) == 1 &&
+           std::ranges::find_first_of(fault.hindered, plant_.replicas) != fault.hindered.end();
+  };
   return !host_spoiled(window) && std::ranges::all_of(faults_, [&](const FaultNote& fault) {
-    return !overlaps(fault, window) ||
-           (fault.kind == FaultNote::Kind::partition && fault.processes == std::vector{node});
+    return !overlaps(fault, window) || parts_node(fault);
   });
 }
 

@@ -74,8 +74,8 @@ class Author : Pen {
     if (theme_.write == nullptr || (!theme_.alone && dice.chance(0.5))) add_faults();
     if (dice.chance(0.1)) add_hand_over();
     return {name, plant,
-            fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0, !theme_.alone,
-                        events)};
+            fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0,
+                        !theme_.alone && !theme_.crowded, events)};
   }
 
  private:

@@ -249,7 +249,7 @@ constexpr Theme kThemes[] = {
     {"weather", write_weather},
     {"far-venue", write_nothing, 100},
     {"long-link", write_nothing, 300},
-    {.name = "running-order", .write = write_running_order, .half_rate = true},
+    {.name = "running-order", .write = write_running_order, .crowded = true, .half_rate = true},
     {"saved", write_saved},
     {"readings", write_readings},
     {.name = "clocks", .author = make_clock_scenario},

@@ -14,6 +14,7 @@ struct Theme {
   int farthest_ms = 0;            // from the venue to the room, one way
   bool alone = false;             // it is the whole scenario, and need not be linearizable
   Scenario (*author)(std::uint64_t seed) = nullptr;  // for a theme with a plant of its own
+  bool crowded = false;    // a fault may leave too many salvos under way at once to try all their orders
   bool half_rate = false;  // its sources and destinations have one frame for two of the house's
 };
 

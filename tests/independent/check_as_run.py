@@ -5,7 +5,7 @@ from bisect import bisect_left
 from .check_answers import told
 from .history import Salvo, Take, levels_of
 from .reach import died_about
-from .record import FRAME, LEVELS, STARTING, Record, Run
+from .record import LEVELS, STARTING, Record, Run
 from .verdict import Verdict
 
 

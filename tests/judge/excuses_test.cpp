@@ -10,8 +10,9 @@ using Kind = FaultNote::Kind;
 
 // A take for frame 130 is cancelled, fires all the same, and is put back.
 std::vector<std::string> cancelled_take_fires(const std::function<void(Stage&)>& injure,
-                                              std::int64_t cancelled = 110, bool strict = true) {
-  Stage stage({.strict = strict});
+                                              std::int64_t cancelled = 110, bool strict = true,
+                                              bool hitless = false) {
+  Stage stage({.strict = strict, .hitless = hitless});
   injure(stage);
   stage.post("a", 10, "accepted", 130, {{"mon1", "cam2"}});
   stage.ask("DELETE", "a", cancelled, "accepted", 130, {{"mon1", "cam2", "cancelled"}});
@@ -67,6 +68,14 @@ TEST(Excuses, WhereTimesDoNotBindOnlyACancelThatWasUnderWayAtTheCutMayBeTooLate)
   EXPECT_THAT(cancelled_take_fires(no_fault, 130, false), IsEmpty());
   EXPECT_THAT(cancelled_take_fires(no_fault, 129, false), ElementsAre("withdrawn_fired"));
   EXPECT_THAT(cancelled_take_fires(no_fault, 134, false), ElementsAre("withdrawn_fired"));
+}
+
+TEST(Excuses, ARealRunThatBindsItsTimesExcusesALateCancelOnlyIfItsHostStalled) {
+  const auto stalls = [](Stage& stage) {
+    stage.judge().note_host_stalls({{stage.due(128), stage.due(129)}});
+  };
+  EXPECT_THAT(cancelled_take_fires(stalls, 130, false, true), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires([](Stage&) {}, 130, false, true), ElementsAre("withdrawn_fired"));
 }
 
 TEST(Excuses, LossOnTheWayOfControlExcusesOnlyACancelThatWasUnderWayAtTheCut) {

@@ -28,5 +28,25 @@ TEST(Undo, RestoresWhatPlayedAndNothingElse) {
   EXPECT_THAT(judge_undo({"mon1"}, "cam2"), ElementsAre("lost_change"));
 }
 
+// "b" is undone on frame 100, and never plays. Its first frame was 20, and cam3 played from 30 to 50.
+TEST(Undo, OfATakeThatNeverPlayedRestoresWhatPlayedMeanwhile) {
+  const auto judged = [](const std::string& shown) {
+    Stage stage({.strict = false});
+    stage.post("b", 20, "accepted", 20,
+               {{.destination = "mon1", .source = "cam2", .renamed_to = 110, .replaced = true}});
+    stage.post("c", 30, "accepted", 30, {{"mon1", "cam3"}});
+    stage.post("d", 50, "accepted", 50, {{"mon1", "cam1"}});
+    stage.record("POST", "/api/v1/undo", R"({"id": "u", "salvo": "b"})", 100, 201,
+                 stage.reply("u", "accepted", 100, {{"mon1"}}));
+    stage.play(250, [&](Shot& shot) {
+      if (shot.destination == "mon1" && shot.number >= 30)
+        shot.show(shot.number < 50 ? "cam3" : shot.number < 100 ? "cam1" : shown);
+    });
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("cam1"), IsEmpty());
+  EXPECT_THAT(judged("cam3"), testing::Contains("wrong_undo"));
+}
+
 }  // namespace
 }  // namespace fabric::lab

@@ -118,6 +118,7 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
       only_settings ? !cancel.near : any([](const RouteResult& route) { return is_called_off(route.state); });
+  const bool some_stand = any([](const RouteResult& route) { return stands(route.state); });
   const bool unheard = !context_.same_plant() || any(std::bind_front(&Desk::is_unheard, this));
   const auto refuse = [&](const char* reason) {
     result.outcome = Outcome::rejected;
@@ -133,18 +134,17 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
   if (result.outcome != Outcome::accepted) {
     if (result.outcome == Outcome::rejected)
       result.reason = "the salvo was rejected, so there is nothing to cancel";
-  } else if (any_is(TakeState::closing)) {  // a refusal would list it among those that cut
+  } else if (any_is(TakeState::closing) ||  // a refusal would list it among those that cut
+             (unheard && cancelled && !some_stand && !any_is(TakeState::reverted))) {
     doubt();
   } else if (!cancelled) {
     refuse("it is too late for a cancel to reach every destination");
-  } else if (any([](const RouteResult& route) { return stands(route.state); })) {
+  } else if (some_stand) {
     refuse(
         "it is too late for a cancel to reach every destination; only the takes that had not cut are "
         "stopped");
   } else if (any_is(TakeState::reverted)) {
     refuse("the cancel was held up, and the salvo cut; each destination that did is put back");
-  } else if (unheard) {
-    doubt();
   } else if (any_is(TakeState::lost) || cancel.unsure) {
     refuse("the cancel is on record, but the salvo may have cut before it arrived");
   } else if (any_is(TakeState::withdrawn)) {

@@ -93,9 +93,9 @@ bool State::waits(const Record& record, PlantTime now) const {
 // A slower destination has one frame for several instants, and must end as a quicker one does. But takes that
 // were asked for at once keep their order, whichever instants the leader chose for them.
 void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) const {
-  const auto same_frame = std::ranges::equal_range(timeline.takes, take.place, {}, &Take::place);
-  auto before = same_frame.end();
-  for (auto other = same_frame.end(); rules_ > 0 && !take.repair && other != same_frame.begin();) {
+  const auto first = std::ranges::lower_bound(timeline.takes, take.place, {}, &Take::place);
+  auto before = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
+  for (auto other = before; rules_ > 0 && !take.repair && other != first;) {
     --other;
     if (other->repair || (other->immediate && take.immediate)) break;
     const auto salvo = history_.record(other->key);

@@ -217,8 +217,9 @@ Changed TakeChanges::commit() {
   for (const DestinationId destination : changed_) {
     if (!has_gaps_) break;
     schedule_.edit(destination, [](Timeline& timeline) {
-      const auto gaps = std::ranges::remove(timeline.takes, kGap, &Take::entry);
-      timeline.takes.erase(gaps.begin(), gaps.end());
+      auto& takes = timeline.takes;
+      const auto is_gap = [](const Take& take) { return take.entry == kGap; };
+      takes.erase(std::remove_if(takes.begin(), takes.end(), is_gap), takes.end());
     });
   }
   const std::vector<Record*> records = drafts_.finish();

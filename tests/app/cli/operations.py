@@ -89,12 +89,13 @@ class Operations(WithPlant):
         later = self.read("take", "mon3", "--video", "cam3", "--in", "600")
         self.addCleanup(self.expect, 0, "cancel", later["id"])
 
-        def latest() -> list[tuple[Any, ...]]:
-            lines = self.plant.get(f"/api/v1/as-run?destination=mon3&limit=2&since={start}")
+        def latest(limit: int) -> list[tuple[Any, ...]]:
+            lines = self.plant.get(f"/api/v1/as-run?destination=mon3&limit={limit}&since={start}")
             return [tuple(line[key] for key in ("level", "from", "to", "result")) for line in lines]
 
         wanted = [("video", "cam1", "cam3", "waiting"), ("audio", "cam1", "cam2", "cut")]
-        wait_until(lambda: latest() == wanted, "the log has both takes")
+        wait_until(lambda: latest(200)[:2] == wanted, "the log has both takes")
+        self.assertEqual(latest(1), wanted[1:])
         sheet = self.plant.fabric("as-run", "mon3", "--csv", "--since", "1h").stdout
         *_, first, second = csv.DictReader(sheet.removeprefix("\ufeff").splitlines())
         self.assertEqual(first["salvo"], '\'=1+1,"é"')

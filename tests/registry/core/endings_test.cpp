@@ -131,7 +131,7 @@ class LeaderCutOff : public Life {
  protected:
   // Returns a take that has cut since.
   std::string take_unheard(Nanos then) {
-    const std::string id = take("cam2", 300ms);
+    std::string id = take("cam2", 300ms);
     run(20ms);
     tap = [node = process("out1"), deaf = leader()](ProcessId from, ProcessId to, std::string_view) {
       return std::minmax(from, to) != std::minmax(node, deaf);

@@ -76,7 +76,7 @@ TEST_F(OnRecord, ALockOfTwoTakesAtANodeThatIsSoonBackCancelsTheOneThatIsReplaced
     sim.kill(process("out1"), false);
     const std::string first = take("cam2");
     run(60ms);
-    const SalvoRequest request = lock("bob", "mon1");
+    SalvoRequest request = lock("bob", "mon1");
     keep_sending(20ms, [&] { return request; });
     submit(overriding(by("bob", {route("mon1", "cam3")})));
     run(back);
