@@ -33,9 +33,10 @@ export function Dialog({ title, close, submit, children }: Props): React.JSX.Ele
     if (!refused && element.current) close();
   }
 
-  // Whoever types words at a button is not reading the dialog, so their Enter must not confirm it.
+  // Whoever types words at a button is not reading the dialog, so their Space or Enter must not confirm it.
   function press({ key, target }: KeyboardEvent): void {
-    if (/^\S$/.test(key) && !isField(target as Element)) closer.current?.focus();
+    const typed = key === " " ? !element.current?.querySelector("input") : key.length === 1;
+    if (typed && !isField(target as Element) && target !== closer.current) closer.current?.focus();
   }
 
   return (

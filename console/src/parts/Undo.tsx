@@ -1,22 +1,44 @@
 // Undo shows what it would do before it does it, since it changes what is on air.
-import { useState } from "react";
+import { useEffect, useRef, useState } from "react";
 import { destinationNamed } from "../model/plant";
 import { apiPath, describeLevels, type Verdict } from "../model/salvos";
 import { Dialog } from "./Dialog";
 import { count, listed } from "../model/words";
-import { useKeys, useSession } from "./hooks";
+import { isField, useKeys, useSession } from "./hooks";
+
+const WORD_GAP_MS = 1000;
 
 export function UndoButton(): React.JSX.Element {
   const session = useSession();
   const [trial, setTrial] = useState<Verdict>();
   const path = apiPath("undo");
 
+  // A "u" with other letters around it is part of a word that has missed its box.
+  const letters = useRef({ count: 0, latest: -Infinity, earlier: -Infinity });
+  useEffect(() => {
+    const note = ({ key, target, timeStamp }: KeyboardEvent) => {
+      if (!/^\p{L}$/u.test(key) || isField(target as Element)) return;
+      letters.current = {
+        count: letters.current.count + 1,
+        latest: timeStamp,
+        earlier: letters.current.latest,
+      };
+    };
+    addEventListener("keydown", note, true);
+    return () => removeEventListener("keydown", note, true);
+  }, []);
+
   async function tryOut(): Promise<void> {
     if (!session.mayTake) return;
+    const typed = letters.current.count;
     const verdict = await session.change("Undo", { path, body: { dry_run: true } });
-    if (verdict.outcome === "accepted") setTrial(verdict);
+    if (verdict.outcome === "accepted" && typed === letters.current.count) setTrial(verdict);
   }
-  useKeys({ u: () => void tryOut() });
+  useKeys({
+    u: () => {
+      if (letters.current.latest - letters.current.earlier > WORD_GAP_MS) void tryOut();
+    },
+  });
 
   const skipped = trial?.routes.filter((route) => route.state === "rejected") ?? [];
   const undone = trial?.routes.filter((route) => route.state !== "rejected") ?? [];

@@ -37,7 +37,7 @@ struct SalvoFile {
 };
 
 // A sheet, a JSON request or a JSON list of routes.
-SalvoFile read_salvo_file(const std::string& file);
+SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client);
 
 // Prints a salvo as the API gives it, and returns the exit code that it deserves.
 Exit report_salvo(Answer answer, bool json, const std::vector<std::size_t>& rows = {});

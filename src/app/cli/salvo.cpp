@@ -2,6 +2,7 @@
 
 #include "app/cli/files.h"
 #include "app/cli/options.h"
+#include "plant/text.h"
 #include "web/api/json_text.h"
 #include "web/sheet/sheet.h"
 
@@ -26,7 +27,7 @@ struct Salvo {
   }
 
   Exit run() const {
-    SalvoFile given = read_salvo_file(file);
+    SalvoFile given = read_salvo_file(file, options.client);
     return fire(std::move(given.salvo), options, given.rows);
   }
 
@@ -36,12 +37,19 @@ struct Salvo {
 
 }  // namespace
 
-SalvoFile read_salvo_file(const std::string& file) {
+SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client) {
   const std::string text = read_file(file);
+  std::optional<boost::json::value> listed;
+  const auto is_destination = [&](std::string_view name) {
+    if (!listed) listed = Replicas(client).read("/api/v1/destinations").body;
+    return std::ranges::any_of(
+        listed->at("destinations").as_array(),
+        [folded = fold_name(name)](const auto& row) { return fold_name(text_of(row, "name")) == folded; });
+  };
   SalvoFile given;
   try {
     if (!is_json(file, text)) {
-      sheet::Sheet sheet = sheet::read_sheet(text);
+      sheet::Sheet sheet = sheet::read_sheet(text, is_destination);
       given.salvo["routes"] = std::move(sheet.routes);
       given.salvo["require"] = "all";  // a mistyped name must not put half of a sheet on air
       given.rows = std::move(sheet.rows);
@@ -50,6 +58,8 @@ SalvoFile read_salvo_file(const std::string& file) {
     } else {
       given.salvo["routes"] = std::move(content);
     }
+  } catch (const Failure&) {
+    throw;
   } catch (const std::runtime_error& error) {
     throw Failure(Exit::error, file + ": " + error.what());
   }

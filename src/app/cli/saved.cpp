@@ -48,7 +48,7 @@ struct Save : Named {
     json::object request;
     SalvoFile given;
     if (!file.empty()) {
-      given = read_salvo_file(file);
+      given = read_salvo_file(file, options.client);
       for (const auto& [key, value] : given.salvo) {
         if (std::ranges::count(kNotSaved, std::string_view(key)) == 0) request[key] = value;
       }

@@ -50,7 +50,10 @@ class Feeds {
     return lines_[index_[flow]].delivered[static_cast<int>(plane)] + 1 >= end;
   }
   bool is_delivering(FlowId flow, Plane plane, PlantTime now) const {
-    return delivers(index_[flow], plane, now);
+    return delivers(index_[flow], plane, now) || watch_of(flow, plane).trails;
+  }
+  bool was_moving(FlowId flow, Plane plane, PacketNumber packet) const {
+    return packet < watch_of(flow, plane).moved_by;
   }
   bool is_behind_plan(FlowId flow, Plane plane, PlantTime now) const {
     return overdue_by(index_[flow], plane, now) > beat_period(*plant_);
@@ -141,6 +144,9 @@ class Feeds {
   void shed(std::size_t index, Plane plane);
   void restore(Held& held);
   void restore_due(PlantTime now);
+  const PlaneTrust::Watch& watch_of(FlowId flow, Plane plane) const {
+    return held_[index_[flow]].watches[static_cast<int>(plane)];
+  }
   bool is_overloaded() const { return paths_.strain(self_) >= Strain::overloaded; }
   Nanos overdue_by(std::size_t index, Plane plane, PlantTime now) const;
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;

@@ -74,7 +74,13 @@ Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now) const {
   const PacketNumber latest = lines_[index].delivered[static_cast<int>(plane)];
   const PlantTime awaited = packing.packet_start(latest + 1);
   PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
-  if (!delivers(index, plane, now)) {
+  const bool behind = !delivers(index, plane, now);
+  if (abs(now - watch.looked_at) >= Leg::kSilence) {
+    watch.looked_at = now;
+    const bool moved_on = std::exchange(watch.latest_then, latest) < latest;
+    watch.trails = std::exchange(watch.was_behind, behind) && behind && moved_on;
+  }
+  if (behind && !watch.trails) {
     watch.leg.start_again(latest);  // the gap will show whether it or the source was silent
     return Carriage::fails;
   }

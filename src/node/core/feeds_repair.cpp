@@ -13,6 +13,7 @@ constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot coun
 constexpr int kMostAsks = 10;           // in a link offset: a request or its answer may be lost on any link
 constexpr std::size_t kLinesAhead = 12;
 constexpr int kMaxGapsAsked = 64;     // at a time
+constexpr Nanos kLongestLoss = 50ms;  // a longer gap is an outage, perhaps of the source
 constexpr double kRepeatShare = 0.4;  // a loss is asked for about three times before its answer can come
 
 }  // namespace
@@ -151,7 +152,10 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     restore(held);
     measure_paths(index);
   }
-  if (!repair_budget_.allows(held.flow)) return now + kShortestRetry;
+  const bool may_ask =
+      repair_budget_.allows({held.flow, RepairBudget::Kind::outage}) ||
+      (held.whole_to < line.feed.newest() && repair_budget_.allows({held.flow, RepairBudget::Kind::loss}));
+  if (!may_ask) return now + kShortestRetry;
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.
   const bool again = now >= held.ask_again_at;
@@ -168,19 +172,26 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
 PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber end) {
   const Feed& feed = lines_[index].feed;
   const Held& held = held_[index];
-  for (int gap = 0; gap < kMaxGapsAsked && next < end; ++gap) {
+  using enum RepairBudget::Kind;
+  const bool asks_losses = repair_budget_.allows({held.flow, loss});
+  const bool asks_outages = repair_budget_.allows({held.flow, outage});
+  PacketNumber asked_to = std::min({next, end, held.asked_to});
+  for (int gap = 0; gap < kMaxGapsAsked && next < end; ++gap, next = feed.next_missing(next)) {
     const PacketNumber first = next;
     next = feed.next_present(next, end);
+    const bool lost_not_late = next <= feed.newest();
+    const bool is_loss =
+        lost_not_late && held.cadence.send_time(next) - held.cadence.send_time(first + 1) < kLongestLoss;
+    if (!(is_loss ? asks_losses : asks_outages)) continue;
     PacketRange range = range_of(first, next);
     range.repair = true;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);
-    const bool lost_not_late = next <= feed.newest();
-    repair_budget_.spend(held.flow,
+    repair_budget_.spend({held.flow, is_loss ? loss : outage},
                          (next - first) * (lost_not_late && first < held.asked_to ? kRepeatShare : 1));
     repairs_asked_ += next - first;
-    next = feed.next_missing(next);
+    asked_to = std::min(feed.next_missing(next), end);
   }
-  return std::min(next, end);
+  return asked_to;
 }
 
 }  // namespace fabric

@@ -29,6 +29,12 @@ class PlaneTrust {
     PlantTime lost_at;                                // on that path
     PlantTime vouched_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
+
+    // A path that has grown much longer is far behind the plan at one look after another, and yet moves on.
+    PlantTime looked_at;
+    PacketNumber latest_then;
+    bool was_behind = false;
+    bool trails = false;
   };
 
   // One loss is an outage that is over, as when a router comes back. A second makes the plane lossy for every

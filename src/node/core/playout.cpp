@@ -385,7 +385,7 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     const Part& part = parts_[i];
     if (part.feed == nullptr) continue;
-    Punctuality::Need need{index, i,           levels_[i].flow, part.packets.end,
+    Punctuality::Need need{index, i,           levels_[i].flow, part.packets, plays(i),
                            {},    group.start, group.end,       group.due};
     for (std::size_t other = 0; other < group.formats.size() && plays(i) && !feeds_.is_local(need.flow);
          ++other) {

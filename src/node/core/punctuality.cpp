@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/timing.h"
+
 namespace fabric {
 namespace {
 
@@ -13,9 +15,22 @@ constexpr Nanos kWordPutOff = 15ms;  // by a spoilt exchange, and the slot that 
 
 }  // namespace
 
+void Punctuality::Record::note_late(PlantTime now, Nanos frame) {
+  if (now >= late_until || now < late_since) late_since = now;
+  late_until = now + kSpell + frame;
+  lasting = now - late_since >= kOneDelay;
+}
+
+// Alone, a plane that is late again and again would leave its output degraded.
+void Punctuality::Record::note_saved(PlantTime now) {
+  const Nanos since = abs(now - std::exchange(saved_at, now));
+  saved = since < timing::kLossWindow ? saved + 1 : 1;
+  if (saved >= timing::kLossFrames && since >= kOneDelay) doubted_until = now + PlaneTrust::kDoubt;
+}
+
 // The plan leaves time for word that noise has put off. A plane that is behind the plan must show that time.
 bool Punctuality::is_met(PlantTime now, const Need& need, Plane plane) const {
-  if (!feeds_.has_brought(need.flow, plane, need.packets_to)) return false;
+  if (!feeds_.has_brought(need.flow, plane, need.packets.end)) return false;
   if (!need.word) return true;
   const Nanos spare = feeds_.is_behind_plan(need.flow, plane, now) ? kWordPutOff : 0ns;
   return feeds_.ledger().has_word(*need.word, need.start, need.end, spare, plane);
@@ -30,6 +45,8 @@ void Punctuality::note(PlantTime now, const Need& need) {
       level.planes[static_cast<int>(plane)].has_been_on_time = true;
     } else if (feeds_.is_delivering(need.flow, plane, now)) {
       behind_.push({need, plane});
+    } else {
+      level.planes[static_cast<int>(plane)].has_been_on_time = false;
     }
   }
 }
@@ -45,9 +62,8 @@ PlantTime Punctuality::review(PlantTime now) {
       record.has_been_on_time = true;
       continue;
     }
-    if (now >= record.late_until || now < record.late_since) record.late_since = now;
-    record.late_until = now + kSpell + (need.end - need.start);
-    record.lasting = now - record.late_since >= kOneDelay;
+    record.note_late(now, need.end - need.start);
+    if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first)) record.note_saved(now);
   }
   return PlantTime::max();
 }
@@ -59,7 +75,8 @@ Carriages Punctuality::of(PlantTime now, std::size_t output, FlowId flow) const 
   if (level == outputs_[output].end()) return found;
   std::ranges::transform(level->planes, found.begin(), [&](const Record& record) {
     if (record.lasting && record.late_since <= now && now < record.late_until) return Carriage::fails;
-    return record.has_been_on_time ? Carriage::proven : Carriage::unproven;
+    const bool doubted = record.saved_at <= now && now < record.doubted_until;
+    return record.has_been_on_time && !doubted ? Carriage::proven : Carriage::unproven;
   });
   return found;
 }

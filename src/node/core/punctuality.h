@@ -14,7 +14,8 @@ class Punctuality {
     std::size_t output = 0;
     std::size_t level = 0;
     FlowId flow = 0;
-    PacketNumber packets_to;
+    FrameParts packets;
+    bool played = false;
     std::optional<StampSpan> word;  // of its clock, if it played with another
     PlantTime start;
     PlantTime end;
@@ -36,6 +37,14 @@ class Punctuality {
     PlantTime late_since;
     PlantTime late_until;  // unless it is late again
     bool lasting = false;
+
+    // Of frames that only the other plane saved.
+    PlantTime saved_at;
+    int saved = 0;
+    PlantTime doubted_until;
+
+    void note_late(PlantTime now, Nanos frame);
+    void note_saved(PlantTime now);
   };
 
   struct Level {

@@ -16,7 +16,7 @@ void RepairBudget::earn(std::uint64_t packets_received, Nanos elapsed) {
   saved_ +=
       kShare * packets_received + kPerSecond * std::chrono::duration<double>(std::max(elapsed, 0ns)).count();
   const double each = saved_ / std::max<std::size_t>(debts_.size(), 1);
-  for (auto& [flow, debt] : debts_) {
+  for (auto& [account, debt] : debts_) {
     const double paid = std::min(debt, each);
     debt -= paid;
     saved_ -= paid;
@@ -25,8 +25,8 @@ void RepairBudget::earn(std::uint64_t packets_received, Nanos elapsed) {
   saved_ = std::clamp(saved_, 0.0, kMostSaved);
 }
 
-void RepairBudget::spend(FlowId flow, double packets) {
-  if (packets > saved_) debts_[flow] += packets - saved_;
+void RepairBudget::spend(Account account, double packets) {
+  if (packets > saved_) debts_[account] += packets - saved_;
   saved_ = std::max(saved_ - packets, 0.0);
 }
 

@@ -9,20 +9,27 @@
 
 namespace fabric {
 
-// A flow that asks for more than is saved owes the rest, and waits alone. All that owe are paid alike, so no
-// flow can spend another's share.
+// An account that asks for more than is saved owes the rest, and waits alone. All that owe are paid alike, so
+// none can spend another's share.
 class RepairBudget {
  public:
+  // A flow has two, so that packets which may be on their way, or were never sent, do not hold up those that
+  // are plainly lost.
+  enum class Kind : std::uint8_t { loss, outage };
+  using Account = std::pair<FlowId, Kind>;
+
   void earn(std::uint64_t packets_received, Nanos elapsed);
-  bool allows(FlowId flow) const { return !debts_.contains(flow); }
-  void spend(FlowId flow, double packets);
+  bool allows(Account account) const { return !debts_.contains(account); }
+  void spend(Account account, double packets);
 
   // It is silent or has been let go, so what it asked for never came.
-  void forgive(FlowId flow) { debts_.erase(flow); }
+  void forgive(FlowId flow) {
+    for (const Kind kind : {Kind::loss, Kind::outage}) debts_.erase({flow, kind});
+  }
 
  private:
   double saved_ = 0;
-  std::map<FlowId, double> debts_;
+  std::map<Account, double> debts_;
 };
 
 }  // namespace fabric

@@ -75,25 +75,21 @@ json::object read_route(const Row& keys, const Row& row, std::size_t index) {
   return route;
 }
 
-// As many separators as a row has, or one without the space or digit that would follow it in prose.
-bool looks_like_row(std::string_view line, char separator, std::size_t separators) {
-  const auto bare = [&](char a, char b) { return a == separator && b != ' ' && (b < '0' || b > '9'); };
-  return std::cmp_greater_equal(std::ranges::count(line, separator), separators) ||
-         std::ranges::adjacent_find(line, bare) != line.end();
-}
-
-// A stray quotation mark opens a cell that runs on to the next one, some rows below.
-void check_for_swallowed_rows(const Table& table, std::size_t index, std::size_t columns, char separator) {
+// A stray quotation mark opens a cell that runs on to the next one, some rows below. `is_row` is given each
+// line of a cell that has several, in the columns that it would otherwise have had.
+void check_for_swallowed_rows(const Table& table, std::size_t index, char separator, const auto& is_row) {
   const Row& row = table.rows[index];
   for (std::size_t column = 0; column < row.size(); ++column) {
     std::vector<std::string> lines;
     boost::split(lines, row[column], boost::is_any_of("\r\n"));
     if (lines.size() == 1) continue;
-    const auto is_row = [&](const std::string& line) {
-      return looks_like_row(line, separator, column > 0 ? column : columns - 1);
+    lines.front().insert(0, column, separator);
+    const auto swallowed = [&](const std::string& line) {
+      return std::ranges::any_of(split_cells(line, separator).rows, is_row);
     };
-    if (table.ill_closed.contains(index) ||
-        std::any_of(lines.begin() + (column > 0 ? 1 : 0), lines.end(), is_row)) {
+    // The closing mark may have been part of a name, as in MON 55".
+    if (table.ill_closed.contains(index) || std::ranges::any_of(lines, swallowed) ||
+        swallowed(lines.back() + "\"" + separator)) {
       fail(index, fmt::format("a quotation mark in column {} takes in the lines below, which look like rows; "
                               "remove it, or put that note on one line",
                               column + 1));
@@ -101,13 +97,20 @@ void check_for_swallowed_rows(const Table& table, std::size_t index, std::size_t
   }
 }
 
-Sheet read_table(const Table& table, std::size_t header, char separator) {
+Sheet read_table(const Table& table, std::size_t header, char separator,
+                 const IsDestination& is_destination) {
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
+  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
+  const auto is_row = [&](const Row& cells) {
+    return is_header(cells) || (cells.size() > std::max<std::size_t>(named_in, 1) &&
+                                !cells[named_in].empty() && is_destination(cells[named_in]));
+  };
+  for (std::size_t index = 0; index < table.rows.size(); ++index)
+    check_for_swallowed_rows(table, index, separator, is_row);
   Sheet sheet;
   for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
     if (table.rows[index] == table.rows[header]) continue;
-    check_for_swallowed_rows(table, index, keys.size(), separator);
     json::object route = read_route(keys, table.rows[index], index);
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
@@ -131,13 +134,14 @@ std::string level_cell(const json::object& wanted, std::string_view level) {
 }  // namespace
 
 // The separator is the one under which a header appears.
-Sheet read_sheet(std::string_view bytes) {
+Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination) {
   const auto text = decode_text(bytes);
   if (!text) throw SheetError("it is not text; save the sheet as CSV");
   for (const char separator : kSeparators) {
     const Table table = split_cells(api::without_byte_order_mark(*text), separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
-    if (header != table.rows.end()) return read_table(table, header - table.rows.begin(), separator);
+    if (header != table.rows.end())
+      return read_table(table, header - table.rows.begin(), separator, is_destination);
   }
   throw SheetError(
       "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <functional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -22,7 +23,11 @@ struct Sheet {
   std::vector<std::size_t> rows;  // where each route stands, as a spreadsheet counts
 };
 
-Sheet read_sheet(std::string_view bytes);
+// It tells a note of several lines from rows that a stray quotation mark has taken in, and is asked only
+// then.
+using IsDestination = std::function<bool(std::string_view name)>;
+
+Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination);
 
 // Routes as a salvo takes them. No cell runs as a formula.
 std::string write_sheet(const boost::json::array& routes);

@@ -66,6 +66,17 @@ TEST(LonePlane, APlaneWhoseWordOfTheClocksComesLateIsNoProtection) {
   }
 }
 
+TEST(LonePlane, APlaneThatHasGrownMuchLongerProtectsWhileItIsWithinTheLinkOffset) {
+  for (const Nanos delay : {150ms, 250ms, 450ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    std::string studio(kStudio);
+    SmallPlant rig(studio.replace(studio.find("40ms"), 4, "400ms") + "]");
+    rig.impair("blue", "in", {.delay = delay});
+    rig.run(4s);
+    EXPECT_EQ(loses_nothing_if_protected(rig, "red"), delay < 400ms);
+  }
+}
+
 TEST(LonePlane, CopiesThatShareALinkAreNoProtection) {
   SmallPlant rig(std::string(kStudio) + R"(, { a = "in", b = "out" }])");
   EXPECT_EQ(readings_of_both(rig), 0);

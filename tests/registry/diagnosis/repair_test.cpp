@@ -36,6 +36,23 @@ TEST(Repair, PacketsOnALongerPathAreNotTakenForLost) {
   }
 }
 
+TEST(Repair, NorAreThoseThatComeInClumps) {
+  std::string text(kLossy);
+  SmallPlant rig(text.replace(text.find("320, height = 180"), 17, "640, height = 360"));
+  rig.impair("hub", "far", {.clump = 60ms});
+  rig.run(1s);
+  EXPECT_EQ(rig.marked_in(4s), 0);
+}
+
+TEST(Repair, WhatARestartedSourceNeverSentHoldsUpNoLaterRepair) {
+  std::string text(kLossy);
+  SmallPlant rig(text.replace(text.find("320, height = 180"), 17, "640, height = 360"));
+  rig.sim.kill(rig.process("remote"), false);
+  rig.sim.start(rig.process("remote"));
+  rig.run(1500ms);
+  EXPECT_EQ(rig.marked_in(3s), 0);
+}
+
 TEST(SlowRates, AHealthySourceIsPresentAndItsOutputLive) {
   for (const int rate : {1, 2, 4}) {
     SmallPlant rig(R"(

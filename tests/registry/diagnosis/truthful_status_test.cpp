@@ -147,7 +147,18 @@ TEST_F(TruthfulStatus, OneLateWakeUpIsNoLossOfProtection) {
       run(100ms);
       EXPECT_EQ(row("mon1").protection, Protection::both);
     }
+    run(10s);
   }
+}
+
+TEST_F(TruthfulStatus, LateWakeUpsThatWouldLeaveAPlaneDegradedAre) {
+  for (int i = 0; i < 10; ++i) {
+    impair("blue", {.delay = 60ms}, 20ms);
+    run(700ms);
+    EXPECT_TRUE(i < 3 || row("mon1").protection == Protection::single) << i;
+  }
+  run(4s);
+  EXPECT_EQ(row("mon1").protection, Protection::both);
 }
 
 TEST_F(TruthfulStatus, AnInputLeftWithOneLegProtectsNoneOfItsDestinations) {

@@ -146,6 +146,18 @@ class Overrides(WithSaved):
         self.page.type("p")
         self.assertEqual(self.page.texts("dialog :focus"), ["Close"])
 
+    def test_a_name_typed_with_no_box_focused_undoes_nothing(self) -> None:
+        self.open()
+        self.preset("mon1", "cam3")
+        self.page.take()
+        self.page.see(".latest", "1 cut")
+        self.page.type("u")
+        self.page.see("dialog li", "mon1")
+        self.page.type(" ", Keys.ESCAPE, "menu")
+        time.sleep(1)
+        self.assertEqual(self.page.texts("dialog[open]"), [])
+        self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam3")
+
 
 class Blind(WithSaved):
     def apply(self, old: str, new: str) -> None:

@@ -13,6 +13,11 @@ namespace json = boost::json;
 using testing::HasSubstr;
 using namespace std::string_literals;
 
+Sheet read_sheet(std::string_view bytes) {
+  return sheet::read_sheet(
+      bytes, [](std::string_view name) { return name.starts_with("mon") || name == "MON 55\""; });
+}
+
 TEST(Sheet, ReadsEveryWayOfSavingAlike) {
   const json::value expected = json::parse(
       R"([{"destination": "mon1", "source": "cam, left"}, {"destination": "mon2", "source": "cam2", "audio": null}])");
@@ -77,12 +82,17 @@ TEST(Sheet, ReadsEveryRowWhateverQuotationMarksItsNotesHave) {
 }
 
 TEST(Sheet, RefusesANoteThatHasSwallowedRows) {
-  for (const char* text : {"destination,source,notes\nmon1,cam1,\"A camera\nmon2,cam2\nmon3,cam3,55\"\n",
-                           "destination,source,notes\nmon1,cam2,\"wide\nmon2,cam3,\nmon3,\"cam4\",\n",
-                           "destination, source, notes\nmon1, cam2, \"wide\nmon3, \"cam4\"\n",
-                           "destination,source,notes\nmon1,cam2,\"wide\nmon3,VT 55\"\n",
-                           "destination,source,notes\nmon1,cam2,\"wide\nmon2, cam3, x\nMON 55\",cam4\n",
-                           "notes,destination,source\n\"A camera,mon1,cam1\n55\",mon2,cam2\n"}) {
+  for (const char* text :
+       {"destination,source,notes\nmon1,cam1,\"A camera\nmon2,cam2\nmon3,cam3,55\"\n",
+        "destination,source,notes\nmon1,cam2,\"wide\nmon2,cam3,\nmon3,\"cam4\",\n",
+        "destination, source, notes\nmon1, cam2, \"wide\nmon3, \"cam4\"\n",
+        "destination,source,notes\nmon1,cam2,\"wide\nmon3,VT 55\"\n",
+        "destination,source,notes\nmon1,cam2,\"wide\nmon2, cam3, x\nMON 55\",cam4\n",
+        "destination,source,notes\nmon1,cam2,\"wide\nMON 55\",cam4\n",
+        "notes, destination, source, audio\n\"wide, mon1, cam2\non the 55\", mon3, cam4\n",
+        "destination, source, audio, notes\nmon1, cam2, , \"wide\nmon2, cam3\nmon3, cam4, \"\n",
+        "Act 1\n\"Wall\ndestination,source\nmon1,cam1\n55\"\ndestination,source\nmon2,cam2\n",
+        "notes,destination,source\n\"A camera,mon1,cam1\n55\",mon2,cam2\n"}) {
     EXPECT_THAT([&] { read_sheet(text); },
                 testing::ThrowsMessage<SheetError>(HasSubstr("row 2: a quotation")));
   }
@@ -90,7 +100,9 @@ TEST(Sheet, RefusesANoteThatHasSwallowedRows) {
 
 TEST(Sheet, ReadsANoteOfSeveralLinesOfProse) {
   EXPECT_EQ(
-      read_sheet("destination,source,notes\na,b,\"Wide\npan, slowly\n1,000 seats\"\nc,d\n").routes.size(), 2);
+      read_sheet("destination,source,notes\na,b,\"Wide\npan, tilt, zoom\nmics A,B\n1,000 seats\"\nc,d\n")
+          .routes.size(),
+      2);
 }
 
 TEST(Sheet, ReadsItsOwnExportOfNamesWithSpacesAtTheirEnds) {
