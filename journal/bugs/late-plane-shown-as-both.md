@@ -16,8 +16,7 @@ by the due time left `both` on a plane 42 to 50 ms late, where a spoilt exchange
 hand. The extra wake-up also changed the timing of `drills.replant-moves-flows`, and showed that packets which a moving path brought by repair were
 charged to the new path as a loss. They no longer are.
 
-**Cost.** One more wake-up a frame while a plane is behind. A plane whose frames are late singly, over half a second apart, still counts as on time,
-as a router that woke late always has.
+**Cost.** One more wake-up a frame while a plane is behind. [A plane that is late now and then](often-late-plane-shown-as-both.md) took a second fix.
 
 **Tests.** `diagnosis.LonePlane.APlaneThatIsLateByAnyPartOfAFrameIsNoProtection` and `APlaneWhoseWordOfTheClocksComesLateIsNoProtection`. Each reads
 status, and then kills the other plane.

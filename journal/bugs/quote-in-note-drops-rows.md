@@ -1,15 +1,17 @@
 # A quotation mark in a note dropped a sheet's rows
 
-Found by a model that tested the clients and had written none of the code, and again by one that tested the fix.
+Found by a model that tested the clients and had written none of the code, and twice more by models that tested the fixes.
 
-**How it showed.** A note began with `"A" camera`, and a later one ended in `55"`. Two of four rows vanished, and the rest went on air. After the
-first fix, an unclosed mark still did so if the next was in an earlier column.
+**How it showed.** A note began with `"A" camera`, and a later one ended in `55"`. Two of four rows vanished, and the rest went on air.
 
-**Cause.** Lenient parsing stayed inside the quoted cell across line ends. The first guard looked only at the cell's last line.
+**Cause.** Lenient parsing stayed inside the quoted cell across line ends.
 
 **Fix.** Parsing is strict, and carries on by itself after text that follows a closing mark. A cell of several lines is refused if it is closed in
-that way, or if any of its later lines looks like a row.
+that way, or if one of its lines is a header, or names one of the plant's destinations where a row would.
 
-**Cost.** A real note of several lines is refused, with the cause, if a later line has a separator with no space after it, or as many as a row.
+**What failed.** Two guards counted separators. The first looked only at the last line. The second took short rows typed with spaces for prose, and
+refused "pan, tilt, zoom". The text alone cannot tell them apart.
+
+**Cost.** A sheet with a note of several lines that has a separator costs one more read.
 
 **Tests.** `sheet.Sheet.ReadsEveryRowWhateverQuotationMarksItsNotesHave`, `RefusesANoteThatHasSwallowedRows` and `ReadsANoteOfSeveralLinesOfProse`.

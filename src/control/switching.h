@@ -47,6 +47,7 @@ class MediaAccess {
 
   // How long before it is due a frame may be written, from now until well after the next report.
   virtual Nanos write_ahead() const { return kWriteAhead; }
+  virtual bool is_swamped() const { return false; }
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;

@@ -61,6 +61,7 @@ class NodeRole final : public Station, private MediaAccess {
     return lone_planes_.leave_one(*plant_, paths(), destination, route);
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
+  bool is_swamped() const override { return strain() == Strain::swamped; }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;

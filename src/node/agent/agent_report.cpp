@@ -115,12 +115,12 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   const Line& line = lines_[slot];
   if (line.route == nullptr) return {};
   const DestinationId destination = crosspoints_[slot].id();
-  Observation seen{
-      .active = Flows(line.route->begin(), line.route->end()),
-      .mark = line.mark,
-      .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
-      .alignment = line.alignment,
-      .losses = lost_frames_.review(destination, plant_->destinations[destination].rate, line.last_frame)};
+  Observation seen{.active = Flows(line.route->begin(), line.route->end()),
+                   .mark = line.mark,
+                   .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
+                   .alignment = line.alignment,
+                   .losses = lost_frames_.review(destination, plant_->destinations[destination].rate,
+                                                 line.last_frame, media_.is_swamped())};
   // A clock that has gone back holds up the output, and makes its last frame look new.
   const Nanos oldest = timing::frame_age(plant_->destinations[destination].rate);
   if (due_at(plant_->destinations[destination], line.last_frame) < now - oldest ||

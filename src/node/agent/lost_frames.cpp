@@ -18,7 +18,7 @@ void LostFrames::note_late(DestinationId destination, FrameNumber frame) {
   ++records_[destination].runs.back().late;
 }
 
-Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest) {
+Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped) {
   const auto found = records_.find(destination);
   if (found == records_.end()) return {};
   const auto frames_in = [&](Nanos span) { return span / frame_period(rate); };
@@ -34,7 +34,8 @@ Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber late
   std::int64_t frames = 0;
   for (const Run& run : runs) frames += run.end - std::max(run.first, since);
   const Run& last = runs.back();
-  const bool recurs = runs.size() >= timing::kLossRuns || last.late > frames_in(timing::kLongestCatchUp);
+  const bool recurs =
+      swamped || runs.size() >= timing::kLossRuns || last.late > frames_in(timing::kLongestCatchUp);
   if (!recurs || frames < timing::kLossFrames || next - last.end > frames_in(timing::kLossRecovery))
     return {};
   return {.frames = static_cast<std::uint32_t>(frames),

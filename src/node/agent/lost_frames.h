@@ -19,8 +19,9 @@ class LostFrames {
   void note(DestinationId destination, FrameNumber first, FrameNumber end, Mark mark, std::uint8_t level);
   void note_late(DestinationId destination, FrameNumber frame);  // but otherwise whole
 
-  // As of the frame that the destination output last. Empty unless it keeps losing frames.
-  Losses review(DestinationId destination, Rate rate, FrameNumber latest);
+  // As of the frame that the destination output last. Empty unless it keeps losing frames, as it will
+  // if its node is swamped.
+  Losses review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped = false);
 
   void bequeath(pb::Legacy& out) const;
   void inherit(const pb::Legacy& old);

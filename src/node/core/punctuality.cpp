@@ -9,16 +9,17 @@ namespace {
 
 // A router that once woke late is not a slow plane.
 constexpr Nanos kOneDelay = 100ms;
+constexpr Nanos kOneDoubt = 1s;  // and noise that holds word back for a round trip is not a faulty link
 constexpr Nanos kSpell = 500ms;  // late frames that are closer than this, and a frame, belong together
 
 constexpr Nanos kWordPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
 
 }  // namespace
 
-void Punctuality::Record::note_late(PlantTime now, Nanos frame) {
+void Punctuality::Record::note_late(PlantTime now, Nanos frame, Nanos patience) {
   if (now >= late_until || now < late_since) late_since = now;
   late_until = now + kSpell + frame;
-  lasting = now - late_since >= kOneDelay;
+  lasting = now - late_since >= patience;
 }
 
 // Alone, a plane that is late again and again would leave its output degraded.
@@ -62,7 +63,8 @@ PlantTime Punctuality::review(PlantTime now) {
       record.has_been_on_time = true;
       continue;
     }
-    record.note_late(now, need.end - need.start);
+    const bool only_word = feeds_.has_brought(need.flow, plane, need.packets.end);
+    record.note_late(now, need.end - need.start, only_word ? kOneDoubt : kOneDelay);
     if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first)) record.note_saved(now);
   }
   return PlantTime::max();

@@ -43,7 +43,7 @@ class Punctuality {
     int saved = 0;
     PlantTime doubted_until;
 
-    void note_late(PlantTime now, Nanos frame);
+    void note_late(PlantTime now, Nanos frame, Nanos patience);
     void note_saved(PlantTime now);
   };
 

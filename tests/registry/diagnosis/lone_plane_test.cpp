@@ -72,7 +72,7 @@ TEST(LonePlane, APlaneThatHasGrownMuchLongerProtectsWhileItIsWithinTheLinkOffset
     std::string studio(kStudio);
     SmallPlant rig(studio.replace(studio.find("40ms"), 4, "400ms") + "]");
     rig.impair("blue", "in", {.delay = delay});
-    rig.run(4s);
+    rig.run(6s);  // so long a silence takes the link down, and the plane is then lossy for a while
     EXPECT_EQ(loses_nothing_if_protected(rig, "red"), delay < 400ms);
   }
 }
