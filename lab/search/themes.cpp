@@ -162,6 +162,24 @@ void write_lossy_plane(Pen& pen) {
   pen.end_after(pen.roll(3500, 6000) * 1ms);
 }
 
+// One plane is later than planned, by up to more than the link offset. Then the other loses a router or link.
+void write_late_plane(Pen& pen) {
+  const bool red = pen.dice.chance(0.5);
+  const auto part = [&](std::string_view plane) {
+    const auto link = pen.one_of({R"(target = "{0}1", peer = "{0}2")", R"(target = "in2", peer = "{0}1")",
+                                  R"(target = "{0}2", peer = "out1")"});
+    return fmt::format(fmt::runtime(link), plane);
+  };
+  pen.begin("link_impair", at_ms(0));
+  pen.add("{}, delay_us = {}", part(red ? "red" : "blue"), pen.roll(1000, 90'000));
+  pen.end_after(4400ms);
+  const bool cuts = pen.dice.chance(0.5);
+  pen.begin(cuts ? "link_cut" : "kill", at_ms(pen.roll(2600, 3300)));
+  pen.add("{}", cuts ? part(red ? "blue" : "red")
+                     : fmt::format("target = \"{}{}\"", red ? "blue" : "red", pen.roll(1, 2)));
+  pen.end_after(1100ms);
+}
+
 // The registry comes back without takes that the nodes have played. It must acknowledge none that they
 // ignore.
 void write_old_disks(Pen& pen) {
@@ -252,6 +270,7 @@ constexpr Theme kThemes[] = {
     {.name = "running-order", .write = write_running_order, .crowded = true, .half_rate = true},
     {"saved", write_saved},
     {"readings", write_readings},
+    {.name = "late-plane", .write = write_late_plane, .alone = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
