@@ -16,5 +16,8 @@ it has played that level. A take is folded only together with those that kept an
 **What failed.** Seed 310006110 passed once the node was mended, but only because its run also had a withdrawal. Reading its answers showed the third
 cause.
 
+A later tester saw the forecast stand once more, for a take that a node had started on and that was then withdrawn. Its `from` is now unknown too
+(`agent.Takes.OneThatARestartBeganOn*`).
+
 **Tests.** `registry.OnRecord.ARestartAfter*`, `registry.OnRecord.ALevelThatARestartSkipped*`, `agent.Takes.AfterARestartNames*`,
 `drills.seed-122029443` and `drills.seed-310006110`.

@@ -132,6 +132,7 @@ Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) {
   Run run = held ? runs_[take] : Run{};
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
+  if (run.state == TakeState::resumed) run.from.assign(run.to.size(), kKeepFlow);
   if (run.frame == kNever) run.frame = media_.next_frame(id_);  // it plays on until it is repaired
   run.become(has_aired(run.state) ? TakeState::reverted : inherited ? TakeState::lost : TakeState::cancelled);
   return run;

@@ -280,6 +280,21 @@ TEST_F(Takes, AfterARestartNamesWhatPlayedBeforeOnlyOnTheLevelsThatItHasPlayed) 
   EXPECT_EQ(decode_flows(words.takes(0).from()), (Flows{kKeep, 1}));
 }
 
+TEST_F(Takes, OneThatARestartBeganOnAndThatIsWithdrawnNamesNothingAsBeforeIt) {
+  Crosspoint restarted{0, spec, media(), counts};
+  restarted.update({.revision = 8, .base = {0, 1}, .takes = {take(1, 40, {2, 3}), take(2, 50, {4, 5})}});
+  restarted.played(next);
+  restarted.update({.revision = 9,
+                    .base = {0, 1},
+                    .takes = {take(1, 40, {2, 3})},
+                    .withdrawn = {{2, due_at(spec, {50}), 9}}});
+  pb::Report words;
+  restarted.report(words);
+  const pb::TakeReport& word = *words.takes().rbegin();
+  ASSERT_EQ(word.state(), static_cast<std::uint32_t>(TakeState::reverted));
+  EXPECT_EQ(decode_flows(word.from()), (Flows{kKeep, kKeep}));
+}
+
 TEST_F(Takes, SaysNothingOfAPlainCutAndWhatAnyOtherAired) {
   push({take(1, 105, {2, 3})});
   play_through(105);
