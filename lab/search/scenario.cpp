@@ -26,8 +26,8 @@ link = [
   {{ a = "red{first_end}", b = "reg1", plane = "red" }},
   {{ a = "blue1", b = "{{in1,in2}}", plane = "blue" }},
   {{ a = "blue{first_end}", b = "reg1", plane = "blue" }},
-  {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us" }},
-  {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us" }},
+  {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us", capacity = "{capacity}" }},
+  {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us", capacity = "{capacity}" }},
   {{ a = "red2", b = "{{out1,reg2}}", plane = "red" }},
   {{ a = "blue2", b = "{{out1,reg2}}", plane = "blue" }},
   {{ a = "red2", b = "{{out2,reg3}}", plane = "red", delay = "{far}us" }},
@@ -113,7 +113,8 @@ class Author : Pen {
     const std::string_view house = !theme_.half_rate ? rate : european ? "50" : "59.94";
     const std::string own =
         theme_.half_rate ? fmt::format(R"(, rate = "{}")", european ? "25" : "29.97") : "";
-    return fmt::format(kPlant, fmt::arg("house", house), fmt::arg("own", own), fmt::arg("offset", offset),
+    return fmt::format(kPlant, fmt::arg("house", house), fmt::arg("own", own),
+                       fmt::arg("capacity", theme_.capacity), fmt::arg("offset", offset),
                        fmt::arg("red", red), fmt::arg("first_site", replica_away ? "venue" : "room"),
                        fmt::arg("first_end", replica_away ? 1 : 2), fmt::arg("blue", blue),
                        fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));

@@ -2,6 +2,7 @@
 
 #include "lab/search/clock_scenario.h"
 #include "lab/search/cue_themes.h"
+#include "lab/search/log_themes.h"
 #include "lab/search/phrases.h"
 
 namespace fabric::lab {
@@ -271,6 +272,9 @@ constexpr Theme kThemes[] = {
     {"saved", write_saved},
     {"readings", write_readings},
     {.name = "late-plane", .write = write_late_plane, .alone = true},
+    {"slow-commit", write_slow_commit},
+    {.name = "lagging", .write = write_lagging, .alone = true},
+    {.name = "full-links", .write = write_full_links, .alone = true, .capacity = "2.4Mbit/s"},
     {.name = "clocks", .author = make_clock_scenario},
 };
 

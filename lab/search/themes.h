@@ -10,9 +10,10 @@ namespace fabric::lab {
 
 struct Theme {
   std::string_view name;
-  void (*write)(Pen&) = nullptr;  // after the usual salvos; half the time the usual faults follow
-  int farthest_ms = 0;            // from the venue to the room, one way
-  bool alone = false;             // it is the whole scenario, and need not be linearizable
+  void (*write)(Pen&) = nullptr;           // after the usual salvos; half the time the usual faults follow
+  int farthest_ms = 0;                     // from the venue to the room, one way
+  bool alone = false;                      // it is the whole scenario, and need not be linearizable
+  std::string_view capacity = "10Gbit/s";  // of the links between the sites
   Scenario (*author)(std::uint64_t seed) = nullptr;  // for a theme with a plant of its own
   bool crowded = false;    // a fault may leave too many salvos under way at once to try all their orders
   bool half_rate = false;  // its sources and destinations have one frame for two of the house's

@@ -35,6 +35,7 @@ cmake_language(DEFER CALL label_long_drills)
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
 add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000000 --seeds 45 --jobs 1 --theme running-order saved readings)
+add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
