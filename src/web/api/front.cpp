@@ -1,5 +1,7 @@
 #include "web/api/front.h"
 
+#include "control/digest.h"
+
 namespace fabric::api {
 namespace {
 
@@ -56,9 +58,9 @@ void Front::unless_resent(const SalvoRequest& request, const web::Reply& reply,
 } catch (const NotInPlant& error) {
   const SalvoCallback on_found = [front = *this, request, reply,
                                   error](const std::shared_ptr<const SalvoResult>& found) {
-    if (found->outcome == Outcome::not_found) return front.show(std::bind_front(not_in_plant, error), reply);
-    if (found->outcome != Outcome::unknown) return front.submit(request, reply);
-    reply(web::Ready{write_salvo(*found, SalvoVerb::submit, *front.names)});
+    if (found->outcome == Outcome::accepted || found->outcome == Outcome::rejected)
+      return front.submit(request, reply);
+    front.show(std::bind_front(not_in_plant, error), reply, digest(request.id));
   };
   io.post([&registry = registry, id = request.id, on_found](LocalTime now) {
     registry.lookup(now, id, on_found);

@@ -37,7 +37,7 @@ TEST_F(Lagging, AFireGetsTheRoutesThatWereLastSaved) {
     EXPECT_EQ(verdict(fired), "\"accepted\"");
     EXPECT_FALSE(fired.as_object().contains("resent"));
     run(500ms);
-    EXPECT_EQ(playing("mon1"), source + " " + source);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
   }
 }
 
