@@ -13,8 +13,9 @@ holds a link for long, so that the routers serve them in the order planned.
 **A wrong guess.** The first model had the queue alone, and let a salvo that waits need less of the past. It passed in the simulator, and 3 of 24 still
 split on real processes. An answer holds all that has come by the time it is served, and later salvos' live media slows earlier backfill. With both
 allowed for, as many split. The routers' counters then showed 2.5 times the backfill that had come in: a node asked again for packets that were
-still queued, and got them twice. A process now ignores a request that a queued answer covers, and on a busy link passes on at once one for packets
-that it lacks. Ignoring every request while a join was unanswered also ended the copies, but split salvos in the drill `microburst-backfill`.
+still queued, and got them twice. A process now ignores a request that a queued answer covers, which ends some of the copies, and a later salvo allows
+twice the time for what is ahead of it. Two ways of ending all the copies were tried: ignoring every request while a join is unanswered, and passing such a
+request upstream at once. Each split salvos in the drill `microburst-backfill`.
 
 **Cost.** Backfill is given a third more time on links. On a nearly full link a salvo can be planned 100 ms later, or a multiple of that.
 

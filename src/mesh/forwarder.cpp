@@ -122,24 +122,16 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
   if (relays_ && !joins_.joined(stream)) {
     join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
-    range.repair ? queue_repair(now, port, {stream, range, now})
-                 : downstream.requests.push_back({stream, range, now});
+    if (!range.repair || !is_queued(port, stream, range)) downstream.requests.push_back({stream, range, now});
   }
 }
 
 // A node asks again and again for backfill that is waiting its turn, and second answers would hold up later
-// joins. What has yet to come is relayed when it does, so that request must not wait in the queue until then.
-void Forwarder::queue_repair(LocalTime now, PortId port, const Request& repair) {
-  auto& requests = downstreams_[port].requests;
-  const auto covers = [&](const Request& each) {
-    return each.stream == repair.stream &&
-           (each.range.repair ? each.range.covers(repair.range) : each.range.contains(repair.range.first));
-  };
-  const bool busy = !requests.empty() || !has_room(port);
-  if (std::ranges::any_of(requests, covers)) return;
-  if (busy && relays_ && backlog_.find(fanouts_[repair.stream].chain, repair.range).runs.empty())
-    return answer(now, port, repair);
-  requests.push_back(repair);
+// joins.
+bool Forwarder::is_queued(PortId port, StreamId stream, PacketRange repair) const {
+  return std::ranges::any_of(downstreams_[port].requests, [&](const Request& each) {
+    return each.stream == stream && !each.range.repair && each.range.contains(repair.first);
+  });
 }
 
 void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first,

@@ -139,7 +139,7 @@ class Forwarder {
   bool has_room(PortId port) const;
   void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
   void await(LocalTime now, StreamId stream, PortMask ports);
-  void queue_repair(LocalTime now, PortId port, const Request& repair);
+  bool is_queued(PortId port, StreamId stream, PacketRange repair) const;
   bool may_yet_come(LocalTime now, StreamId stream) const;  // an answer to what was last asked
 
   // No route is admitted that takes the backlog time one way.

@@ -31,6 +31,10 @@ constexpr std::int64_t kLightLoad = 200'000'000;
 // Live media never waits for backfill, so this much of a link's spare capacity is left for later salvos'.
 constexpr std::int64_t kLaterJoinsOneIn = 4;
 
+// A node asks again for backfill that is still on its way, and a router sends some of it twice. The copies
+// hold up only later salvos.
+constexpr int kCopies = 2;
+
 bool has_two_clocks(const Plant& plant, const Route& route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
@@ -290,7 +294,7 @@ void Admission::start_backfill() {
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     const std::int64_t share = (plant_.links[way / 2].capacity - trees.load(way)) / kLaterJoinsOneIn;
     queue.allowance = ahead > kBackfillQueue ? std::min(share, queue.allowance - joining_[way]) : share;
-    queue.busy_until = began_ + std::max(ahead, std::min(ahead + queue.own, deepest_));
+    queue.busy_until = began_ + std::max(ahead, std::min(ahead + kCopies * queue.own, kCopies * deepest_));
   }
 }
 
