@@ -10,9 +10,14 @@ all three outputs lost most of their frames, for good.
 **Fix.** A route must also fit with every link up, and with only the nodes back. Those accounts are made when a link is down and some link could be
 short of room, and are then kept in step until a link changes.
 
+**What a second model found.** It tested that fix, and had written none of it. A black output could not be switched away from its dead source, since the
+flow that the take replaced was counted too. It no longer is, unless the take is scheduled. And `apply` judged first routes only on the links that were up.
+Drains and plant changes now also judge all routes together with every fault mended.
+
 **Cost.** While a plane is down, a take that fits the other plane alone is refused, as it would be with both up.
 
 **What is left.** Of several routers or links that are down together, one may come back first and draw the others' flows. That is a detour, and flows on
 a detour are not checked for capacity.
 
-**Tests.** `registry.FullLinks.ADeadNodesRoutesKeepTheirCapacity`, `AForcedTakeOfADeadNodesSourceMustFit` and `ATakeMustFitTheRouterThatIsDrainedOrDead`.
+**Tests.** `registry.FullLinks.ADeadNodesRoutesKeepTheirCapacity`, `AForcedTakeOfADeadNodesSourceMustFit`, `AnOutputCanLeaveItsDeadSource`,
+`AFirstRouteMustFitBesideADeadNodes` and `ATakeMustFitTheRouterThatIsDrainedOrDead`.

@@ -7,7 +7,7 @@ Found by a model that checked a record of requests against the promises, and had
 **Cause.** A salvo's frame allowed only for its own backfill. A flow that was reserved, but not yet playing, was taken to need none.
 
 **Fix.** The leader keeps, for each link, until when earlier backfill holds it, and a salvo queues behind that. Backfill counts on three quarters of the
-spare capacity. A salvo whose live flows would take more than the last quarter waits until that backfill is through. Only the leader hints a salvo that
+spare capacity. The last quarter is for later salvos. Only the leader hints a salvo that
 holds a link for long, so that the routers serve them in the order planned.
 
 **A wrong guess.** The first model had the queue alone, and let a salvo that waits need less of the past. It passed in the simulator, and 3 of 24 still
@@ -17,6 +17,10 @@ still queued, and got them twice. A process now ignores a request that a queued 
 twice the time for what is ahead of it. Two ways of ending all the copies were tried: ignoring every request while a join is unanswered, and passing such a
 request upstream at once. Each split salvos in the drill `microburst-backfill`.
 
-**Cost.** Backfill is given a third more time on links. On a nearly full link a salvo can be planned 100 ms later, or a multiple of that.
+**Undone.** A salvo whose live flows would take more than that quarter was first made to wait, until its replica forwarded it again. A model that tested
+this, and had written none of it, showed that such a take cut over a later one, that its cancel got 404, and that takes which fitted ended in 504. That was worse
+than a split. So a burst that nearly fills a link can still make an earlier salvo miss.
 
-**Tests.** `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.
+**Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame.
+
+**Tests.** `registry.FullLinks.TakesKeepTheirOrderBehindBackfill`, `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.

@@ -73,11 +73,11 @@ std::string Admission::check_formats(const Destination& destination, const Route
 std::string Admission::check_capacity(const Destination& destination, const FlowTrees& trees,
                                       std::span<const FlowTrees::Demand> demands) const {
   std::int64_t all = 0;
-  for (const FlowTrees::Demand& demand : demands) all += added_load(demand);
+  for (const FlowTrees::Demand& demand : demands) all += std::max<std::int64_t>(added_load(demand), 0);
   for (const FlowTrees::Demand& demand : demands) {
     const Link& link = plant_.links[demand.way / 2];
     const std::int64_t spare = link.capacity - trees.load(demand.way);
-    if (demand.reserved || all <= spare) continue;
+    if (added_load(demand) <= 0 || all <= spare) continue;
     std::int64_t needed = 0;
     for (const FlowTrees::Demand& other : demands) needed += other.way == demand.way ? added_load(other) : 0;
     if (needed <= spare) continue;
@@ -175,7 +175,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   return result;
 }
 
-std::string Admission::check_prospects(DestinationId id, const Route& route) {
+std::string Admission::check_prospects(DestinationId id, const Route& route, const Route& replaced) {
   const Destination& destination = plant_.destinations[id];
   for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
     std::vector<FlowTrees::Demand> demands;
@@ -183,6 +183,11 @@ std::string Admission::check_prospects(DestinationId id, const Route& route) {
       for (const Plane plane : kPlanes) {
         if (flow != kNoFlow && destination.planes.has(plane))
           prospect.trees.survey(destination.node, flow, plane, demands);
+      }
+    }
+    for (const FlowId flow : replaced) {
+      for (const Plane plane : kPlanes) {
+        if (destination.planes.has(plane)) prospect.trees.add_reliefs(destination.node, flow, plane, demands);
       }
     }
     if (const std::string cause = check_capacity(destination, prospect.trees, demands); !cause.empty())
@@ -258,7 +263,6 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   for (const FlowTrees::Demand& demand : demands_) all += added_load(demand);
   for (const Transits& each : transits_) fetched_by_[each.flow] = salvo_;
   Nanos longest{0};
-  bool must_wait = false;
   for (const FlowTrees::Demand& demand : demands_) {
     if (demand.standing_by) continue;
     if (joining_[demand.way] == 0 && demand.bit_rate > 0) joined_.push_back(demand.way);
@@ -271,7 +275,6 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
     longest = std::max(longest, std::min(ahead + queue.own, backlog));
-    must_wait = must_wait || (ahead > kBackfillQueue && joining_[demand.way] > queue.allowance);
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
@@ -283,17 +286,14 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     most_work_ = std::max({most_work_, work_[trees_.sender(demand.way)] += work,
                            work_[trees_.sender(demand.way ^ 1)] += work / 2});
   }
-  return {depth, std::max(longest - kBackfillQueue, 0ns), must_wait};
+  return {depth, std::max(longest - kBackfillQueue, 0ns)};
 }
 
 // A router answers joins in the order that they came.
 void Admission::start_backfill() {
-  const FlowTrees& trees = books_.trees();
   for (const FlowTrees::Way way : joined_) {
     Queue& queue = queues_[way];
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
-    const std::int64_t share = (plant_.links[way / 2].capacity - trees.load(way)) / kLaterJoinsOneIn;
-    queue.allowance = ahead > kBackfillQueue ? std::min(share, queue.allowance - joining_[way]) : share;
     queue.busy_until = began_ + std::max(ahead, std::min(ahead + kCopies * queue.own, kCopies * deepest_));
   }
 }

@@ -21,9 +21,8 @@ struct Fetch {
 
 // What one route must fetch of the past.
 struct Backfill {
-  Nanos depth{0};          // if it cuts as soon as a round trip allows; 0 if its node has the flows
-  Nanos on_links{0};       // behind earlier salvos, and this one's earlier routes
-  bool must_wait = false;  // its flows would take capacity that an earlier salvo's backfill counts on
+  Nanos depth{0};     // if it cuts as soon as a round trip allows; 0 if its node has the flows
+  Nanos on_links{0};  // behind earlier salvos, and this one's earlier routes
 };
 
 struct Admitted {
@@ -48,8 +47,9 @@ class Admission {
   // Reserves nothing, so reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
-  // Why the route would not fit once links that are down have come back, or nothing.
-  std::string check_prospects(DestinationId destination, const Route& route);
+  // Why the route would not fit once links that are down have come back, or nothing. By then the
+  // destination has let go of `replaced`.
+  std::string check_prospects(DestinationId destination, const Route& route, const Route& replaced);
 
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
@@ -85,9 +85,8 @@ class Admission {
  private:
   // The backfill on one way.
   struct Queue {
-    SteadyTime busy_until;       // with that of earlier salvos
-    std::int64_t allowance = 0;  // the bit rate that may join meanwhile, and not make it later
-    Nanos own{0};                // how long this salvo's takes
+    SteadyTime busy_until;  // with that of earlier salvos
+    Nanos own{0};           // how long this salvo's takes
   };
 
   std::string check_formats(const Destination& destination, const Route& route) const;

@@ -202,6 +202,18 @@ void FlowTrees::turn(ProcessId node, FlowId flow, Plane plane, Use to) {
   }
 }
 
+void FlowTrees::add_reliefs(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const {
+  const Tree& tree = trees_[flow];
+  for (ProcessId at = node; at != tree.node;) {
+    const std::size_t found = tree.position(place_of(at, plane));
+    if (!tree.has(found, place_of(at, plane))) return;
+    const Branch& branch = tree.branches[found];
+    if (branch.way == kNoWay || branch.holders[0] + branch.holders[1] > 1) return;
+    demands.push_back({.way = branch.way, .bit_rate = -tree.bit_rate});
+    at = ways_[branch.way].from;
+  }
+}
+
 std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, Plane plane,
                                                    std::vector<Demand>& demands) const {
   const Tree& tree = trees_[flow];

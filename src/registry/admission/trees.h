@@ -55,6 +55,9 @@ class FlowTrees {
   // Appends the links on which the flow does not play yet to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
+  // Appends, with the bit rate negated, the links that the flow would leave if one reservation there ended.
+  void add_reliefs(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
+
   // For a flow that will soon be walked. The second reads what the first fetches.
   void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
   void expect_branches(FlowId flow) const;

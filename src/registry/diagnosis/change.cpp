@@ -82,6 +82,8 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   };
   Harm harm = judge_routes(running, status, links_up, *after, admit, admit_mended);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(next, running.destinations.size(), *after);
+  if (harm.objection.empty())
+    harm.objection = refuse_first_routes(next, running.destinations.size(), *mended);
   return harm;
 }
 

@@ -142,7 +142,10 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
     bool weakens = false;
     for (const Route& route : routes_of(*timelines[id])) {
       const bool plays = before.admit(id, route).empty();
-      const std::optional<std::string> judged = plays ? admit(id, route) : if_mended(id, route);
+      // Every route counts once faults are mended, for then they share the links again.
+      const std::optional<std::string> once_mended = if_mended(id, route);
+      std::optional<std::string> judged = plays ? admit(id, route) : once_mended;
+      if (judged && judged->empty() && once_mended) judged = once_mended;
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
       const PlaneSet left = after.planes(id, route);

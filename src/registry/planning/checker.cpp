@@ -5,7 +5,6 @@
 #include "control/timing.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
-#include "registry/planning/head_start.h"
 #include "registry/planning/loans.h"
 #include "registry/planning/sources.h"
 #include "registry/planning/undo.h"
@@ -121,7 +120,6 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
   for (std::size_t i = 0; i < backfills.size(); ++i) {
     plan.fetch[i] += admission.time_for(backfills[i]);
     plan.crowding = plan.crowding || backfills[i].on_links > timing::kNoise;
-    plan.undecided = plan.undecided || (backfills[i].must_wait && joins_at_once(context_, request));
   }
   return plan;
 }
@@ -343,10 +341,26 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())
-    admitted.refusal = context_.reservations.admission().check_prospects(route.destination, route_);
+    admitted.refusal = context_.reservations.admission().check_prospects(
+        route.destination, route_, request.frame ? Route{} : replaced_by(route));
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);
   return std::move(admitted.refusal);
+}
+
+// The flows that a take at once leaves its destination no use for.
+Route Checker::replaced_by(const RouteRequest& route) const {
+  const Timeline& timeline = context_.state.timeline(route.destination);
+  Flows after = timeline.base;
+  overlay(after, Flows(route.flows.begin(), route.flows.end()));
+  Route replaced;
+  for (const FlowId flow : timeline.base) {
+    const auto has_it = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+    if (is_flow(flow) && !has_it(after) && !has_it(replaced) &&
+        std::ranges::none_of(timeline.takes, has_it, &Take::flows))
+      replaced.push_back(flow);
+  }
+  return replaced;
 }
 
 std::string Checker::warn_of_mute(const Route& route) const {

@@ -51,6 +51,7 @@ class Checker {
   PlantTime instant_of(const SalvoRequest& request) const;
   FrameNumber frame_at_instant(DestinationId destination) const;
   void set_route(const RouteRequest& route, bool with_kept_flows);
+  Route replaced_by(const RouteRequest& route) const;
   std::string warn_of_mute(const Route& route) const;
   Nanos time_to_move(const Destination& destination, const Route& route) const;
 

@@ -1,6 +1,7 @@
 // Every flow that will cross a link is counted, and no one replica's failure splits a salvo.
 #include <gmock/gmock.h>
 
+#include "registry/diagnosis/change.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -68,6 +69,43 @@ TEST(FullLinks, ADeadNodesRoutesKeepTheirCapacity) {
     EXPECT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
     EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity")) << dead;
   }
+}
+
+TEST(FullLinks, AnOutputCanLeaveItsDeadSource) {
+  Narrow rig(kRoomForTwo);
+  ASSERT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
+  rig.sim.kill(rig.process("in1"), true);
+  rig.run(2s);
+  EXPECT_EQ(rig.submit({.id = "rescue", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
+  EXPECT_EQ(rig.submit(rig.cameras(3, 3))->outcome, Outcome::rejected);
+}
+
+TEST(FullLinks, AFirstRouteMustFitBesideADeadNodes) {
+  Narrow rig(kRoomForTwo);
+  ASSERT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
+  rig.sim.kill(rig.process("in1"), true);
+  rig.run(5s);
+  std::string ends(kEnds);
+  ends.insert(ends.rfind(']'), R"(, { name = "added", node = "out2", route = "cam2" })");
+  const Plant next = parse_plant(narrow_hall(kRoomForTwo, kRoomForTwo) + ends);
+  const auto links = rig.registry(rig.follower()).annals().values_at(registry::Topic::link, PlantTime::max());
+  EXPECT_THAT(diagnosis::judge_change(rig.plant, next, *rig.status(rig.follower()), links).objection,
+              HasSubstr("lacks capacity"));
+}
+
+TEST(FullLinks, TakesKeepTheirOrderBehindBackfill) {
+  Narrow rig("8Mbit/s");
+  const ProcessId via = rig.follower();
+  for (const SalvoRequest& request : {rig.cameras(1, 3), rig.cameras(4, 5)}) {
+    rig.on(via, [&rig, via, request](LocalTime now) {
+      rig.registry(via).submit(now, request, [](const Answer&) {});
+    });
+    rig.run(10ms);
+  }
+  ASSERT_EQ(rig.submit({.id = "last", .routes = {rig.route("mon5", "first")}})->outcome, Outcome::accepted);
+  rig.run(3s);
+  EXPECT_EQ(rig.playing("mon4"), "cam4");
+  EXPECT_EQ(rig.playing("mon5"), "first");
 }
 
 TEST(FullLinks, AForcedTakeOfADeadNodesSourceMustFit) {
