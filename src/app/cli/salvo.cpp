@@ -42,9 +42,9 @@ SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client) 
   std::optional<boost::json::value> listed;
   const auto is_destination = [&](std::string_view name) {
     if (!listed) listed = Replicas(client).read("/api/v1/destinations").body;
-    return std::ranges::any_of(
-        listed->at("destinations").as_array(),
-        [folded = fold_name(name)](const auto& row) { return fold_name(text_of(row, "name")) == folded; });
+    return std::ranges::any_of(listed->as_array(), [folded = fold_name(name)](const auto& row) {
+      return fold_name(text_of(row, "name")) == folded;
+    });
   };
   SalvoFile given;
   try {

@@ -133,6 +133,12 @@ class OnAPlant(unittest.TestCase):
         self.assertEqual(other.returncode, 4)
         self.plant.fabric("cancel", "again")
 
+    def test_a_note_of_several_lines_is_refused_only_if_it_names_a_destination(self) -> None:
+        for line, code in (("pan, tilt, zoom", 0), ("MON2, cam3", 1)):
+            sheet = f'destination,source,notes\nmon1,cam2,"Wide\n{line}\nend"\n'
+            done = self.plant.fabric("salvo", "-", "--dry-run", stdin=sheet)
+            self.assertEqual((done.returncode, "quotation mark" in done.stderr), (code, code == 1), done)
+
     def test_filters_match_accented_names_in_any_case(self) -> None:
         for pattern in ["écran", "e\u0301cran", "?cran", "[é]*", "ÉCRAN"]:
             self.assertIn("Écran", self.plant.fabric("status", pattern).stdout, pattern)
