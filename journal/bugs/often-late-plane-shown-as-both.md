@@ -10,7 +10,8 @@ Found by a model that tested the fixes of protection, repair, sheets and the con
 moving is let off.
 
 **What failed.** Word that is late for 100 ms first counted as a late plane. About one clock seed in 1,000 then showed `single` with no fault: on a
-long link, three noisy messages hold word back for a round trip. That is one event, so word is given 1 s.
+long link, three noisy messages hold word back for a round trip. That is one event, so word is given 1 s, and its runs must be
+under 3 s apart.
 
 **Tests.** `diagnosis.TruthfulStatus.LateWakeUpsThatWouldLeaveAPlaneDegradedAre`, and the search's theme `late-plane`, which fails on a third of its
 seeds with 0.5.0.

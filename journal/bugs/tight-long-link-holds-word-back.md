@@ -1,12 +1,13 @@
-# Open: at the limit of its link offset, a long link brings word too late on one plane
+# Open: noise can hold back one plane's word of two clocks, and that plane alone then mutes
 
 Found by the seeded search (seed 541001735), once `protection` was judged frame by frame.
 
-**How it showed.** A two-clock route had 259 ms of link offset over a link of 238 ms, and was admitted. It plays on both planes, but shows `single`
-now and then with no fault. That is true: with red cut, blue alone had nine frames muted.
+**How it showed.** A two-clock route had 259 ms of link offset over a link of 238 ms. With no fault, blue's word was late for three frames. Red hid
+that, but with red cut just then the sound was muted, after status had shown `both`. About one clock seed in 1,000 has such a spell.
 
-**Cause.** Probably that admission allows for one spoilt exchange, and noise on a long link sometimes spoils more. It is not traced.
+**Cause.** By reading: three late messages in a row hold word back until the link's own are known to have been on time, which takes a round trip.
+Noise does that now and then.
 
-**Fix.** None was tried. A larger allowance would refuse routes that play today.
+**Fix.** None was tried. Trusting that word would let a step through, and allowing a round trip more would refuse routes that play today.
 
 **Tests.** `drills.KnownIssue.seed-541001735`.

@@ -23,10 +23,11 @@ void Punctuality::Record::note_late(PlantTime now, Nanos frame, Nanos patience) 
 }
 
 // Alone, a plane that is late again and again would leave its output degraded.
-void Punctuality::Record::note_saved(PlantTime now) {
+void Punctuality::Record::note_saved(PlantTime now, Nanos window) {
   const Nanos since = abs(now - std::exchange(saved_at, now));
-  saved = since < timing::kLossWindow ? saved + 1 : 1;
-  if (saved >= timing::kLossFrames && since >= kOneDelay) doubted_until = now + PlaneTrust::kDoubt;
+  if (since < kOneDelay) return;
+  saved = since < window ? saved + 1 : 1;
+  if (saved >= timing::kLossFrames) doubted_until = now + PlaneTrust::kDoubt;
 }
 
 // The plan leaves time for word that noise has put off. A plane that is behind the plan must show that time.
@@ -65,7 +66,8 @@ PlantTime Punctuality::review(PlantTime now) {
     }
     const bool only_word = feeds_.has_brought(need.flow, plane, need.packets.end);
     record.note_late(now, need.end - need.start, only_word ? kOneDoubt : kOneDelay);
-    if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first)) record.note_saved(now);
+    if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first))
+      record.note_saved(now, only_word ? PlaneTrust::kDoubt : timing::kLossWindow);
   }
   return PlantTime::max();
 }

@@ -38,13 +38,13 @@ class Punctuality {
     PlantTime late_until;  // unless it is late again
     bool lasting = false;
 
-    // Of frames that only the other plane saved.
+    // Of separate runs of frames that only the other plane saved.
     PlantTime saved_at;
     int saved = 0;
     PlantTime doubted_until;
 
     void note_late(PlantTime now, Nanos frame, Nanos patience);
-    void note_saved(PlantTime now);
+    void note_saved(PlantTime now, Nanos window);
   };
 
   struct Level {
