@@ -195,10 +195,10 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
 
 void check_failure(Hearing& hearing, const Take& take) {
   const Destination& destination = hearing.plant.destinations[*take.destination];
-  const TrueTime due = hearing.tapes[*take.destination].due(take.planned);
-  if (!take.blames_source || !hearing.options.strict ||
-      !hearing.faults.spare_all_but(destination.node, {due - kCalm, take.failed_by}))
-    return;
+  const Tape& tape = hearing.tapes[*take.destination];
+  if (!take.blames_source || !hearing.options.strict || tape.runs().empty()) return;
+  const TrueTime due = tape.due(take.planned);
+  if (!hearing.faults.spare_all_but(destination.node, {due - kCalm, take.failed_by})) return;
   hearing.accuse("P1", "false_failure", destination.name, due,
                  fmt::format("salvo {} failed for an absent source, and none was absent", take.salvo->id));
 }
