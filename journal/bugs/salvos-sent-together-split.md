@@ -19,7 +19,8 @@ request upstream at once. Each split salvos in the drill `microburst-backfill`.
 
 **Undone.** A salvo whose live flows would take more than that quarter was first made to wait, until its replica forwarded it again. A model that tested
 this, and had written none of it, showed that such a take cut over a later one, that its cancel got 404, and that takes which fitted ended in 504. That was worse
-than a split. So a burst that nearly fills a link can still make an earlier salvo miss.
+than a split. So a burst that nearly fills a link can still make an earlier salvo miss:
+`registry.FullLinks.KnownIssueASalvoCutsWholeThoughTheNextFillsItsLink`.
 
 **Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame.
 

@@ -179,6 +179,20 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
   }
 }
 
+// The second salvo's live media leaves the first's backfill almost nothing.
+TEST(FullLinks, KnownIssueASalvoCutsWholeThoughTheNextFillsItsLink) {
+  Narrow rig("14.2Mbit/s");
+  SalvoRequest first = rig.cameras(1, 2);
+  first.routes.push_back(rig.route("aux1", "first"));
+  const ProcessId via = rig.leader();
+  for (const SalvoRequest& request : {first, rig.cameras(3, 12)})
+    rig.on(via, [&rig, via, request](LocalTime now) {
+      rig.registry(via).submit(now, request, [](const Answer&) {});
+    });
+  rig.run(3s);
+  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+}
+
 // The far source is 25 ms away.
 TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
   constexpr std::string_view kFarHall = R"(
