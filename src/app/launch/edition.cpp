@@ -39,6 +39,32 @@ Descriptor lock_edition(const fs::path& dir) {
 }
 
 fs::path former_path(const fs::path& dir) { return dir / "edition.former"; }
+fs::path name_path(const fs::path& dir) { return dir / "edition.name"; }
+
+// Release 0.5.0 kept none, and could leave an edition behind that has another name than the running plant.
+std::string kept_name(const fs::path& dir) {
+  return fs::exists(name_path(dir)) ? read_text_file(name_path(dir)) : "";
+}
+
+// Each process locks the byte of `edition.users` that stands for its plant's first edition.
+struct flock byte_of(const std::vector<std::uint64_t>& digests, short type) {
+  return {
+      .l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(digests.front() >> 2), .l_len = 1};
+}
+
+bool is_in_use(const Descriptor& users, const std::vector<std::uint64_t>& digests) {
+  struct flock byte = byte_of(digests, F_WRLCK);
+  checked(fcntl(users.get(), F_OFD_GETLK, &byte), "cannot tell who runs the kept edition");
+  return byte.l_type != F_UNLCK;
+}
+
+bool is_replica_beside_most(const Plant& plant, ProcessId self) {
+  const auto is_here = [&](ProcessId id) {
+    return runtime::share_host(plant.processes[id], plant.processes[self]);
+  };
+  return plant.processes[self].role == Role::registry &&
+         2 * std::ranges::count_if(plant.replicas, is_here) > std::ssize(plant.replicas);
+}
 
 // Then the others have the routes, and the plant may well have replaced this host's replica on air.
 bool keeps_most_replicas(const Plant& former, const Plant& plant) {
@@ -59,13 +85,27 @@ void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
   const Descriptor lock = lock_edition(dir);
   const std::string record = read_kept_edition(dir);
   const std::vector<std::uint64_t> kept = digests_in(record);
-  if (!replace && (kept == plant.edition.digests || follows(kept, plant.edition))) return;
+  if (!replace && follows(kept, plant.edition)) return;
+  if (kept_name(dir) != plant.name) security::write_durably(name_path(dir), plant.name, fs::perms{0644}, dir);
+  if (!replace && kept == plant.edition.digests && name_in(record) == plant.name) return;
   if (plant.edition.number() > 0) {
     forget_former_edition(dir);
   } else if (!kept.empty() && kept != plant.edition.digests && !fs::exists(former_path(dir))) {
     security::write_durably(former_path(dir), record, fs::perms{0644}, dir);
   }
   security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644}, dir);
+}
+
+Descriptor use_edition(const fs::path& dir, const Plant& plant, ProcessId self) {
+  fs::create_directories(dir);
+  Descriptor users = open_file(dir / "edition.users", O_RDONLY | O_CREAT);
+  struct flock byte = byte_of(plant.edition.digests, F_RDLCK);
+  checked(fcntl(users.get(), F_OFD_SETLK, &byte), "cannot lock edition.users in " + dir.string());
+  const std::vector<std::uint64_t> kept = digests_in(read_kept_edition(dir));
+  if (kept.empty() || kept == plant.edition.digests || plant.edition.number() > 0 ||
+      (is_replica_beside_most(plant, self) && !is_in_use(users, kept)))
+    keep_edition(dir, plant);
+  return users;
 }
 
 void keep_restart(const fs::path& dir, PlantTime time) {
@@ -95,7 +135,8 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   }
   if (options.as_kept && !kept.empty()) return read_record(kept, options.seed);
 
-  auto file = std::make_shared<Plant>(load_plant(options.plant_file, options.seed, name_in(kept)));
+  auto file = std::make_shared<Plant>(
+      load_plant(options.plant_file, options.seed, kept.empty() ? "" : kept_name(options.dir)));
   const std::array own{file->edition.digests.front(), file->edition.verbatim_digest};
   const auto includes_file = [&](const std::string& record) {
     const std::vector<std::uint64_t> digests = digests_in(record);

@@ -3,6 +3,7 @@
 
 #include "app/launch/access.h"
 #include "app/launch/process.h"
+#include "host/runtime/system.h"
 
 namespace fabric::launch {
 
@@ -14,6 +15,11 @@ std::string read_kept_edition(const std::filesystem::path& dir);
 
 // Durably. Without `replace`, a record of the same edition or a later one is left as it is.
 void keep_edition(const std::filesystem::path& dir, const Plant& plant, bool replace = false);
+
+// For a process that starts, to hold while it runs. Its file may be a draft that the plant will ignore, so
+// unless this is plainly a restart, the folder keeps its edition until a quorum confirms the new one.
+[[nodiscard]] runtime::Descriptor use_edition(const std::filesystem::path& dir, const Plant& plant,
+                                              ProcessId self);
 
 void keep_restart(const std::filesystem::path& dir, PlantTime time);  // for last_restart
 

@@ -52,8 +52,7 @@ Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& cr
 void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
   if (theirs.digests.size() > 1 && theirs.made < own.last_restart) keep_restart(options_.dir, theirs.made);
   if (theirs.digests.size() == 1 && !joined_) keep_restart(options_.dir, *theirs.confirmed);
-  if (std::exchange(joined_, true)) return;
-  forget_former_edition(options_.dir);
+  joined_ = true;
   others_ = {};
 }
 
@@ -65,9 +64,14 @@ Lookout::Sighting Lookout::look(const Plant& running, Later later) {
   for (const ProcessId replica : running.replicas) replicas.push_back(layout.url(running, replica, tls_));
   Sighting sighting = ask(replicas, own, later);
   const bool may_be_a_guess = !joined_ && running.edition.number() == 0;
-  if (sighting.confirmed || !sighting.record.empty() || !may_be_a_guess) return sighting;
   // If the file is a first edition after all, the replicas judge which later ones still stand.
-  return ask(next_others(running), own, std::min(later, Later::confirmed));
+  if (!sighting.confirmed && sighting.record.empty() && may_be_a_guess)
+    sighting = ask(next_others(running), own, std::min(later, Later::confirmed));
+  if (joined_ && !own.joined) {
+    if (running.edition.number() == 0) keep_edition(options_.dir, running);
+    forget_former_edition(options_.dir);
+  }
+  return sighting;
 }
 
 Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing& own, Later later) {

@@ -205,7 +205,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   runtime::Loop loop(plant, self, for_loop);
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
-  if (!options.take_over) keep_edition(options.plant.dir, plant);
+  const runtime::Descriptor edition_in_use = use_edition(options.plant.dir, plant, self);
   Urls urls(plant, options.plant.base_port, credentials.has_value());
   const auto url_of = [&](ProcessId id) { return urls.of(id); };
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);

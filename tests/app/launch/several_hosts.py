@@ -338,6 +338,20 @@ class Restarts(Hosts):
         wait_until(lambda: self.edition_of("r3") == 0, "r3 has given its edition up")
         self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon2"])
 
+    def test_a_stray_start_with_a_draft_leaves_the_folder_its_edition(self) -> None:
+        self.restart_alone(PLANT)
+        kept = (self.folder / "main/edition").read_bytes()
+        self.file.write_text(with_cam0(PLANT))
+        for name in ("out", "r3"):
+            self.stop(name)
+            self.alone("main", name)
+            wait_until(lambda: self.answers(name), "it has started on the draft")
+            self.assertEqual((self.folder / "main/edition").read_bytes(), kept)
+        for name in ("r2", "r1", "hub", "in"):
+            self.stop(name)
+            self.alone("main", name)
+        wait_until(lambda: b"cam{0..2}" in (self.folder / "main/edition").read_bytes(), "a quorum runs it")
+
     def test_a_file_that_renames_the_replicas_is_refused_until_a_log_follows(self) -> None:
         self.start(with_one_replica(PLANT), "main")
         self.must("take", "mon2", "cam2")
@@ -369,6 +383,17 @@ class Names(Hosts):
         wait_until(lambda: "starts again" in self.said("away"), "it has learnt the plant's name")
         self.await_live("mon1", "cam1")
         wait_until(lambda: self.senders() == ids, "it has the ids that it had")
+
+    def test_an_edition_that_an_earlier_release_left_behind_does_not_name_the_plant(self) -> None:
+        text = PLANT.replace('name = "show"', "")
+        self.start(text, "main")
+        self.stop("main")
+        (self.folder / "main/edition.name").unlink(missing_ok=True)
+        self.file = self.folder / "autumn.toml"
+        self.file.write_text(with_cam0(text))
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        self.assertEqual(self.get("/api/v1/admin/plant/lineage")["name"], "autumn")
 
 
 class InputPorts(Hosts):
