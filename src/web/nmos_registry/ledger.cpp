@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "control/digest.h"
 #include "plant/text.h"
 #include "registry/state/state.h"
 
@@ -28,8 +29,26 @@ std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo
 
 // Unless its device has since said that it plays something else, or nothing.
 bool holds_spare(const stored::Resource& receiver, const stored::Order& order) {
-  return order.spare() && (!has_spoken_since(receiver, order) || receiver.peer() == order.sender() ||
-                           plays_an_unnamed_sender(receiver));
+  const bool may_be_spare = order.spare() || (is_of_an_earlier_release(order) && order.own_sender());
+  return may_be_spare && (!has_spoken_since(receiver, order) || receiver.peer() == order.sender() ||
+                          plays_an_unnamed_sender(receiver));
+}
+
+std::uint64_t label_key(Kind kind, const std::string& label) {
+  return digest(fmt::format("{} {}", singular(kind), label));
+}
+
+// A device that leaves may be restarting, and so forget a take that it holds. That must be handed over again.
+stored::Resource with_take_recalled(stored::Resource receiver, Stamp time) {
+  stored::Routing& routing = *receiver.mutable_routing();
+  if (routing.delivered().time() <= time) return receiver;
+  auto& waiting = *routing.mutable_waiting();
+  *waiting.Add() = routing.delivered();
+  std::rotate(waiting.begin(), std::prev(waiting.end()), waiting.end());
+  *routing.mutable_delivered() = routing.before();
+  routing.clear_before();
+  routing.clear_followed();
+  return receiver;
 }
 
 }  // namespace
@@ -87,7 +106,7 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
     case stored::Change::kPut:
       return put(std::move(*change.mutable_put()), time);
     case stored::Change::kRemove:
-      return remove(change.remove(), change.keeps_orders());
+      return remove(change.remove(), change.keeps_orders(), time);
     case stored::Change::kDescribe:
       describe(change.describe(), time);
       return {};
@@ -146,7 +165,7 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
   return {held ? 200 : 201, "", record};
 }
 
-Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders) {
+Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders, Stamp time) {
   Verdict found = look_up(kind_of(named), named.minor(), named.id());
   if (found.status != 200) return found;
   const Record& held = found.record;
@@ -157,7 +176,7 @@ Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders) {
   }
   std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
   for (const Record& record : family) {
-    if (keeps_orders && kind_of(*record) == Kind::receiver) keep_departed(*record);
+    if (keeps_orders && kind_of(*record) == Kind::receiver) keep_departed(with_take_recalled(*record, time));
   }
   return {204};
 }
@@ -193,6 +212,8 @@ Record Ledger::find_or_departed(const std::string& id) const {
 Ledger Ledger::orders_alone() const {
   Ledger left([](const Record&, bool) {}, limits_);
   for (const auto& [id, receiver] : departed_) left.keep_departed(*receiver);
+  left.former_labels_ = former_labels_;
+  for (const auto& [kind, label, id] : labels_) left.former_labels_.insert(label_key(kind, label));
   for (const auto& [id, place] : places_) {
     if (contents_.records[place.slot]->has_routing()) left.keep_departed(*contents_.records[place.slot]);
   }
@@ -331,8 +352,14 @@ bool Ledger::trespasses(const stored::Change& change) const {
 Record Ledger::named(Kind kind, const std::string& name) const {
   if (Record record = find(name); record && kind_of(*record) == kind) return record;
   if (name.empty()) return nullptr;
-  const Record exact = only_with(labels_, kind, name);
-  return exact ? exact : only_with(folded_labels_, kind, fold_name(name));
+  return knows_label(kind, name) ? only_with(labels_, kind, name)
+                                 : only_with(folded_labels_, kind, fold_name(name));
+}
+
+bool Ledger::knows_label(Kind kind, const std::string& label) const {
+  const auto first = labels_.lower_bound({kind, label, ""});
+  return (first != labels_.end() && get<0>(*first) == kind && get<1>(*first) == label) ||
+         former_labels_.contains(label_key(kind, label));
 }
 
 Record Ledger::only_with(const Labels& labels, Kind kind, const std::string& label) const {
@@ -392,6 +419,12 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
   };
   note(labels_, kind, resource.label(), resource.id());
   note(folded_labels_, kind, fold_name(resource.label()), resource.id());
+  if (held) {
+    former_labels_.erase(label_key(kind, resource.label()));
+  } else {
+    if (former_labels_.size() >= limits_.resources) former_labels_.erase(former_labels_.begin());
+    former_labels_.insert(label_key(kind, resource.label()));
+  }
   if (kind != Kind::receiver) return;
   const stored::Routing& routing = resource.routing();
   for (const std::string* sender :

@@ -43,6 +43,9 @@ inline bool has_spoken_since(const stored::Resource& receiver, const stored::Ord
 // As after an activation with an SDP file alone.
 bool plays_an_unnamed_sender(const stored::Resource& receiver);
 
+// Such an order may be scheduled, or take a spare input, without saying so.
+inline bool is_of_an_earlier_release(const stored::Order& order) { return !order.outlasts(); }
+
 // Null for a node of the plant that has been there ever since the plant was described.
 const stored::Absence* find_absence(const stored::Head& head, const std::string& node);
 
@@ -95,8 +98,9 @@ class Ledger {
   bool trespasses(const stored::Change& change) const;
 
   // By id, or by a label that no other of that kind has, or else by the only one that differs from it in case
-  // or accents. Senders and receivers only.
+  // or accents, unless the name is or was another's label. Senders and receivers only.
   Record named(Kind kind, const std::string& name) const;
+  bool knows_label(Kind kind, const std::string& label) const;  // exactly, now or formerly
 
   // Whether some receiver plays a spare input's sender, or has a take waiting for it.
   bool borrows(const std::string& sender, Stamp now) const;
@@ -119,7 +123,7 @@ class Ledger {
   bool is_new(const stored::Batch& batch);
   Verdict apply(stored::Change& change, Stamp time);
   Verdict put(stored::Resource resource, Stamp time);
-  Verdict remove(const stored::Resource& named, bool keeps_orders);
+  Verdict remove(const stored::Resource& named, bool keeps_orders, Stamp time);
   void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
   void note_absence(const stored::Absence& news, Stamp time);
@@ -140,6 +144,7 @@ class Ledger {
   std::vector<std::size_t> gaps_;
   Labels labels_;
   Labels folded_labels_;
+  std::set<std::uint64_t> former_labels_;                    // digests, with their kinds
   std::set<std::pair<std::string, std::string>> listeners_;  // senders, each with a receiver that may want it
   std::set<std::string> awaiting_orders_;
   std::map<std::string, Record> departed_;

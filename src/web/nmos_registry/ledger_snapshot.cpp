@@ -10,6 +10,7 @@ constexpr std::size_t kPieceBytes = 64'000;
 struct Writer {
   Ledger::Contents left;
   std::vector<Record> departed;
+  std::vector<std::uint64_t> former_labels;
   bool begun = false;
 
   std::optional<std::string> operator()() {
@@ -32,6 +33,10 @@ struct Writer {
     }
     for (; !departed.empty() && bytes < kPieceBytes; departed.pop_back())
       bytes += (*piece.add_departed() = *departed.back()).ByteSizeLong();
+    for (; !former_labels.empty() && bytes < kPieceBytes; former_labels.pop_back()) {
+      piece.add_former_labels(former_labels.back());
+      bytes += sizeof(std::uint64_t);
+    }
     if (bytes == 0 && !piece.has_head()) return std::nullopt;
     pb::Piece outer;
     outer.set_annex(piece.SerializeAsString());
@@ -46,7 +51,9 @@ Ledger::Contents Ledger::freeze() {
           contents_.senders.freeze()};
 }
 
-log::SnapshotPieces Ledger::snapshot() { return Writer{freeze(), departed()}; }
+log::SnapshotPieces Ledger::snapshot() {
+  return Writer{freeze(), departed(), {former_labels_.begin(), former_labels_.end()}};
+}
 
 void Ledger::restore(std::span<const std::string> pieces) {
   *this = Ledger(on_change_, limits_);
@@ -62,6 +69,7 @@ void Ledger::restore(std::span<const std::string> pieces) {
       if (resource.kind() >= kKinds.size()) throw registry::FormatError();
       store(std::make_shared<const stored::Resource>(std::move(resource)));
     }
+    former_labels_.insert(piece.former_labels().begin(), piece.former_labels().end());
   }
   for (const auto& [id, place] : places_) {
     const Record& record = contents_.records[place.slot];

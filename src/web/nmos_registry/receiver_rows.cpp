@@ -8,7 +8,7 @@ constexpr const char* kUnnamed = "(unknown)";
 // The last take that counts. A scheduled one does so from its frame.
 const stored::Order& wanted_order(const stored::Routing& routing, PlantTime now) {
   const auto counts = [now](const stored::Order& order) {
-    return !order.scheduled() || time_of(order) <= now;
+    return (!order.scheduled() && !is_of_an_earlier_release(order)) || time_of(order) <= now;
   };
   const stored::Order* wanted = counts(routing.delivered()) ? &routing.delivered() : &routing.before();
   for (const stored::Order& order : routing.waiting()) {

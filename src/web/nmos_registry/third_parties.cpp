@@ -78,7 +78,7 @@ void choose_sender(const Ledger& ledger, const OwnNames& names, const stored::Re
                    stored::Order& order) {
   const std::string name = order.source();
   const Record sender = ledger.named(Kind::sender, name);
-  const bool exact = sender && (sender->id() == name || sender->label() == name);
+  const bool exact = (sender && sender->id() == name) || ledger.knows_label(Kind::sender, name);
   auto flow = names.flow(name, receiver.essence());
   if (!flow && !exact) flow = names.flow_in_any_case(name, receiver.essence());
   if (flow) return use_own_sender(names, *flow, receiver, order);
@@ -160,7 +160,7 @@ std::string renew(const registry::Context& context, const Ledger& ledger, const 
   }
   const FlowId flow = flow_of(names, order, receiver->essence());
   use_own_sender(names, flow, *receiver, order);
-  return order.forced() || !order.outlasts() ? "" : registry::absence(context, flow);
+  return order.forced() || is_of_an_earlier_release(order) ? "" : registry::absence(context, flow);
 } catch (const Refused& refused) {
   return refused.what();
 }

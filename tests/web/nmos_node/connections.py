@@ -1,6 +1,7 @@
 """The Node API and the Connection API, as a controller uses them."""
 import os
 import signal
+import unittest
 from typing import Any
 
 from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, free_port, request, with_file
@@ -105,6 +106,18 @@ class Receivers(PlantTest):
         self.assertIsNone(self.activation("mon1 audio", "staged")["mode"])
         self.plant.wait_for("mon1", video="cam2", audio="cam1")
         self.assertEqual(self.plant.wanted()["mon2"], {"video": "cam1", "audio": "cam1"})
+
+    @unittest.expectedFailure
+    def test_known_issue_a_cancelled_level_of_a_bulk_has_no_as_run_line(self) -> None:
+        earlier = {each["salvo"] for each in self.plant.get("/api/v1/as-run?destination=mon1")}
+        labels = ("mon1 video", "mon1 audio")
+        self.bulk(*((each, self.to("cam2" + each[4:], after(4))) for each in labels))
+        self.patch(self.receiver("mon1 audio"), CANCEL)
+        self.plant.wait_for("mon1", video="cam2", audio="cam1")
+        lines = self.plant.get("/api/v1/as-run?destination=mon1")
+        bulk = next(each["salvo"] for each in lines if each["salvo"] not in earlier)
+        results = {each["level"]: each["result"] for each in lines if each["salvo"] == bulk}
+        self.assertEqual(results.get("audio"), "cancelled", results)
 
     def test_a_foreign_stream_forces_nothing_else_in_its_bulk(self) -> None:
         foreign = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)

@@ -18,11 +18,11 @@ class Orders : public testing::Test {
  protected:
   Orders() { come(); }
 
-  void commit(const stored::Change& change) {
+  void commit(const stored::Change& change, Stamp time = 1'000) {
     stored::Batch batch;
     batch.set_number(++batches_);
     *batch.add_changes() = change;
-    ASSERT_LT(ledger.apply(batch, 1'000).at(0).status, 300);
+    ASSERT_LT(ledger.apply(batch, time).at(0).status, 300);
   }
 
   void come() {
@@ -45,7 +45,7 @@ class Orders : public testing::Test {
     stored::Change change;
     change.mutable_remove()->set_id("node");
     change.set_keeps_orders(keeps_orders);
-    commit(change);
+    commit(change, epoch_ns(now));
   }
 
   registry::Relay check() const {
@@ -135,6 +135,52 @@ TEST_F(Orders, ThatAreScheduledAreWantedFromTheirFrameThoughHandedOverBefore) {
   hand_over(cue, "sting");
   EXPECT_EQ(row_in(999ms).wanted, "mic");
   EXPECT_EQ(row_in(1s).wanted, "sting");
+}
+
+TEST_F(Orders, InASnapshotOfAnEarlierReleaseAreWantedFromTheirFrame) {
+  hand_over(order_in(-5s), "mic");
+  stored::Order cue = order_in(1h);
+  cue.clear_outlasts();
+  cue.set_source("sting");
+  ledger.add_order(cue);
+  pass_through_a_snapshot();
+  EXPECT_EQ(row_in(0s).wanted, "mic");
+  EXPECT_EQ(row_in(1h).wanted, "sting");
+}
+
+TEST_F(Orders, OfAnEarlierReleaseKeepASpare) {
+  stored::Order order = order_in(-5s);
+  order.clear_outlasts();
+  order.set_own_sender(true);
+  hand_over(order, "feed");
+  EXPECT_TRUE(ledger.borrows("feed", epoch_ns(now)));
+}
+
+TEST_F(Orders, WaitAgainIfTheirReceiverLeavesBeforeTheCut) {
+  hand_over(order_in(-5s), "mic");
+  hand_over(order_in(1s), "sting");
+  ledger.add_order(order_in(9s));
+  leave(true);
+  come();
+  ASSERT_EQ(waiting(), 2);
+  EXPECT_EQ(ledger.find("speaker")->routing().waiting(0).source(), "sting");
+  EXPECT_EQ(ledger.find("speaker")->routing().delivered().source(), "mic");
+}
+
+TEST_F(Orders, DoNotGoToALabelInAnotherCaseOnceTheExactOneHasLeft) {
+  for (const char* label : {"PGM", "pgm"}) {
+    stored::Change change;
+    *change.mutable_put() = *ledger.find("speaker");
+    change.mutable_put()->set_id(std::string("id of ") + label);
+    change.mutable_put()->set_label(label);
+    commit(change);
+  }
+  stored::Change change;
+  *change.mutable_remove() = *ledger.named(Kind::receiver, "PGM");
+  commit(change);
+  pass_through_a_snapshot();
+  EXPECT_EQ(ledger.named(Kind::receiver, "PGM"), nullptr);
+  EXPECT_EQ(ledger.named(Kind::receiver, "Pgm"), ledger.find("id of pgm"));
 }
 
 TEST_F(Orders, LeaveAnAlarmThatOutlastsTheRegistrationUntilItIsAcknowledged) {

@@ -166,6 +166,15 @@ class Rules(Takes):
         self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})
         self.assertIn('scheduled take for "speaker"', self.apply("cam{1..2}", "cam1").get("reason", ""))
 
+    def test_the_node_of_a_scheduled_takes_source_cannot_be_drained(self) -> None:
+        route = {"destination": "speaker", "source": "cam2"}
+        self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})
+        drain = "/api/v1/nodes/in/drain"
+        wait_until(
+            lambda: '"speaker" would lose' in self.plant.call("GET", drain)[1].get("reason", ""),
+            "the take is in the way",
+        )
+
     def test_an_enabled_sender_is_listed_as_active_from_the_first_query_on(self) -> None:
         node = self.plant.processes["in"]["url"]
         sender = call("GET", f"{node}/x-nmos/node/v1.3/senders")[1][0]["id"]
@@ -237,6 +246,11 @@ class Names(Takes):
             self.assertEqual(salvo["rejected"], 0, salvo)
             self.assertEqual(self.row("Speaker")["wanted"], {"audio": source})
         self.assertEqual(len(self.plant.get(f"/api/v1/as-run?destination={self.speaker['id']}")), 2)
+
+    def test_a_sender_that_is_away_is_not_taken_for_a_source_in_another_case(self) -> None:
+        twin = self.add("sender", devices.sender("CAM2", self.device, self.flow, f"{self.box.url}/sdp"))
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/senders/{twin['id']}")[0], 204)
+        self.assertIn('is called "CAM2"', self.take("CAM2")["routes"][0]["reason"])
 
     def test_a_lock_is_listed_under_a_name_that_unlocks_it(self) -> None:
         self.assertEqual(self.lock("speaker")[0], 201)
