@@ -153,6 +153,8 @@ The machines were given back before three of the last six shares had been read t
 
 ### Open
 
+This is the list as of 0.5.0. [The pages on each bug](bugs) say what became of these seeds.
+
 | Seeds | Seen as | What we know | Why it is left |
 |---|---|---|---|
 | 122029443 | `false_history` | A node restarted on a take that a lock then withdrew, and another take cut on the first frame of that. The record gives the withdrawn take's picture as what played before, and it never played. | [Mended since](bugs/as-run-guesses-after-restart.md). |
