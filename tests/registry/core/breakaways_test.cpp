@@ -56,6 +56,14 @@ TEST_F(Breakaway, ATakeThatSpoilsAScheduledOneSaysSo) {
   EXPECT_THAT(spoiler.reason, HasSubstr("once salvo \"cue\" has cut"));
 }
 
+TEST_F(Breakaway, KnownIssueACancelThatSpoilsAScheduledOneSaysSo) {
+  send("picture", route("mon", "cam3"), 1s);
+  EXPECT_EQ(send("cue", sound("cam4"), 3s).state, TakeState::accepted);
+  const Answer answer = cancel("picture");
+  const bool warned = (answer->reason + answer->routes.at(0).reason).find("\"cue\"") != std::string::npos;
+  EXPECT_TRUE(warned || !lookup("cue")->routes.at(0).reason.empty());
+}
+
 TEST_F(Breakaway, IsCheckedForTwoClocksWhileTheSourceThatItKeepsIsDown) {
   sim.kill(process("venue1"), false);
   run(3s);

@@ -155,6 +155,21 @@ TEST_F(LeaderCutOff, ALockKeepsATakeThatAFollowerHasShownAsCut) {
   }
 }
 
+TEST_F(LeaderCutOff, KnownIssueALockKeepsACutThatOnlyADeadReplicaHeardOf) {
+  const ProcessId witness = follower();
+  const std::string id = take("cam2", 300ms);
+  run(20ms);
+  tap = [this, node = process("out1"), witness](ProcessId from, ProcessId to, std::string_view) {
+    return from != node || to == witness || std::ranges::count(plant.replicas, to) == 0;
+  };
+  run(550ms);
+  EXPECT_EQ(progress(id), Progress::cut);
+  sim.kill(witness, false);
+  submit(leader(), lock("bob", "mon1"));
+  heal();
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
 TEST_F(LeaderCutOff, ACutThatOnlyFollowersHeardOfIsRecorded) { EXPECT_EQ(state(take_unheard(2s)), cut); }
 
 TEST_F(Ending, SteadyLocksElsewhereKeepNoSalvoFromBeingRecorded) {
@@ -212,6 +227,22 @@ TEST_F(SavedSalvo, DoesNotCutThroughALockIfTheOverrideThatItRestatesIsCancelled)
   EXPECT_EQ(submit(later(fire("cam4")))->outcome, Outcome::accepted);
   cancel(override.id);
   run(3s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
+TEST_F(SavedSalvo, KnownIssueSetsADestinationWhoseScheduledOverrideWasCancelled) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(2s);
+  submit(salvo);
+  submit(lock("bob", "mon1"));
+  SalvoRequest through = overriding(by("bob", {route("mon1", "cam4")}));
+  through.frame = frame_in(1s);
+  EXPECT_EQ(submit(through)->outcome, Outcome::accepted);
+  cancel(through.id);
+  submit(lock("bob", "mon1", Verb::unlock));
+  take("cam3");
+  run(3s);
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 

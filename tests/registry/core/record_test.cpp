@@ -25,6 +25,23 @@ class OnRecord : public Life {
     run(time);
     sim.start(process("out1"));
   }
+  // Returns its id, once the node is back.
+  std::string put_back_at_dead_node() {
+    const std::string stray = take("cam2", 500ms);
+    run(20ms);
+    cut_off("out1");
+    cancel(stray);
+    run(1s);
+    tap = {};
+    std::string put_back;
+    for (int look = 0; look < 2000 && !put_back.starts_with("put-back"); ++look) {
+      const auto now = status(leader());
+      put_back = now->contents().records[now->contents().records.end() - 1]->result.id;
+    }
+    restart_after(1s);
+    run(3s);
+    return put_back;
+  }
 };
 
 TEST_F(OnRecord, ACutBehindATakeThatKeepsMissingIsFromWhatPlayed) {
@@ -88,21 +105,13 @@ TEST_F(OnRecord, ALockOfTwoTakesAtANodeThatIsSoonBackCancelsTheOneThatIsReplaced
 }
 
 TEST_F(OnRecord, APutBackThatFallsDueAtADeadNodeSaysSo) {
-  const std::string stray = take("cam2", 500ms);
-  run(20ms);
-  cut_off("out1");
-  cancel(stray);
-  run(1s);
-  tap = {};
-  std::string put_back;
-  for (int look = 0; look < 2000 && !put_back.starts_with("put-back"); ++look) {
-    const auto now = status(leader());
-    put_back = now->contents().records[now->contents().records.end() - 1]->result.id;
-  }
-  restart_after(1s);
-  run(3s);
+  const std::string put_back = put_back_at_dead_node();
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_THAT(lookup(put_back)->routes.at(0).reason, HasSubstr("restarted on the right sources"));
+}
+
+TEST_F(OnRecord, KnownIssueAPutBackThatFallsDueAtADeadNodeHasItsLevels) {
+  EXPECT_THAT(as_run(put_back_at_dead_node()), testing::SizeIs(2));
 }
 
 TEST_F(OnRecord, ANodeIsGivenTheNamesOfOtherNodesDestinationsWithItsAnswer) {
