@@ -426,3 +426,37 @@ The last two still want a source that the ring had. **The third is wider than ne
 | looser, independent: `from` may be `(unknown)` for a cut within one link offset and a frame of a restarted node's first routes | Since 7c55da05 such a node names no source there if an earlier run may have fired a withdrawn take, because its own first media need not have come. In two records it had come a frame before the cut, so **the node could have known, and the line says less than the truth.** It says nothing false: `to` and the frame are still held to the ring, and a wrong name is still accused. The better mend is for the node to note which levels it has played. |
 
 It has had a second reading, and is kept: the window is tied to a restart and to a ring that showed nothing just before, and it allows only `(unknown)`.
+
+## The thirteenth reading
+
+Changes between f81a84a and df7b3521 to tests and checkers that 0.5.0 had, by a model that had written none of it. It read the diffs against 0.5.0's promises, ran nothing, and changed none of them.
+
+### Too wide
+
+| Change | Verdict |
+|---|---|
+| judge: a take may be refused because a process "has not taken up the last change" | The refusal is new, so some leave is required. **Wider than needed:** any `apply` in the run excuses it, at any time and for any node. A registry that refused for good after one change would pass this check. It should ask for a recent change, or a fault on that process. |
+| judge: a saved salvo may pass a lock | Required where it changes nothing. **Wider than needed:** the judge does not ask that. It accuses only a cut under a lock that was surely on from the sending, so a lock that races the firing is not held against a cut long afterwards. Nor is a wrong acceptance accused if the take never fires. Other salvos are judged as before. |
+
+### The promise changed with the test
+
+| Change | Verdict |
+|---|---|
+| judge and linearizer: takes on one frame go by their salvos' instants, if either is scheduled | As exact, since one order is still demanded. 0.5.0 said that the later entry wins. The two differ only where different house frames fall on one frame of a destination. |
+| `SavedSalvo.GoesOnWithoutADestination...`: a later lock leaves a saved take that changes nothing | 0.5.0 said both that a lock cancels every take and that a saved salvo passes one that it would not change. The second now wins. The test also shows that the take does not cut through after an override. |
+| an undo no longer passes over a cancelled salvo | As exact. The older salvo can still be undone by name. |
+
+### As strict, required or stricter
+
+| Change | Verdict |
+|---|---|
+| `OneLateWakeUpIsNoLossOfProtection`: wake-ups are 10 s apart | Looser, and allowed: `both` must mean that either plane would do. The old workload is kept in a new test, which wants `single` from the fourth, and `both` again within 4 s. No spacing between 0.7 and 10 s is tested. |
+| judge: a lock may withdraw part of a saved all-or-nothing salvo | Required, and only if that part may restate what plays. A cancel is not spared. |
+| judge: late cancels, displaced takes, undos of unplayed takes; four new accusations | Stricter. |
+| independent: the excuses for `(unknown)` after a restart, and for a clock that follows its routers, are gone | Stricter. |
+| `FastPictures` stalls the page for 50 ms at each reading | No assertion changed. It varies which frames are seen. |
+| a sheet exports ` =1` with a closing apostrophe too | Required for names with spaces at their ends to come back. It is still no formula, and the round trip is tested. |
+| the as-run test reads 200 lines, not 2 | As exact on both lines, and it now says which one a limit of 1 keeps. |
+| two hints, not one; damage is reported until mended; data in a packet for each field; PTP sizes | They follow the fixes, and are as exact. |
+| a span of two passes stands for one of two clocks; a backup's stray setting is another one; `Box.patches` leaves out GETs | As strict. |
+| the theme `running-order` is not linearized | It is new. Seeds under 500,000,000 keep their themes. |
