@@ -6,6 +6,6 @@ Found by a model that tested the fixes of protection, repair, sheets and the con
 
 **Cause.** Only letters typed at the open dialog moved the focus from its button.
 
-**Fix.** Space does too. A `u` within a second of another letter opens nothing, nor one that a letter follows before the dialog is up.
+**Fix.** Space does too. A `u` straight after another letter opens nothing, nor one that a letter follows before the dialog is up.
 
 **Tests.** `console.Overrides`.

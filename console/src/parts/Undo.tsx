@@ -16,8 +16,12 @@ export function UndoButton(): React.JSX.Element {
   // A "u" with other letters around it is part of a word that has missed its box.
   const letters = useRef({ count: 0, latest: -Infinity, earlier: -Infinity });
   useEffect(() => {
+    const endWord = () => {
+      letters.current.latest = -Infinity;
+    };
     const note = ({ key, target, timeStamp }: KeyboardEvent) => {
-      if (!/^\p{L}$/u.test(key) || isField(target as Element)) return;
+      if (key === "Shift") return;
+      if (!/^\p{L}$/u.test(key) || isField(target as Element)) return endWord();
       letters.current = {
         count: letters.current.count + 1,
         latest: timeStamp,
@@ -25,7 +29,11 @@ export function UndoButton(): React.JSX.Element {
       };
     };
     addEventListener("keydown", note, true);
-    return () => removeEventListener("keydown", note, true);
+    addEventListener("pointerdown", endWord, true);
+    return () => {
+      removeEventListener("keydown", note, true);
+      removeEventListener("pointerdown", endWord, true);
+    };
   }, []);
 
   async function tryOut(): Promise<void> {
