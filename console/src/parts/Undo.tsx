@@ -21,7 +21,10 @@ export function UndoButton(): React.JSX.Element {
     };
     const note = ({ key, target, timeStamp }: KeyboardEvent) => {
       if (key === "Shift") return;
-      if (!/^\p{L}$/u.test(key) || isField(target as Element)) return endWord();
+      if (!/^\p{L}$/u.test(key) || isField(target as Element)) {
+        endWord();
+        return;
+      }
       letters.current = {
         count: letters.current.count + 1,
         latest: timeStamp,
