@@ -438,6 +438,10 @@ Changes between f81a84a and df7b3521 to tests and checkers that 0.5.0 had, by a 
 | judge: a take may be refused because a process "has not taken up the last change" | The refusal is new, so some leave is required. **Wider than needed:** any `apply` in the run excuses it, at any time and for any node. A registry that refused for good after one change would pass this check. It should ask for a recent change, or a fault on that process. |
 | judge: a saved salvo may pass a lock | Required where it changes nothing. **Wider than needed:** the judge does not ask that. It accuses only a cut under a lock that was surely on from the sending, so a lock that races the firing is not held against a cut long afterwards. Nor is a wrong acceptance accused if the take never fires. Other salvos are judged as before. |
 
+Both were then narrowed, by the model that led the fixes. The refusal needs a change in the last few seconds, or a fault since one. A saved salvo passes a
+lock only if it may restate what plays. The test of output that cannot be written now uses a file opened for reading, in place of a full device, with the same
+assertion. These three had no second reading.
+
 ### The promise changed with the test
 
 | Change | Verdict |

@@ -36,6 +36,8 @@ class Crowd {
   std::vector<TrueTime> answered_;
 };
 
+constexpr Nanos kTakingUp = 5s;  // for a change to reach every sound process
+
 class Grounds {
  public:
   Grounds(const Hearing& hearing, const Crowd& crowd, const Refused& refused)
@@ -71,7 +73,7 @@ class Grounds {
         {"link offset", &Grounds::is_too_far},
         {"formats differ", &Grounds::formats_differ},
         {"removed from the plant", &Grounds::plant_changes},
-        {"not taken up the last change", &Grounds::plant_changes},
+        {"not taken up the last change", &Grounds::may_be_behind, true},
         {"earlier route", &Grounds::is_repeated},
         {"names no source", &Grounds::changes_nothing},
         {"changes no essence", &Grounds::changes_nothing},
@@ -125,6 +127,13 @@ class Grounds {
   }
 
   bool plant_changes() const { return !ledger_.editions_asked.empty(); }
+  bool may_be_behind() const {
+    const auto is_recent = [&](TrueTime asked) {
+      return asked <= window_.until && asked >= lately().from - kTakingUp;
+    };
+    return std::ranges::any_of(ledger_.editions_asked, is_recent) ||
+           (plant_changes() && faults_.any(lately()));
+  }
   bool id_is_disputed() const { return salvo_.id_disputed; }
   bool log_went_back() const { return faults_.may_have_lost_log({TrueTime::min(), window_.until}); }
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }

@@ -13,12 +13,32 @@ bool outlived(const Hearing& hearing, const Take& take, TrueTime stopped) {
   return due > stopped + 100ms + 2 * hearing.reach + hearing.faults.clock_error({stopped - 10s, due});
 }
 
+// Whether each of its flows was playing when it was stopped, or another take had been asked to put it there
+// first.
+bool may_restate(const Hearing& hearing, const Take& take, TrueTime stopped) {
+  if (stopped == TrueTime::max()) return true;
+  const Tape& tape = hearing.tapes[*take.destination];
+  const Run* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    const FlowId flow = take.flows[level];
+    const auto sets_it = [&](const Take* other) {
+      return other != &take && other->flows[level] == flow && !other->named.empty() &&
+             !take.precedes(*other) && tape.due(other->named.back()) > stopped - kCalm;
+    };
+    if (flow != kLeftAlone && run != nullptr && tape.route(*run)[level] != flow &&
+        std::ranges::none_of(hearing.ledger.takes_for(*take.destination), sets_it))
+      return false;
+  }
+  return true;
+}
+
 void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
   const Salvo& salvo = *take.salvo;
   const Hold& lock = hearing.ledger.holds.lock(*take.destination);
   if (salvo.overrides) return;
   // A saved one passes a lock that was there before it, and must then change nothing until that is lifted.
-  const bool passes = salvo.saved && lock.may_be_on({salvo.due, salvo.acknowledged});
+  const bool passes = salvo.saved && lock.may_be_on({salvo.due, salvo.acknowledged}) &&
+                      may_restate(hearing, take, salvo.acknowledged);
   if (passes && (!take.fired || take.withdrawn())) return;
   const TrueTime cut = passes ? hearing.tapes[*take.destination].due(*take.fired) : salvo.acknowledged;
   if (lock.surely_on({salvo.due, cut})) {
@@ -44,25 +64,6 @@ TrueTime first_stop(const Hearing& hearing, const Take& take) {
     if (change.on && !change.refused && change.done > take.salvo->due) first = std::min(first, change.sent);
   }
   return first;
-}
-
-// Whether each of its flows was playing when it was stopped, or another take had been asked to put it there
-// first.
-bool may_restate(const Hearing& hearing, const Take& take, TrueTime stopped) {
-  if (stopped == TrueTime::max()) return true;
-  const Tape& tape = hearing.tapes[*take.destination];
-  const Run* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
-  for (std::size_t level = 0; level < take.flows.size(); ++level) {
-    const FlowId flow = take.flows[level];
-    const auto sets_it = [&](const Take* other) {
-      return other != &take && other->flows[level] == flow && !other->named.empty() &&
-             !take.precedes(*other) && tape.due(other->named.back()) > stopped - kCalm;
-    };
-    if (flow != kLeftAlone && run != nullptr && tape.route(*run)[level] != flow &&
-        std::ranges::none_of(hearing.ledger.takes_for(*take.destination), sets_it))
-      return false;
-  }
-  return true;
 }
 
 // What any replica has shown as cut is known to have, unless a fault may have kept that replica from saying

@@ -47,8 +47,8 @@ class Operations(WithPlant):
         self.expect(1, "save", "a/b", "-", stdin="Go\n" + sheet.replace("mon3", "m"), says="row 4: unknown")
         self.expect(0, "save", "a/b", "-", "--description", "the break", stdin=sheet)
         self.assertEqual(self.expect(0, "saved", "a/b").replace('"', "").splitlines(), sheet.splitlines())
-        with open("/dev/full", "w") as full:
-            printing = subprocess.run([FABRIC, "saved", "a/b", "--dir", self.plant.dir], stdout=full)
+        with open(self.plant.dir / "plant.json") as unwritable:
+            printing = subprocess.run([FABRIC, "saved", "a/b", "--dir", self.plant.dir], stdout=unwritable)
         self.assertEqual(printing.returncode, 1)
         self.expect(4, "save", "a/b", "--current", "--revision", "0", says="already saved a salvo as")
         self.expect(0, "save", "before", "--current")
