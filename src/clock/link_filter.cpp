@@ -35,10 +35,6 @@ constexpr double kSlightlyLate = 2;  // in tolerances
 // A change in the round trip below this moves the offset by less than an undetectable step.
 constexpr double kDelayDeadband = 1500;
 
-constexpr Nanos kCourseHorizon = 20s;     // wander makes an older course of no use
-constexpr Nanos kLongestBlindSpell = 1s;  // long enough to be measured afresh
-constexpr double kCreep = 3;              // in tolerances
-
 // A round trip this much longer than the plant file says is a queue, even if no shorter one was ever seen.
 constexpr Nanos kPlainQueue = 4ms;
 
@@ -140,7 +136,6 @@ LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
   if (!ready()) warm_trips_.push_back(round_trip(pair));
   keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
   if (!ready() && (spans_a_step() || began_in_a_queue())) {
-    course_.reset();
     restart();
     return Verdict::discarded;
   }
@@ -212,9 +207,8 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
 
 LinkFilter::Verdict LinkFilter::conclude() {
   const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
-  const bool stepped = opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2);
-  if (stepped || std::max(-least, most) > kCreep * tolerance_) course_.reset();  // a step may hide in it
-  if (stepped) return Verdict::stepped;
+  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
+    return Verdict::stepped;
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
   if (!first_delay_ || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband))
@@ -223,7 +217,6 @@ LinkFilter::Verdict LinkFilter::conclude() {
   // A path that changed alike in both directions is as symmetric as it was.
   if (!home_delay_) home_delay_ = first_delay_;
   first_delay_->value += least + most;
-  if (survey_) survey_->delay.value += least + most;
   if (least > -tolerance_ && most < tolerance_) return Verdict::rerouted;  // it is the noise that changed
   follow_shift(least_excess_.in.transit, least_excess_.out.transit);
   return Verdict::shifted;
@@ -316,7 +309,6 @@ void LinkFilter::close_block(LocalTime now) {
   if (blocks_seen_ >= kFewestToJudge && blocks_seen_ <= warm_blocks_ && strays_ < kMostStrays &&
       fits_no_rate()) {
     ++strays_;
-    course_.reset();
     return restart();
   }
   if (blocks_seen_ == warm_blocks_) {
@@ -324,9 +316,7 @@ void LinkFilter::close_block(LocalTime now) {
     warm_trips_ = std::vector<double>();
     ready_since_ = now;
   }
-  if (!ready()) return;
-  compare_delay();
-  compare_course(now);
+  if (ready()) compare_delay();
 }
 
 // The further the blocks' round trips lie above the best, the less likely it is that the best was undelayed.
@@ -378,14 +368,10 @@ void LinkFilter::measure_rate(double now) {
   rate_at_ = now;
 }
 
-RoundTrip LinkFilter::measured_delay() const {
-  const double ceiling = longest_undelayed();
-  return {ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
-}
-
 // The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
 void LinkFilter::compare_delay() {
-  const RoundTrip delay = measured_delay();
+  const double ceiling = longest_undelayed();
+  const RoundTrip delay{ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
   // Each end's round trip is in the other's nanoseconds.
   if (!first_delay_ && told_) first_delay_ = {told_->value * (1 + rate_), told_->doubt};
   if (!first_delay_ && floor_ - slack_ > longest_round_trip_) {
@@ -398,26 +384,7 @@ void LinkFilter::compare_delay() {
     first_delay_ = std::exchange(home_delay_, std::nullopt);
   const std::optional<double> change = change_from(*first_delay_, delay);
   path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : change.value_or(0);
-  if (survey_)
-    path_change_ = std::min(path_change_, survey_->change + change_from(survey_->delay, delay).value_or(0));
   if (!change && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
-}
-
-// A path that creeps disagrees with nothing. But growth in one direction would have moved the offset by half
-// as much, off the course that the oscillators were known to be on.
-void LinkFilter::compare_course(LocalTime now) {
-  if (abs(now - std::exchange(compared_at_, now)) > kLongestBlindSpell) course_.reset();
-  if (path_change_ > 0 && first_delay_ && course_) {
-    const RoundTrip delay = measured_delay();
-    const Estimate<LocalTime> middle = estimate(now);
-    const double apart = to_double(abs(middle.value - course_->value_at(now)));
-    const double noise = middle.error - hidden_asymmetry() / 2;
-    const double shown = 2 * (apart + noise + course_->error_at(now, wander_)) + kDelayDeadband - asymmetry_;
-    if (shown < path_change_) survey_ = {delay, path_change_ = std::max(shown, 0.0)};
-  }
-  const Estimate<LocalTime> latest = estimate(now);
-  const LocalTime later = now + kCourseHorizon;
-  if (!course_ || latest.error_at(later, wander_) < course_->error_at(later, wander_)) course_ = latest;
 }
 
 // Delays only add, so however doubtful the first figure is, the path was no longer than that.

@@ -136,8 +136,6 @@ class LinkFilter {
   void measure_noise();
   void measure_rate(double now);
   void compare_delay();
-  void compare_course(LocalTime now);
-  RoundTrip measured_delay() const;
 
   double asymmetry_;
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
@@ -148,14 +146,6 @@ class LinkFilter {
   std::optional<RoundTrip> home_delay_;  // what that was before the path first changed alike both ways
   std::optional<RoundTrip> told_;
 
-  // The estimate that will stay good for longest, and the path at which it has shown the least asymmetry.
-  struct Survey {
-    RoundTrip delay;
-    double change = 0;  // as `path_change_`
-  };
-  std::optional<Estimate<LocalTime>> course_;
-  std::optional<Survey> survey_;
-  LocalTime compared_at_;
   bool left_out_ = false;  // the last block
 
   Crossing origin_;

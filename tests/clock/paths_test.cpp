@@ -52,7 +52,8 @@ void creep(Network& network, int times, Nanos pause, Nanos there, Nanos back) {
   EXPECT_EQ(network.run(5s).leaked, 0U);
 }
 
-TEST(Creep, AlikeBothWaysIsProvedByTheOscillatorsCourse) {
+// Its stamps are those of a creep in one direction beside a change of rate.
+TEST(Creep, KnownIssueAlikeBothWaysMutes) {
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     for (const Nanos pause : {100ms, 500ms}) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", every " << pause / 1ms << " ms");
@@ -73,6 +74,22 @@ TEST(Creep, InOneDirectionStaysWithinTheBound) {
       EXPECT_EQ(tally.proven, 0U);
       EXPECT_EQ(tally.out_of_bound, 0U);
     }
+  }
+}
+
+TEST(Creep, ThatHasGoneExcusesNoLaterDelayInOneDirection) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Network network(two_sites("2ms", seed), seed);
+    creep(network, 30, 100ms, 1us, 1us);
+    lengthen(network, -30us, 0us);
+    network.run(1s);
+    lengthen(network, 0us, -30us);
+    network.run(8s);
+    expect_clean(network.run(2s));
+    lengthen(network, 60us, 0us);
+    EXPECT_EQ(network.run(5s).leaked, 0U);
+    EXPECT_EQ(network.run(5s).proven, 0U);
   }
 }
 
