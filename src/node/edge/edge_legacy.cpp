@@ -33,6 +33,7 @@ void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
     if (leg.sender) encode(*leg.sender, *to.mutable_sender());
     to.set_first_timestamp(leg.first_timestamp);
     to.set_failed(epoch_ns(leg.failed));
+    to.set_behind(leg.behind.count());
   }
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
@@ -45,6 +46,7 @@ void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
+  numbering.set_excused(excused_.count());
 }
 
 // By itself it may have settled on another sender, and it has seen none of the earlier steps.
@@ -72,7 +74,12 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputLegacy& legacy)
       leg.heard = now;
     }
   }
-  for (int index = 0; Leg & leg : legs_) leg.failed = PlantTime{Nanos{old.legs(index++).failed()}};
+  for (int index = 0; Leg & leg : legs_) {
+    const pb::InputLegacy::Leg& from = old.legs(index++);
+    leg.failed = PlantTime{Nanos{from.failed()}};
+    leg.behind = Nanos{from.behind()};
+  }
+  excused_ = Nanos{old.excused()};
   bridged_ = old.bridged();
   bridged_at_ = old.bridged_at();
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};

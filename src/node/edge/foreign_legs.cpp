@@ -8,6 +8,7 @@ namespace fabric::edge {
 namespace {
 
 constexpr Nanos kReorderWindow = 250ms;
+constexpr Nanos kLongestStray = 500ms;
 
 }  // namespace
 
@@ -35,9 +36,14 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
   leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }
 
-// The first leg is believed, even if another sender came on the second before it.
-bool ForeignStream::outranks(const Leg& leg) const {
-  return &leg == legs_.data() && !leg.sender && !flow_.locked_within;
+// The first leg is believed, even if another sender came on the second before it, once it has kept sending.
+bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
+  if (&leg != legs_.data() || leg.sender || flow_.locked_within) return false;
+  if (!claimant_ || claimant_->sender != piece.sender ||
+      abs(piece.arrived - claimant_->last) > patience() + frame())
+    claimant_ = {piece.sender, piece.arrived};
+  claimant_->last = piece.arrived;
+  return claimant_->last - claimant_->first > kLongestStray;
 }
 
 // Timestamps so far apart cannot be of one sender, once there has been time for a restart to reach both legs.
@@ -116,7 +122,8 @@ void ForeignStream::close_leg_windows(PlantTime now) {
   }
   for (Leg& leg : legs_) {
     const bool would_slip =
-        leg.behind > bearable && buffer_used() + leg.behind - bearable > flow_.input_buffer / 2;
+        (leg.behind > bearable && buffer_used() + leg.behind - bearable > flow_.input_buffer / 2) ||
+        (leg.behind > frame() / 2 && lateness() + spread_ + leg.behind > flow_.input_buffer);
     if (all && would_slip && !flow_.locked_within) leg.failed = now;
   }
 }

@@ -86,7 +86,8 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece co
     event = follow(leg, *stray);
   } else if (!own || !bridge(leg, *stray)) {
     note_rival(leg, confirming);
-    if (!(may_restart(leg, confirming) || outranks(leg)) || !start(leg, *stray)) return std::nullopt;
+    if (!(may_restart(leg, confirming) || outranks(leg, confirming)) || !start(leg, *stray))
+      return std::nullopt;
     event = Event::started;
   }
   locate(confirming, leg);

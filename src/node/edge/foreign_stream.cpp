@@ -34,6 +34,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   surveys_.assign(binding.size(), Survey(flow.format));
   likeness_ = {};
   rival_.reset();
+  claimant_.reset();
   troubles_ = {};
   last_heard_.reset();
 }
@@ -116,9 +117,10 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }
 
-// A paced picture is of use only once its last packet is in.
+// A paced picture is of use only once its last packet is in. Nothing excuses its missing the buffer.
 Nanos ForeignStream::buffer_used() const {
-  return lateness() + std::max(spread_ - flow_.input_buffer * 2 / 5, 0ns) - excused_;
+  return std::max(lateness() + std::max(spread_ - flow_.input_buffer * 2 / 5, 0ns) - excused_,
+                  lateness() + spread_ - flow_.input_buffer / 2);
 }
 
 void ForeignStream::close_window(PlantTime now) {

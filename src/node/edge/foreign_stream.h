@@ -102,7 +102,7 @@ class ForeignStream final : public Input {
   void forget_content();
   bool start(Leg& leg, Piece piece);
   Event follow(Leg& leg, Piece piece);
-  bool outranks(const Leg& leg) const;
+  bool outranks(const Leg& leg, const Piece& piece);
   void note_rival(const Leg& leg, const Piece& piece);
   std::optional<Identity> impostor() const;
   void close_leg_windows(PlantTime now);
@@ -183,6 +183,7 @@ class ForeignStream final : public Input {
     PlantTime last;
   };
   std::optional<Rival> rival_;
+  std::optional<Rival> claimant_;  // likewise on an idle first leg
 
   std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;

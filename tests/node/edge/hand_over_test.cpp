@@ -63,6 +63,20 @@ TEST(HandOver, KeepsAnotherSenderOnTheSecondLegOffTheAir) {
   expect_play_alike(old, successor, 6500ms);
 }
 
+TEST(HandOver, GoesAheadOnTheSlowerLegAlone) {
+  for (Nanos skew = 40ms; skew <= 90ms; skew += 10ms) {
+    SCOPED_TRACE(skew / 1ms);
+    Studio old;
+    Studio successor;
+    bind_two_legs(old);
+    bind_two_legs(successor);
+    old.both({.until = 2s});
+    send_second(old, {.until = 9s, .delay = skew});
+    EXPECT_TRUE(rehearse(old, successor, 4s));
+    expect_play_alike(old, successor, 8s);
+  }
+}
+
 TEST(HandOver, KeepsTheDoubtOfALegThatHasLostPackets) {
   Studio old;
   Studio successor;

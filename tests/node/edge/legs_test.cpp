@@ -141,6 +141,31 @@ TEST(Legs, TheSecondNeverPlaysAnotherSenderWhicheverCameFirst) {
   }
 }
 
+TEST(Legs, AStrayOnAnIdleFirstLegCostsNothing) {
+  for (const Nanos lasts : {5ms, 200ms, 400ms}) {
+    SCOPED_TRACE(lasts / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    send_second(studio, {});
+    for (const Nanos from : {2s, 3s})
+      studio.both({.from = from, .until = from + lasts, .offset = 0x4000'0000, .ssrc = 9});
+    studio.play(1s);
+    EXPECT_EQ(marked(studio.play(5s)), 0);
+  }
+}
+
+TEST(Legs, TheSlowerPlaysInTheEndAtAnySkew) {
+  for (Nanos skew = 60ms; skew <= 130ms; skew += 5ms) {
+    SCOPED_TRACE(skew / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 3s});
+    send_second(studio, {.until = 9s, .delay = skew});
+    studio.play(6s);
+    EXPECT_EQ(marked(studio.play(8s)), 0);
+  }
+}
+
 TEST(Legs, BothComeThroughAStep) {
   Studio studio;
   bind_two_legs(studio);
