@@ -13,4 +13,4 @@ And one direction crept 80 us in 10 s while the far oscillator ran 4 ppm slow: 4
 
 **Guessed wrongly.** That the wander limit could carry this proof. With links up, a faster change of rate is promised to be followed.
 
-**Tests.** `Creep.ThatHasGoneExcusesNoLaterDelayInOneDirection`.
+**Tests.** `Creep.ThatHasGoneExcusesNoLaterDelayInOneDirection`, `Creep.InOneDirectionIsNotHiddenByAChangeOfRate`.

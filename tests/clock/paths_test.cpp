@@ -93,6 +93,23 @@ TEST(Creep, ThatHasGoneExcusesNoLaterDelayInOneDirection) {
   }
 }
 
+// One of the two changes of rate keeps the measured offset on its course.
+TEST(Creep, InOneDirectionIsNotHiddenByAChangeOfRate) {
+  for (const double ppm : {-4.0, 4.0}) {
+    SCOPED_TRACE(ppm);
+    Network network(two_sites("2ms", 0));
+    network.allowance = 16ms;
+    settle(network, 5s);
+    network["away"].oscillator.change_rate(network.now(), ppm);
+    for (int time = 0; time < 400; ++time) {
+      lengthen(network, 200ns, 0us);
+      EXPECT_EQ(network.run(25ms).leaked, 0U);
+    }
+    network["away"].oscillator.change_rate(network.now(), -ppm);
+    EXPECT_EQ(network.run(10s).leaked, 0U);
+  }
+}
+
 // Over two minutes, an oscillator within its stated wander could hide all of it being in one direction.
 TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
   Network network(two_sites("2ms", 0));
