@@ -14,4 +14,6 @@ the same levels one by one are different contents.
 **What a second model found.** It tested that fix, and had written none of it. A save that stated its default got 409, and one whose destination had
 since been removed got 400, because its names were read before its id. A save, drain or undrain with an unknown name now looks its id up first.
 
+An empty `description` and an empty list in `override` also got 409, and now count as defaults.
+
 **Tests.** `editions.Lagging.AResend*` and `editions.Lagging.AnotherUnknownSourceIsAnotherSalvo`.

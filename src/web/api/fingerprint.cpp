@@ -44,6 +44,11 @@ void append_value(std::string& out, const json::value& value) {
   }
 }
 
+bool states_default(std::string_view key, const json::value& value) {
+  return value.is_null() || value == false || (key == "description" && value == "") ||
+         (key == "override" && value == json::array());
+}
+
 }  // namespace
 
 std::uint64_t fingerprint_of(const json::object& body, const SalvoRequest& request, std::string_view name) {
@@ -56,8 +61,7 @@ std::uint64_t fingerprint_of(const json::object& body, const SalvoRequest& reque
   append_text(text, name);
   for (const Member* member : in_order(body)) {
     const std::string_view key = member->key();
-    if (member->value().is_null() || member->value() == false || key == "frame" ||
-        (verb != Verb::fire && key == "require"))
+    if (states_default(key, member->value()) || key == "frame" || (verb != Verb::fire && key == "require"))
       continue;
     append_text(text, key);
     append_value(text, member->value());

@@ -109,6 +109,18 @@ TEST_F(Lagging, AResendOfASaveIsKnownWithItsDefaultStatedOrItsDestinationRemoved
   EXPECT_THAT(verdict(put()), testing::HasSubstr("unknown destination"));
 }
 
+TEST_F(Lagging, AResendIsKnownWithAnEmptyDescriptionOrListOfOverrides) {
+  const auto is_resent_with = [&](const char* method, const char* target, const char* key,
+                                  json::value empty) {
+    json::object body{{"id", key}, {"routes", json::parse(R"([{"destination": "mon1", "source": "cam2"}])")}};
+    EXPECT_EQ(verdict(await(send(follower(), method, target, body))), "\"accepted\"");
+    body[key] = std::move(empty);
+    return await(send(follower(), method, target, body)).as_object().contains("resent");
+  };
+  EXPECT_TRUE(is_resent_with("PUT", "/api/v1/saved/wall", "description", ""));
+  EXPECT_TRUE(is_resent_with("POST", kSalvos, "override", json::array()));
+}
+
 TEST_F(Lagging, TheHistoryDoesNotMissAnEntryThatIsStillBeingWritten) {
   sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 900ms});
   take(follower(), "mon1", "cam2");
