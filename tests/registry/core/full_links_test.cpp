@@ -179,6 +179,37 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
   }
 }
 
+// The narrow way is longer than the best, and shorter than the last.
+TEST(FullLinks, KnownIssueRoutesFitWhicheverDeadRouterComesBackFirst) {
+  constexpr std::string_view kThreeWays = R"(
+    house_rate = 25
+    formats.picture = { width = 64, height = 40 }
+    defaults.source = { video = "picture" }
+    defaults.destination = { video = "picture", link_offset = "200ms" }
+    registry = [{ name = "reg{1..3}" }]
+    router = [{ name = "{best,narrow1,narrow2,last1,last2,last3}" }]
+    node = [{ name = "{in,out}" }]
+    link = [{ a = "in", b = "{best,narrow1,last1}", plane = "red" },
+            { a = "out", b = "{best,narrow2,last3}", plane = "red" },
+            { a = "narrow1", b = "narrow2", plane = "red", capacity = "2.8Mbit/s" },
+            { a = "last2", b = "{last1,last3,reg1,reg2,reg3}", plane = "red" }]
+    source = [{ name = "cam{1..4}", node = "in" }]
+    destination = [{ name = "mon{1..4}", node = "out" }]
+  )";
+  Rig rig("", kThreeWays);
+  rig.start(4s);
+  for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
+  rig.run(3s);
+  for (const std::string number : {"1", "2", "3", "4"})
+    rig.submit({.id = number, .routes = {rig.route("mon" + number, "cam" + number)}});
+  rig.sim.start(rig.process("narrow1"));
+  rig.run(10s);
+  const std::uint64_t before = rig.counter(rig.process("narrow2"), "packets_received");
+  rig.run(1s);
+  // A picture is 100 packets a second, and there is room for two and a half.
+  EXPECT_LE(rig.counter(rig.process("narrow2"), "packets_received") - before, 250);
+}
+
 // The second salvo's live media leaves the first's backfill almost nothing.
 TEST(FullLinks, KnownIssueASalvoCutsWholeThoughTheNextFillsItsLink) {
   Narrow rig("14.2Mbit/s");

@@ -4,7 +4,34 @@
 namespace fabric::test {
 namespace {
 
-using LateRequests = Operations;
+class LateRequests : public Operations {
+ protected:
+  // Returns the id of a take that is still on its way when the process that passed it on is killed.
+  std::string pass_on_and_die(ProcessId dying, Nanos delay) {
+    tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+      pb::Control message;
+      if (from != dying || !message.ParseFromString(std::string(bytes)) || !message.has_request())
+        return true;
+      sim.at(sim.now() + delay, [=, this, late = std::string(bytes)] { deliver(from, to, late); });
+      return false;
+    };
+    const SalvoRequest request = by("ada", {route("mon1", "cam2")});
+    on(dying, [=, this](LocalTime now) {
+      const auto ignore = [](const Answer&) {};
+      plant.processes[dying].role == Role::node ? agent(dying).submit(now, request, ignore)
+                                                : registry(dying).submit(now, request, ignore);
+    });
+    run(20ms);
+    sim.kill(dying, false);
+    run(20ms);
+    return request.id;
+  }
+
+  Outcome look_up(ProcessId via, const std::string& id) {
+    return ask<SalvoResult>(via, [=, this](LocalTime now, auto done) { registry(via).lookup(now, id, done); })
+        ->outcome;
+  }
+};
 
 // The replicas learn the time from the router.
 TEST_F(LateRequests, NotAfterWaitingForAReplicaToLearnTheTime) {
@@ -20,25 +47,26 @@ TEST_F(LateRequests, NotAfterWaitingForAReplicaToLearnTheTime) {
 }
 
 TEST_F(LateRequests, NoLookUpMissesWhatAFollowerForwardedBeforeItDied) {
-  const ProcessId dying = follower();
   const ProcessId survivor = leader();
-  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
-    pb::Control message;
-    if (!message.ParseFromString(std::string(bytes)) || !message.has_request()) return true;
-    sim.at(sim.now() + 500ms, [=, this, late = std::string(bytes)] { deliver(from, to, late); });
-    return false;
-  };
-  const SalvoRequest request = by("ada", {route("mon1", "cam2")});
-  on(dying, [=, this](LocalTime now) { registry(dying).submit(now, request, [](const Answer&) {}); });
-  run(20ms);
-  sim.kill(dying, false);
-  run(20ms);
-  const auto look_up = [&](const std::string& id) {
-    return ask<SalvoResult>(
-        survivor, [=, this](LocalTime now, auto done) { registry(survivor).lookup(now, id, done); });
-  };
-  EXPECT_EQ(look_up(request.id)->outcome, Outcome::accepted);
-  EXPECT_EQ(look_up("never sent")->outcome, Outcome::not_found);
+  const std::string id = pass_on_and_die(follower(), 500ms);
+  EXPECT_EQ(look_up(survivor, id), Outcome::accepted);
+  EXPECT_EQ(look_up(survivor, "never sent"), Outcome::not_found);
+}
+
+TEST_F(LateRequests, KnownIssueNoLookUpMissesWhatANodePassedOnBeforeItDied) {
+  const std::string id = pass_on_and_die(process("out2"), 500ms);
+  const Outcome found = look_up(leader(), id);
+  run(3s);
+  EXPECT_FALSE(found == Outcome::not_found && playing("mon1") == "cam2 cam2");
+}
+
+TEST_F(LateRequests, KnownIssueNoLookUpMissesWhatAReplicaForwardedBeforeItRestarted) {
+  const ProcessId restarted = follower();
+  const std::string id = pass_on_and_die(restarted, 2s);
+  sim.start(restarted);
+  const Outcome found = look_up(restarted, id);
+  run(3s);
+  EXPECT_FALSE(found == Outcome::not_found && playing("mon1") == "cam2 cam2");
 }
 
 TEST_F(LateRequests, TheTimeThatItWaitedAtItsHostCounts) {

@@ -54,6 +54,7 @@ class Rig {
 
   ProcessId process(const std::string& name) const { return plant.process_ids.at(name); }
   Registry& registry(ProcessId id) { return static_cast<ReplicaRole*>(running_[id].role)->registry(); }
+  registry::Annex& annex(ProcessId id) { return static_cast<ReplicaRole*>(running_[id].role)->registrar(); }
   Agent& agent(ProcessId id) { return static_cast<NodeRole*>(running_[id].role)->agent(); }
   ProcessId leader() { return plant.replicas[registry(plant.replicas.back()).log().leader().value_or(0)]; }
   ProcessId follower() { return plant.replicas[leader() == plant.replicas[0] ? 1 : 0]; }

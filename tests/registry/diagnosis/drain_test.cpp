@@ -36,6 +36,26 @@ class Draining : public TwoPlanes {
     run(1s);
   }
 
+  void register_speaker() {
+    nmos::stored::Batch batch;
+    batch.set_number(1);
+    for (const auto& [kind, id, parent] : {std::tuple(nmos::Kind::node, "node", ""),
+                                           {nmos::Kind::device, "box", "node"},
+                                           {nmos::Kind::receiver, "speaker", "box"}}) {
+      nmos::stored::Resource& resource = *batch.add_changes()->mutable_put();
+      resource.set_kind(static_cast<std::uint32_t>(kind));
+      resource.set_id(id);
+      resource.set_parent(parent);
+      resource.set_essence("audio");
+      resource.set_rtp(true);
+      resource.add_hrefs("http://127.0.0.1/");
+    }
+    nmos::stored::Gossip gossip;
+    gossip.set_batch(batch.SerializeAsString());
+    on(leader(), [=, this](LocalTime) { annex(leader()).on_message(gossip.SerializeAsString()); });
+    run(100ms);
+  }
+
   bool forwards(const std::string& router) {
     const std::uint64_t before = counter(process(router), "packets_received");
     run(200ms);
@@ -120,6 +140,28 @@ TEST_F(Draining, RefusesTheReplicaThatHoldsTheOthersTogether) {
   run(3s);
   EXPECT_EQ(objection(plant.processes[middle].name, middle), "the registry would lose its quorum");
   EXPECT_EQ(objection(plant.processes[others[0]].name, middle), "");
+}
+
+TEST_F(Draining, KnownIssueRefusesTheReplicaThatHasJustComeToHoldTheOthersTogether) {
+  const ProcessId middle = leader();
+  std::vector<ProcessId> others = plant.replicas;
+  std::erase(others, middle);
+  inject({.kind = FaultKind::partition, .targets = {others[0]}, .peers = {others[1]}, .control_only = true});
+  run(100ms);
+  submit(judged(plant.processes[middle].name));
+  run(1s);
+  EXPECT_NE(status(middle)->process(middle).drain, Drain::drained);
+}
+
+TEST_F(Draining, KnownIssueSeesAThirdPartysTakeThatCameAfterItWasJudged) {
+  register_speaker();
+  submit({.id = "free", .routes = {route("mixed", "cam1")}});
+  run(1s);
+  const SalvoRequest early = judged("desk");
+  const RouteRequest cue{.refusal = "unknown", .name = "speaker", .asked = R"({"source": "split"})"};
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(1h), .routes = {cue}})->outcome, Outcome::accepted);
+  ASSERT_THAT(objection("desk", follower()), HasSubstr("would lose a scheduled take"));
+  EXPECT_THAT(submit(early)->reason, HasSubstr("would lose a scheduled take"));
 }
 
 TEST_F(Draining, RefusesTheOnlyReplicaThatANodeInUseHears) {

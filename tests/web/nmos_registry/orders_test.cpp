@@ -48,6 +48,20 @@ class Orders : public testing::Test {
     commit(change, epoch_ns(now));
   }
 
+  // "PGM" leaves, and "pgm" stays.
+  void leave_one_of_two_labels() {
+    for (const char* label : {"PGM", "pgm"}) {
+      stored::Change change;
+      *change.mutable_put() = *ledger.find("speaker");
+      change.mutable_put()->set_id(std::string("id of ") + label);
+      change.mutable_put()->set_label(label);
+      commit(change);
+    }
+    stored::Change change;
+    *change.mutable_remove() = *ledger.named(Kind::receiver, "PGM");
+    commit(change);
+  }
+
   registry::Relay check() const {
     const RouteRequest route{.name = "speaker", .asked = R"({"source": null})"};
     return check_order(ledger, names, route, false, now).value_or(registry::Relay{});
@@ -167,20 +181,29 @@ TEST_F(Orders, WaitAgainIfTheirReceiverLeavesBeforeTheCut) {
   EXPECT_EQ(ledger.find("speaker")->routing().delivered().source(), "mic");
 }
 
-TEST_F(Orders, DoNotGoToALabelInAnotherCaseOnceTheExactOneHasLeft) {
-  for (const char* label : {"PGM", "pgm"}) {
+TEST_F(Orders, KnownIssueWaitAgainOrRaiseAnAlarmIfTheirDeviceRestartsWithoutLeaving) {
+  hand_over(order_in(1s), "sting");
+  for (const char* id : {"node", "box", "speaker"}) {
     stored::Change change;
-    *change.mutable_put() = *ledger.find("speaker");
-    change.mutable_put()->set_id(std::string("id of ") + label);
-    change.mutable_put()->set_label(label);
-    commit(change);
+    *change.mutable_put() = *ledger.find(id);
+    change.mutable_put()->set_version(epoch_ns(now));
+    change.mutable_put()->set_json(R"({"subscription": {"sender_id": null, "active": false}})");
+    commit(change, epoch_ns(now));
   }
-  stored::Change change;
-  *change.mutable_remove() = *ledger.named(Kind::receiver, "PGM");
-  commit(change);
+  EXPECT_TRUE(waiting() == 1 || !row_in(1min).alarm.empty());
+}
+
+TEST_F(Orders, DoNotGoToALabelInAnotherCaseOnceTheExactOneHasLeft) {
+  leave_one_of_two_labels();
   pass_through_a_snapshot();
   EXPECT_EQ(ledger.named(Kind::receiver, "PGM"), nullptr);
   EXPECT_EQ(ledger.named(Kind::receiver, "Pgm"), ledger.find("id of pgm"));
+}
+
+TEST_F(Orders, KnownIssueAreNotShownForALabelInAnotherCaseOnceTheExactOneHasLeft) {
+  leave_one_of_two_labels();
+  const auto rows = list_receivers(names, ledger.freeze().records, ledger.departed(), now);
+  EXPECT_EQ(find_third_party(rows, "PGM"), nullptr);
 }
 
 TEST_F(Orders, LeaveAnAlarmThatOutlastsTheRegistrationUntilItIsAcknowledged) {
