@@ -25,6 +25,7 @@ std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
 void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
   if (const std::optional<Identity> sender = impostor()) encode(*sender, *out.mutable_impostor());
   if (!active(now)) return;
+  out.set_unlike_legs(likeness_.differ());
   out.set_timestamp(first_timestamp_ + static_cast<std::uint32_t>(last_ticks_));
   out.set_place(place_of(last_ticks_));
   pb::InputLegacy::Numbering& numbering = *out.mutable_numbering();
@@ -98,6 +99,7 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputLegacy& old) {
   }
   if (!old.has_place()) return true;
   take_numbering(now, old);
+  if (old.unlike_legs()) likeness_.take_as_differing();
   if (!active(now)) return false;
   const std::int64_t ticks = unwrap(old.timestamp() - first_timestamp_, RtpTicks{last_ticks_}).value;
   const std::int64_t by = old.place() - place_of(ticks);

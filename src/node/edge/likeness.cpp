@@ -41,12 +41,20 @@ void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const For
     other.bytes.clear();
   }
 
+  // What the other leg has passed, as when the two are read in turns, would wait in vain.
+  reached_[leg] = {picture, first + std::ssize(payload)};
+  if (reached_[leg] <= reached_[1 - leg]) return;
   Kept& own = kept_[leg];
   if (abs(now - own.at) < (own.bytes.empty() ? kBetweenLooks : patience)) return;
   own.at = now;
   own.picture = picture;
   own.first = first;
   own.bytes.assign(payload.begin(), payload.end());
+}
+
+void Likeness::take_as_differing() {
+  doubt_ = std::max(doubt_, kSureToDiffer);
+  differ_ = true;
 }
 
 // Silence is alike from any two senders, and so clears nothing.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/io/format.h"
@@ -19,6 +21,7 @@ class Likeness {
                Bytes payload);
 
   bool differ() const { return differ_; }
+  void take_as_differing();  // on the word of another process
 
  private:
   struct Kept {
@@ -31,6 +34,7 @@ class Likeness {
   void weigh(Bytes one, Bytes other);
 
   std::array<Kept, 2> kept_;
+  std::array<std::optional<std::pair<std::int64_t, std::int64_t>>, 2> reached_;  // picture and byte
   int doubt_ = 0;
   bool differ_ = false;
 };

@@ -89,6 +89,18 @@ TEST(HandOver, KeepsTheDoubtOfALegThatHasLostPackets) {
   EXPECT_EQ(successor.trouble(1), (InputTrouble{InputFault::weak_leg, 2}));
 }
 
+TEST(HandOver, KeepsALegShutOutThatItCannotCompare) {
+  Studio old;
+  Studio successor;
+  bind_two_legs(old);
+  bind_two_legs(successor);
+  old.video({.until = 7s});
+  old.audio({.until = 2s});
+  old.audio({.from = 500ms, .until = 7s, .clock = 10ms, .ssrc = 9, .socket = Studio::kAudio + kSecond});
+  rehearse(old, successor, 2200ms);
+  for (const Played& frame : successor.play(6s)) EXPECT_FALSE(frame.sound);
+}
+
 TEST(HandOver, CutsSoundIntoTheSamePacketsWhicheverFrameItBeganWith) {
   constexpr Rate kRate{60'000, 1001};
   constexpr FrameNumber kFirst{107'892'107'893};
