@@ -9,7 +9,7 @@ of it, gave 147 scripts that each showed a bug. [bugs/](bugs) has a page for eac
 |---|---|
 | New testers on 0.5.0, in the parts that nobody had tried | 27 bugs, most in hand-over, two-leg inputs and the operator's tools |
 | New testers on the half-fixed code | 26 bugs: 8 in the core, 11 in clients and connectors, 7 in the operator's tools |
-| Testers who read a group of fixes and tried to break it | 22 bugs, of which 12 were made by the fixes |
+| Testers who read a group of fixes and tried to break it | 25 bugs, of which 14 were made by the fixes |
 | New themes in the seeded search | Each fails on 0.5.0, from 3 of 40 seeds (`slow-commit`) to all (`lagging`). They are drawn from seed 500,000,000 on, so that older seeds keep their scenarios. |
 
 Every tester found something, most within 15 minutes. So more remain.
@@ -18,6 +18,7 @@ Every tester found something, most within 15 minutes. So more remain.
 
 - **Fixes that removed a mute or a split made worse bugs.** Following a slow creep of delay played misaligned frames as `proven`. Holding a salvo back
   until its link had room let an earlier take cut over a later one. The tests and the search passed both. Only a tester who read the change found them.
+- **The check of upgrades found a regression that nothing else had,** only because its plant has an audio delay that is no whole number of packets.
 - **A first fix often covered the script and not the kind.** Stray quotation marks in sheets took three, and `--in` went from late to early.
 - **A truer status shows other bugs.** Once `protection` was judged frame by frame, the search found a plane whose word of the clocks is held back by noise.
 - **Drills at a margin fail by chance.** `starved-node` failed twice after changes that only moved its timing, and each time there was a real bug behind it.

@@ -262,13 +262,13 @@ bool Capture::write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out
   const Packing& packing = sender.cadence.packing();
   const Format& format = packing.format();
   const SampleNumber first{unit * format.samples_per_packet};
+  bool whole = true;  // the later pieces are asked for anyway, since a delay line fills from them
   for (std::int64_t done = 0; done < format.samples_per_packet; done += kPiece) {
     const std::size_t count = std::min(kPiece, format.samples_per_packet - done);
-    if (!sender.input->samples(first + done, shutter_.sample(first + done),
-                               {out + done * format.instant_bytes(), count * format.instant_bytes()}))
-      return false;
+    whole &= sender.input->samples(first + done, shutter_.sample(first + done),
+                                   {out + done * format.instant_bytes(), count * format.instant_bytes()});
   }
-  return true;
+  return whole;
 }
 
 std::size_t Capture::index_of(FlowId flow) const {

@@ -120,6 +120,24 @@ TEST_F(NodeSettings, ASourceThatIsAddedAgainHasNoneOfItsOldSettings) {
   EXPECT_EQ(held("in", setting_key::delay("cam1")), "480");
 }
 
+TEST(AudioDelay, OfPartOfAPacketPlaysAgainAfterARestart) {
+  Rig rig(R"(
+    formats.long = { channels = 1, encoding = "L16", packet_time = "4ms" }
+    source = [{ name = "cam", audio = "long" }]
+    destination = [{ name = "mon", node = "out1", audio = "long", route = "cam" }])");
+  rig.start();
+  for (const char* samples : {"480", "100", "1000"}) {
+    rig.submit({.id = samples, .settings = {{"in", setting_key::delay("cam"), samples}}});
+    rig.run(1s);
+    rig.sim.kill(rig.process("in"), false);
+    rig.sim.start(rig.process("in"));
+    rig.run(3s);
+    const std::uint64_t marked = rig.counter(rig.process("out1"), "frames_marked");
+    rig.run(1s);
+    EXPECT_EQ(rig.counter(rig.process("out1"), "frames_marked"), marked) << samples;
+  }
+}
+
 TEST_F(NodeSettings, AnAudioDelayFollowsItsSourceToAnotherNode) {
   const std::string delay = setting_key::delay("guest");
   set("out2", delay, "480");
