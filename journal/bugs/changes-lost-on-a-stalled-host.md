@@ -18,4 +18,4 @@ answers, given late. That is not shown, so the judge is unchanged.
 
 One thing can make such a wait longer: the leader reschedules 32 salvos at a time, in the order of their keys and not of their age.
 
-**No test shows it,** since nothing that was tried makes it happen.
+**No test shows it** under stalls. [One fresh seed](three-fresh-seeds.md) gives the first of the two reports under slow disks, and is the place to start.
