@@ -12,7 +12,7 @@ of it, gave 147 scripts that each showed a bug. [bugs/](bugs) has a page for eac
 | Testers who read a group of fixes and tried to break it | 25 bugs, of which 14 were made by the fixes |
 | New themes in the seeded search | Each fails on 0.5.0, from 3 of 40 seeds (`slow-commit`) to all (`lagging`). They are drawn from seed 500,000,000 on, so that older seeds keep their scenarios. |
 
-Just before the last few fixes, 146 of the 147 scripts held. On the final code [3 of 20,000 fresh seeds](bugs/three-fresh-seeds.md) fail. Folders and backups of 0.3.0 and 0.5.0 open whole.
+On the final code 145 of the 147 scripts hold, and [3 of 20,000 fresh seeds](bugs/three-fresh-seeds.md) fail. Folders and backups of 0.3.0 and 0.5.0 open whole.
 
 Every tester found something, most within 15 minutes. So more remain.
 
