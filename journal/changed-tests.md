@@ -440,7 +440,7 @@ Changes between f81a84a and df7b3521 to tests and checkers that 0.5.0 had, by a 
 
 Both were then narrowed, by the model that led the fixes. The refusal needs a change in the last few seconds, or a fault since one. A saved salvo passes a
 lock only if it may restate what plays. The test of output that cannot be written now uses a file opened for reading, in place of a full device, with the same
-assertion. These three had no second reading.
+assertion. The next reading covers these three.
 
 ### The promise changed with the test
 
@@ -464,3 +464,17 @@ assertion. These three had no second reading.
 | two hints, not one; damage is reported until mended; data in a packet for each field; PTP sizes | They follow the fixes, and are as exact. |
 | a span of two passes stands for one of two clocks; a backup's stray setting is another one; `Box.patches` leaves out GETs | As strict. |
 | the theme `running-order` is not linearized | It is new. Seeds under 500,000,000 keep their themes. |
+
+## The fourteenth reading
+
+Changes to existing tests and checkers since df7b3521, by a model that had written none of it. It read the diffs against 0.5.0's promises, ran nothing, and changed none of them.
+
+| Change | Verdict |
+|---|---|
+| judge: "has not taken up the last change" needs a recent change, or a recent fault | Stricter on the whole: a sound plant can no longer refuse for good. **Still wider than needed:** the fault may be of any kind and on any process, and the change may come after the fault, or even after the refusal. Also new: on a stalled or unwatched host the refusal counts as unproven, though the run has no change at all. It should ask for a change before the refusal in both cases. |
+| judge: a saved salvo passes a lock only if it may restate what plays | Stricter. Any other is judged like an ordinary salvo. `may_restate` was moved, and not changed. |
+| output that cannot be written goes to a file opened for reading | As strict. The write still fails, with another error, and the exit status must still be 1. |
+| `Creep.KnownIssueAlikeBothWaysMutes` is now an expected failure | Looser, and required: its fix played misaligned audio as `proven`, and two new tests guard against that. 0.5.0 said that a change alike both ways costs nothing, so that promise is now narrower, and the documents say so. An expected failure would also hide a leak. A passing test checks the same creep for leaks at 100 ms a step, but not at 500. |
+| the set-up of a late request, a put-back at a dead node, and two labels is now in shared functions | As strict, with the same assertions. The late request's test now delays only what the dying process sends, which is the request that it is about. |
+
+The rest are additions.
