@@ -24,16 +24,32 @@ Take decode(const pb::Take& take) {
           .awaited = take.awaited() & kAllLevels};
 }
 
+using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
+
+void encode_levels(const std::vector<LevelChange>& levels, Numbers& numbers) {
+  for (const auto& [level, from, to, aired] : levels) {
+    for (const std::uint32_t number : {level, encode_flow(from), encode_flow(to), aired ? 1U : 0U})
+      numbers.Add(number);
+  }
+}
+
+std::vector<LevelChange> decode_levels(const Numbers& numbers) {
+  std::vector<LevelChange> levels;
+  levels.reserve(numbers.size() / 4);
+  for (int i = 0; i + 3 < numbers.size(); i += 4)
+    levels.push_back(
+        {numbers[i], decode_flow(numbers[i + 1]), decode_flow(numbers[i + 2]), numbers[i + 3] != 0});
+  return levels;
+}
+
 void encode(const RouteResult& route, pb::Note& note) {
   note.set_state(static_cast<std::uint32_t>(route.state));
   if (!route.name.empty()) note.set_name(route.name);
   if (!route.reason.empty()) note.set_reason(route.reason);
   note.set_renamed(route.renamed);
   note.set_locked(route.locked);
-  for (const auto& [level, from, to, aired] : route.levels) {
-    for (const std::uint32_t number : {level, encode_flow(from), encode_flow(to), aired ? 1U : 0U})
-      note.add_levels(number);
-  }
+  encode_levels(route.levels, *note.mutable_levels());
+  encode_levels(route.cancelled, *note.mutable_cancelled());
   if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
   note.set_aired_at(epoch_ns(route.aired_at));
 }
@@ -44,11 +60,8 @@ void decode(const pb::Note& note, RouteResult& route) {
   route.reason = note.reason();
   route.renamed = note.renamed();
   route.locked = note.locked();
-  const auto& numbers = note.levels();
-  route.levels.reserve(numbers.size() / 4);
-  for (int i = 0; i + 3 < numbers.size(); i += 4)
-    route.levels.push_back(
-        {numbers[i], decode_flow(numbers[i + 1]), decode_flow(numbers[i + 2]), numbers[i + 3] != 0});
+  route.levels = decode_levels(note.levels());
+  route.cancelled = decode_levels(note.cancelled());
   if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
   route.aired_at = decode_time(note.aired_at());
 }
@@ -167,7 +180,7 @@ void encode(const SalvoResult& result, pb::Result& out) {
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
     if (route.state != TakeState::accepted || route.renamed || !route.reason.empty() || !route.name.empty() ||
-        (result.dry_run && !route.levels.empty())) {
+        !route.cancelled.empty() || (result.dry_run && !route.levels.empty())) {
       pb::Note& note = *out.add_notes();
       note.set_route(out.destinations_size());
       encode(route, note);

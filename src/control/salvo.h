@@ -124,7 +124,8 @@ struct RouteResult {
 
   // The record has these once the take has left its timeline. Until then they are read from that.
   std::vector<LevelChange> levels;
-  FrameNumber aired_from;  // if any level aired
+  std::vector<LevelChange> cancelled;  // levels that were taken out of it, which it has from then on
+  FrameNumber aired_from;              // if any level aired
   PlantTime aired_at;  // when that frame was due, if its destination's rate or link offset has changed since
 };
 

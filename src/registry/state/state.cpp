@@ -21,7 +21,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kSalvo:
       return apply_salvo(entry.salvo());
     case pb::Entry::kCancel:
-      return takes().cancel(entry.cancel());
+      return takes().cancel(entry.cancel(), rules_);
     case pb::Entry::kAmend:
       return takes().amend(entry.amend());
     case pb::Entry::kSettle:

@@ -19,7 +19,9 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a take that cuts after another has failed clears that failure;
 // - a scheduled saved salvo keeps its take to a locked destination, for as long as that would change nothing;
 // - a put-back that never played says why.
-inline constexpr std::uint32_t kRules = 1;
+// From 2:
+// - a level that is cancelled out of a take stays on record.
+inline constexpr std::uint32_t kRules = 2;
 
 // The processes that are out of service for maintenance.
 struct Drains {

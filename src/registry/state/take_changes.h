@@ -23,7 +23,7 @@ class TakeChanges {
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
 
   // In take_stops.cpp.
-  Changed cancel(const pb::CancelEntry& entry);
+  Changed cancel(const pb::CancelEntry& entry, std::uint32_t rules);
   void follow_takes(std::span<const DestinationId> locked);  // that have just been added to these
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
                    std::uint32_t rules);
@@ -40,7 +40,8 @@ class TakeChanges {
   Changed commit();
 
   Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
-  void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
+  void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause,
+                   std::uint32_t rules);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
   void set_closing(const Record& record, RouteResult& route, bool closing);

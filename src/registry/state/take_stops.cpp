@@ -67,12 +67,12 @@ class Following {
 
 }  // namespace
 
-Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
+Changed TakeChanges::cancel(const pb::CancelEntry& entry, std::uint32_t rules) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
   if (!entry.settings().empty()) {
-    if (!entry.near()) cancel_part(entry, *record, cause);
+    if (!entry.near()) cancel_part(entry, *record, cause, rules);
     return commit();
   }
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
@@ -81,7 +81,8 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   return commit();
 }
 
-void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause) {
+void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause,
+                              std::uint32_t rules) {
   for (const pb::CancelEntry::Level& named : entry.levels()) {
     RouteResult* route = drafts_.take(record.key, named.destination());
     const Take* take =
@@ -92,7 +93,10 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     if (keeps_all(rest)) {
       withdraw(record, *route, cause);
     } else {
-      change_take(*route, record.entry, [&](Timeline&, auto changed) {
+      change_take(*route, record.entry, [&](Timeline& timeline, auto changed) {
+        for (const LevelChange& change : foresee(timeline, *changed)) {
+          if (rules >= 2 && change.level == named.level()) route->cancelled.push_back(change);
+        }
         changed->flows = rest;
         changed->named_by = revision_;
       });

@@ -156,8 +156,8 @@ bool Translation::alters_levels(const RouteResult& route) const {
     const auto next = flows_.find(flow);
     return next == flows_.end() ? gone_.contains(flow) : next->second.flow != flow;
   };
-  return std::ranges::any_of(
-      route.levels, [&](const LevelChange& change) { return moves(change.from) || moves(change.to); });
+  const auto alters = [&](const LevelChange& change) { return moves(change.from) || moves(change.to); };
+  return std::ranges::any_of(route.levels, alters) || std::ranges::any_of(route.cancelled, alters);
 }
 
 void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const {
@@ -166,7 +166,7 @@ void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, Desti
                           : before_.shapes(before_.destinations(route.destination).shape());
   const Shape& to =
       now == kNoDestination ? Shape::default_instance() : after_.shapes(after_.destinations(now).shape());
-  for (LevelChange& change : route.levels) {
+  const auto translate = [&](LevelChange& change) {
     const bool present = std::cmp_less(change.level, from.levels_size());
     const std::string name = present ? from.levels(static_cast<int>(change.level)).name()
                                      : std::string(former_name(salvo, change.level));
@@ -174,7 +174,9 @@ void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, Desti
     change.level = level ? *level : former(salvo, name);
     change.from = translate_played(salvo, change.from, name);
     change.to = translate_played(salvo, change.to, name);
-  }
+  };
+  std::ranges::for_each(route.levels, translate);
+  std::ranges::for_each(route.cancelled, translate);
 }
 
 FlowId Translation::translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const {

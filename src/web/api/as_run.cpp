@@ -59,6 +59,7 @@ class AsRunLog {
     std::size_t count = 0;
     for (; count < first.size() && lines < limit_; ++count)
       lines +=
+          first[count].route->cancelled.size() +
           std::max<std::size_t>(status.as_run(*first[count].salvo, *first[count].route).levels.size(), 1);
     return first.first(count);
   }
@@ -101,7 +102,7 @@ class AsRunLog {
     const SalvoResult& salvo = take.salvo->result;
     const RouteResult route = status.as_run(*take.salvo, *take.route);
     const Progress progress = status.progress(*take.salvo, *take.route);
-    std::vector<LevelRun> runs = level_runs(*names_, salvo, route);
+    std::vector<LevelRun> runs = asked_level_runs(*names_, salvo, route);
     if (runs.empty()) runs.emplace_back();
     for (const LevelRun& run : runs) {
       json.open('{').key("salvo").text(salvo.id).key("who").text(salvo.who).key("action").plain(
@@ -116,8 +117,8 @@ class AsRunLog {
       // A node that restarted cannot tell whether the take had played on a level that it did not resume.
       const Progress if_beaten =
           route.state == TakeState::resumed ? Progress::unconfirmed : Progress::replaced;
-      json.key("result").plain(word(beaten ? if_beaten : progress));
-      if (!route.reason.empty()) json.key("reason").text(route.reason);
+      json.key("result").plain(word(run.cancelled ? Progress::cancelled : beaten ? if_beaten : progress));
+      if (!route.reason.empty() && !run.cancelled) json.key("reason").text(route.reason);
       json.close('}');
     }
   }

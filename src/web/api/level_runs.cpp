@@ -23,15 +23,29 @@ std::string name_played(const Names& names, const SalvoResult& salvo, FlowId flo
                                                                  : source + ':' + plant.flows[flow].level;
 }
 
+LevelRun run_of(const Names& names, const SalvoResult& salvo, const RouteResult& route,
+                const LevelChange& change) {
+  const std::string level = name_level(names, salvo, route.destination, change.level);
+  return {level, name_played(names, salvo, change.from, level), name_played(names, salvo, change.to, level),
+          change.aired ? std::optional(route.aired_from) : std::nullopt};
+}
+
 }  // namespace
 
 std::vector<LevelRun> level_runs(const Names& names, const SalvoResult& salvo, const RouteResult& route) {
   std::vector<LevelRun> runs;
-  for (const LevelChange& change : route.levels) {
-    const std::string level = name_level(names, salvo, route.destination, change.level);
-    runs.push_back({level, name_played(names, salvo, change.from, level),
-                    name_played(names, salvo, change.to, level),
-                    change.aired ? std::optional(route.aired_from) : std::nullopt});
+  runs.reserve(route.levels.size());
+  for (const LevelChange& change : route.levels) runs.push_back(run_of(names, salvo, route, change));
+  return runs;
+}
+
+// A node that did not hear of the cancel in time may have played the level all the same.
+std::vector<LevelRun> asked_level_runs(const Names& names, const SalvoResult& salvo,
+                                       const RouteResult& route) {
+  std::vector<LevelRun> runs = level_runs(names, salvo, route);
+  for (const LevelChange& change : route.cancelled) {
+    if (std::ranges::count(route.levels, change.level, &LevelChange::level) == 0)
+      runs.emplace_back(run_of(names, salvo, route, change)).cancelled = true;
   }
   return runs;
 }

@@ -107,8 +107,7 @@ class Receivers(PlantTest):
         self.plant.wait_for("mon1", video="cam2", audio="cam1")
         self.assertEqual(self.plant.wanted()["mon2"], {"video": "cam1", "audio": "cam1"})
 
-    @unittest.expectedFailure
-    def test_known_issue_a_cancelled_level_of_a_bulk_has_no_as_run_line(self) -> None:
+    def test_a_cancelled_level_of_a_bulk_has_an_as_run_line(self) -> None:
         earlier = {each["salvo"] for each in self.plant.get("/api/v1/as-run?destination=mon1")}
         labels = ("mon1 video", "mon1 audio")
         self.bulk(*((each, self.to("cam2" + each[4:], after(4))) for each in labels))
@@ -118,6 +117,7 @@ class Receivers(PlantTest):
         bulk = next(each["salvo"] for each in lines if each["salvo"] not in earlier)
         results = {each["level"]: each["result"] for each in lines if each["salvo"] == bulk}
         self.assertEqual(results.get("audio"), "cancelled", results)
+        self.assertNotEqual(results["video"], "cancelled")
 
     def test_a_foreign_stream_forces_nothing_else_in_its_bulk(self) -> None:
         foreign = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)
