@@ -6,12 +6,9 @@ Found by a model that tested the connectors and had written none of them.
 
 **Cause.** The group was the flow's number. Another file numbers the flows differently, while stored parameters go by name.
 
-**Fix.** Each plant file counts its groups from a place that its digest gives.
+**Fix.** Each plant file counts its groups from a place that its digest gives. A node passes over a group that another of its senders has kept.
 
 **Cost.** A sender that has never been activated has another group than before. A node does not know other nodes' groups, so two files' ranges can still
 overlap: with n flows, about n times in 260,000. Where `allowed_networks` has only part of 239.192.0.0/12, groups may count from its start as before.
 
-**Tests.** `Groups` in `tests/web/nmos_node/editions.py`.
-
-**Still open.** `FewGroups` shows the last case, and is expected to fail. Groups made from names would collide more often in a large plant. Only the
-registry could hand them out without fail, and it does not read senders' parameters.
+**Tests.** `Groups` and `FewGroups` in `tests/web/nmos_node/editions.py`.

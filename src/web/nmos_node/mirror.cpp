@@ -4,6 +4,7 @@
 
 #include "control/codec.h"
 #include "plant/networks.h"
+#include "plant/units.h"
 #include "web/api/router.h"
 
 namespace fabric::nmos_node {
@@ -109,6 +110,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
     for (auto [each, end] = by_destination_.equal_range(view.id); each != end; ++each)
       touched.insert(each->second);
   }
+  if (std::ranges::any_of(touched, &End::is_sender)) note_kept_groups();
   std::vector<const End*> changed;
   for (End* end : touched) {
     if (judge(*end, update.now)) changed.push_back(end);
@@ -133,6 +135,30 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
     fit_legs(end, record.connection);
     end.records.push_back(std::move(record));
   }
+}
+
+// A sender that was never activated shows what "auto" would give it, and a controller may restate that.
+void Mirror::note_kept_groups() {
+  kept_groups_.clear();
+  for (const End& end : ends_) {
+    if (!end.is_sender() || end.removed) continue;
+    for (const Record& record : end.records) {
+      for (const pb::Connection::Leg& leg : record.connection.legs()) {
+        if (is_multicast(leg.address())) kept_groups_[leg.address()].insert(&end);
+      }
+    }
+  }
+  for (End& end : ends_) {
+    const auto is_taken = [&](const pb::Connection::Leg& leg) { return is_anothers(end, leg.address()); };
+    if (end.is_sender() && end.active.salvo == 0 &&
+        std::ranges::any_of(end.active.connection.legs(), is_taken))
+      end.active.connection = made_up(end).connection;
+  }
+}
+
+bool Mirror::is_anothers(const End& sender, const std::string& group) const {
+  const auto kept = kept_groups_.find(group);
+  return kept != kept_groups_.end() && !kept->second.contains(&sender);
 }
 
 void Mirror::touch_receivers_of(FlowId flow, std::set<End*>& touched) {
@@ -195,7 +221,7 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
     const std::uint64_t number = (plant().edition.digests.front() & room) + end.flow;
     usual.set_address(fmt::format("239.{}.{}.{}", 192 + 8 * leg + (number >> 16U & 7U), number >> 8U & 0xFFU,
                                   number & 0xFFU));
-    if (may_reach(plant(), usual.address())) return usual;
+    if (may_reach(plant(), usual.address()) && !is_anothers(end, usual.address())) return usual;
   }
   usual.set_address(leg_address(leg));
   return usual;

@@ -89,6 +89,8 @@ class Mirror {
   void fit_legs(const End& end, pb::Connection& connection) const;
   void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
+  void note_kept_groups();
+  bool is_anothers(const End& sender, const std::string& group) const;
   bool judge(End& end, PlantTime now);
   Record made_up(const End& end);
 
@@ -104,6 +106,7 @@ class Mirror {
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
   std::vector<FlowId> lent_;
+  std::map<std::string, std::set<const End*>> kept_groups_;  // and the senders that have them
   std::unordered_map<std::string, FlowId> senders_;
 };
 

@@ -79,6 +79,7 @@ class WithGroups(PlantTest):
         self.plant = RunningPlant(file, self.plant.dir)
         self.addCleanup(self.plant.stop)
         self.assertEqual(self.group_of("cam1 video"), kept)
+        self.assertNotEqual(self.group_of("cam0 video"), kept)
         self.assertNotEqual(self.activate("cam0 video"), kept)
 
 
@@ -90,8 +91,7 @@ class Groups(WithGroups):
 class FewGroups(WithGroups):
     allowed = "239.192.0.0/32"
 
-    @unittest.expectedFailure
-    def test_known_issue_with_no_room_a_kept_group_is_given_again(self) -> None:
+    def test_with_no_room_a_kept_group_is_not_given_again(self) -> None:
         self.assert_another_file_gives_another_group()
 
 
