@@ -848,7 +848,7 @@ components:
       properties:
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
-        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unknown]}
+        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified, unknown]}
         summary: {type: string}
         findings:
           type: array

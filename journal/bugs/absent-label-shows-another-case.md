@@ -1,10 +1,12 @@
-# The name of an absent receiver shows the one that differs in case
+# The name of an absent receiver showed the one that differs in case
 
-Suspected by a model that read the code, and shown by another in a unit test. It is open, and no fix was tried.
+Suspected by a model that read the code, and shown by another in a unit test.
 
-**How it shows.** With receivers "PGM" and "pgm", and PGM unregistered, the search behind `/destinations/PGM` and `/as-run?destination=PGM`
-finds pgm. Takes and locks are not affected.
+**How it showed.** With receivers "PGM" and "pgm", and PGM unregistered, `/destinations/PGM` and `/as-run?destination=PGM` gave pgm. So they did if
+two receivers were labelled "PGM". Takes and locks were not affected.
 
-**Cause.** `find_third_party` sees only the listed receivers, and not the ledger's former labels.
+**Cause.** `find_third_party` saw only the names of the listed receivers, and not the ledger's labels.
 
-**Test.** `nmos_registry.Orders.KnownIssueAreNotShownForALabelInAnotherCaseOnceTheExactOneHasLeft`, expected to fail.
+**Fix.** The rows carry a frozen copy of the former labels, and the labels that several receivers share. The former labels are kept in 256 shared pieces, so a copy is cheap.
+
+**Tests.** `Orders.AreNotShownForALabelInAnotherCase*`.

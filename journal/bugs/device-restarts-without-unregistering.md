@@ -1,10 +1,20 @@
-# A device that restarts without unregistering loses its take with no alarm
+# A device that restarted without unregistering lost its take with no alarm
 
-Suspected by a model that read the code, and shown by another in a unit test. It is open, and no fix was tried.
+Suspected by a model that read the code, and shown by another in a unit test.
 
-**How it shows.** A device is handed a take, and before the frame registers again over its old resources, playing nothing. The take is not
-handed over again, and no alarm rises.
+**How it showed.** A device was handed a take, and before the frame registered again over its old resources, playing nothing. The take was not
+handed over again, and no alarm rose. Nor did one rise for a restart that lasted past the frame, which is the likelier case, since a take is handed over only 1 s ahead.
 
-**Cause.** Only the removal of a receiver recalls its take. A new version of it looks like any other update.
+**Cause.** Only the removal of a receiver recalled its take, and nobody looked at what the device said afterwards. The leader also remembered
+that it had handed the take over, so a recalled one was not sent again if another waited behind it.
 
-**Test.** `nmos_registry.Orders.KnownIssueWaitAgainOrRaiseAnAlarmIfTheirDeviceRestartsWithoutLeaving`, expected to fail.
+**Fix.** A node that is registered again recalls its receivers' takes, as one that leaves does. Until a device has said that it plays its last take, any
+other word from it, a new registration of its node or its leaving raises an alarm, from 2 s after the cut. Only orders made since this change are watched,
+so stored logs replay as before.
+
+**Cost.** A device that never reports what it plays gets that alarm when it next registers or leaves.
+
+**What was weighed.** Recalling the take at any update of the receiver would call the device twice for most takes in a quick sequence, since the
+report of one cut comes after the next is handed over. Failing the route would put a guess on record.
+
+**Tests.** `Orders.WaitAgainIfTheirDeviceRestartsWithoutLeaving`, `Orders.Raise*`, and `Waiting.test_a_take_is_handed_over_again_*` in `takes_end_to_end.py`.

@@ -8,6 +8,6 @@ Found by a model that tested the fixes and had written none of them.
 
 **Fix.** If a receiver unregisters before the frame, its take waits again. It is handed over when the receiver is back, or fails with an alarm.
 
-**Cost.** A device that unregisters, stays away and cuts all the same is shown as failed. One that restarts without unregistering is not noticed.
+**Cost.** A device that unregisters, stays away and cuts all the same is shown as failed.
 
 **Test.** `Orders.WaitAgainIfTheirReceiverLeavesBeforeTheCut`.

@@ -59,7 +59,17 @@ struct Save : Named {
     }
     if (description) request["description"] = *description;
     if (revision) request["revision"] = *revision;
-    return send_change("PUT", path(), std::move(request), options, given.rows);
+    const Exit exit = send_change("PUT", path(), std::move(request), options, given.rows);
+    if (exit == Exit::ok && file.empty() && destinations == Cells{kAll}) name_those_left_out();
+    return exit;
+  }
+
+  void name_those_left_out() const try {
+    const json::value others = Replicas(options.client).read("/api/v1/destinations?status=unverified").body;
+    for (const json::value& receiver : others.as_array())
+      std::cerr << printable(text_of(receiver, "name")) << " is left out: it is a third-party receiver\n";
+  } catch (const Failure&) {
+    std::cerr << "any third-party receivers are left out\n";
   }
 
   std::string file;

@@ -198,6 +198,7 @@ const ThirdParty* find_third_party(std::span<const ThirdParty> rows, const std::
   const auto exact =
       std::ranges::find_if(rows, [&](const ThirdParty& row) { return row.name == name || row.id == name; });
   if (exact != rows.end()) return &*exact;
+  if (rows.empty() || (rows[0].is_label && (*rows[0].is_label)(name))) return nullptr;
   const auto alike = [folded = fold_name(name)](const ThirdParty& row) {
     return fold_name(row.name) == folded;
   };

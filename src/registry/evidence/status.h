@@ -57,6 +57,8 @@ struct ProcessStatus {
 
 // A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
 struct ThirdParty {
+  using IsLabel = std::function<bool(const std::string&)>;
+
   std::string name;
   std::string id;
   std::string node;
@@ -68,9 +70,12 @@ struct ThirdParty {
   bool failed = false;          // the alarm is for its last take, and not only for its absence
   std::vector<FlowId> awaited;  // by its takes that have yet to cut; kNoFlow if not the plant's
   const pb::Lock* lock = nullptr;
+  std::shared_ptr<const IsLabel>
+      is_label;  // of a receiver that has left, or of several; the same in all rows
 };
 
-// By id or name, or else the only one whose name differs in case or accents. Null if there is none.
+// By id or name, or else the only one whose name differs in case or accents, unless the name is or was
+// another's label. Null if there is none.
 const ThirdParty* find_third_party(std::span<const ThirdParty> rows, const std::string& name);
 
 inline constexpr std::string_view kUnverifiable =

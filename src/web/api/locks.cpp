@@ -130,7 +130,7 @@ std::vector<DestinationId> read_destinations(std::string_view key, const boost::
   for (const boost::json::value& each : value.get_array()) {
     const std::string_view name = Field(each, key).name();
     const auto id = names.destinations().find(name);
-    if (!id) throw NotInPlant(names.destinations().unknown(name, true));
+    if (!id) throw cannot_save(names.destinations().unknown(name, true), name);
     ids.insert(*id);
   }
   return {ids.begin(), ids.end()};

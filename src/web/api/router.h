@@ -20,7 +20,15 @@ struct BadRequest : std::runtime_error {
 // It would be right in another edition of the plant.
 struct NotInPlant : BadRequest {
   using BadRequest::BadRequest;
+
+  std::string to_save;  // the destination that a saved salvo was to have, if that is what the plant lacks
 };
+
+inline NotInPlant cannot_save(const std::string& cause, std::string_view destination) {
+  NotInPlant error(cause);
+  error.to_save = destination;
+  return error;
+}
 
 struct Call {
   web::Request request;

@@ -30,7 +30,7 @@ std::optional<std::uint64_t> revision_in(Body& body) {
 void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (!request.routes[i].refusal.empty())
-      throw NotInPlant(fmt::format("routes[{}]: {}", i, request.routes[i].refusal));
+      throw cannot_save(fmt::format("routes[{}]: {}", i, request.routes[i].refusal), request.routes[i].name);
   }
   auto& save = std::get<ask::Save>(request.intent);
   save.routes = boost::json::serialize(given);

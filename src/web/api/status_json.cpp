@@ -146,6 +146,13 @@ web::Response finish(JsonText& json, const StatusSnapshot& status) {
 }
 
 web::Response not_in_plant(const NotInPlant& error, const StatusSnapshot& status) {
+  if (!error.to_save.empty() && status.confirmed() &&
+      find_third_party(status.third_parties(), error.to_save) != nullptr) {
+    return http::error_response(
+        400, fmt::format(
+                 "{} is a third-party receiver, which a saved salvo cannot hold; `fabric export` covers it",
+                 quote(error.to_save)));
+  }
   if (status.confirmed()) return http::error_response(error.status, error.what());
   return http::error_response(
       503, fmt::format("this replica cannot confirm that its plant is current; in it, {}", error.what()));

@@ -15,11 +15,10 @@ void write_finding(JsonText& json, const diagnosis::Finding& finding) {
   json.key("cause").text(finding.cause).key("remedy").text(finding.remedy).close('}');
 }
 
-web::Response write_why(const Names& names, const StatusSnapshot& status, const registry::Annals& annals,
-                        DestinationId destination, std::optional<PlantTime> at) {
-  const diagnosis::Explanation why = diagnosis::explain(names.plant(), status, annals, destination, at);
+web::Response write_why(std::string_view destination, const diagnosis::Explanation& why,
+                        const StatusSnapshot& status, std::optional<PlantTime> at) {
   JsonText json;
-  json.open('{').key("destination").raw(names.quoted_destination(destination));
+  json.open('{').key("destination").text(destination);
   json.key("time").plain(time_text(at.value_or(status.time())));
   json.key("status").plain(why.status ? word(*why.status) : "unknown").key("summary").text(why.summary);
   json.key("findings").open('[');
@@ -32,17 +31,32 @@ web::Response write_why(const Names& names, const StatusSnapshot& status, const 
   return response;
 }
 
+web::Response why_of_third_party(const Names& names, const std::string& name, std::optional<PlantTime> at,
+                                 const StatusSnapshot& status) {
+  const std::vector<ThirdParty> rows = status.third_parties();
+  const ThirdParty* row = find_third_party(rows, name);
+  if (row == nullptr) return not_in_plant(NotInPlant(names.destinations().unknown(name, true), 404), status);
+  diagnosis::Explanation why{Liveness::unverified, fmt::format("{} is {}", row->name, kUnverifiable)};
+  if (!at && !row->alarm.empty())
+    why.findings.push_back(
+        {.cause = row->alarm, .remedy = "check the device, and then take again or run `fabric acknowledge`"});
+  return write_why(row->name, why, status, at);
+}
+
 void why(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string& name = call.arguments.at("name");
-  const auto found = front.names->destinations().find(name);
-  if (!found) throw NotInPlant(front.names->destinations().unknown(name, true), 404);
-  const DestinationId destination = *found;
   std::optional<PlantTime> at;
   if (const auto given = call.find("at")) at = PlantTime{Nanos{read_time_ns("at", *given)}};
+  const auto found = front.names->destinations().find(name);
+  if (!found)
+    return front.show(std::bind_front(why_of_third_party, std::cref(*front.names), name, at), reply);
+  const DestinationId destination = *found;
   front.with_status([front, destination, at, reply](auto status) {
     const auto annals = std::make_shared<const registry::Annals>(front.registry.annals());
     reply([names = front.names, status, annals, destination, at] {
-      return write_why(*names, *status, *annals, destination, at);
+      const Plant& plant = names->plant();
+      return write_why(plant.destinations[destination].name,
+                       diagnosis::explain(plant, *status, *annals, destination, at), *status, at);
     });
   });
 }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Nanos kLook = 20ms;
 constexpr Nanos kLastAnswer = 1s;        // after its instant
-constexpr Nanos kGiveUp = 2s;            // likewise: a take must not fire when nobody expects it any more
 constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
 // Together they are shorter than an election and a successor's delivery of a newer take.
@@ -166,7 +165,10 @@ void Dispatcher::record(const stored::Order& order, Attempt& attempt) {
   stored::Delivery& delivery = *change.mutable_delivery() = *attempt.outcome;
   delivery.set_receiver(order.receiver());
   delivery.set_salvo(order.salvo());
-  outbox_.submit(std::move(change), [&attempt](const Verdict&) { attempt.busy = false; });
+  outbox_.submit(std::move(change), [&attempt](const Verdict& verdict) {
+    attempt.busy = false;
+    if (verdict.status == 200) attempt = {};  // if the take waits again, its device must be called again
+  });
 }
 
 void Dispatcher::count(const CounterSink& sink) const {

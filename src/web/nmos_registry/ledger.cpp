@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <boost/json.hpp>
-
 #include "control/digest.h"
 #include "plant/text.h"
 #include "registry/state/state.h"
@@ -17,48 +15,10 @@ Verdict other_version(const Record& held) {
   return {409, fmt::format("it is registered under {}", version_name(held->minor())), held};
 }
 
-std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo) {
-  auto& waiting = *routing.mutable_waiting();
-  const auto found =
-      std::find_if(waiting.begin(), waiting.end(), [&](const auto& order) { return order.salvo() == salvo; });
-  if (found == waiting.end()) return std::nullopt;
-  stored::Order order = std::move(*found);
-  waiting.erase(found);
-  return order;
-}
-
-// Unless its device has since said that it plays something else, or nothing.
-bool holds_spare(const stored::Resource& receiver, const stored::Order& order) {
-  const bool may_be_spare = order.spare() || (is_of_an_earlier_release(order) && order.own_sender());
-  return may_be_spare && (!has_spoken_since(receiver, order) || receiver.peer() == order.sender() ||
-                          plays_an_unnamed_sender(receiver));
-}
+}  // namespace
 
 std::uint64_t label_key(Kind kind, const std::string& label) {
   return digest(fmt::format("{} {}", singular(kind), label));
-}
-
-// A device that leaves may be restarting, and so forget a take that it holds. That must be handed over again.
-stored::Resource with_take_recalled(stored::Resource receiver, Stamp time) {
-  stored::Routing& routing = *receiver.mutable_routing();
-  if (routing.delivered().time() <= time) return receiver;
-  auto& waiting = *routing.mutable_waiting();
-  *waiting.Add() = routing.delivered();
-  std::rotate(waiting.begin(), std::prev(waiting.end()), waiting.end());
-  *routing.mutable_delivered() = routing.before();
-  routing.clear_before();
-  routing.clear_followed();
-  return receiver;
-}
-
-}  // namespace
-
-bool plays_an_unnamed_sender(const stored::Resource& receiver) {
-  if (!receiver.peer().empty()) return false;
-  boost::json::error_code error;
-  const boost::json::value data = boost::json::parse(receiver.json(), error);
-  const boost::json::value* active = data.find_pointer("/subscription/active", error);
-  return active != nullptr && *active == true;
 }
 
 bool is_sound(const stored::Change& change) {
@@ -136,6 +96,7 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
     if (held->parent() != resource.parent()) return {400, "a resource cannot change its parent"};
     if (held->version() > resource.version()) return {400, "the version is older than the registered one"};
     if (!held->owner().empty()) resource.set_owner(held->owner());
+    if (kind == Kind::node) note_node_restart(held, time);
     if (held->json() == resource.json() && held->owner() == resource.owner()) return {200, "", held};
     if (held->has_routing()) *resource.mutable_routing() = held->routing();
   } else if (kind != Kind::node) {
@@ -156,6 +117,7 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
     *resource.mutable_routing() = back->second->routing();
     departed_.erase(back);
   }
+  note_word(resource);
   resource.set_updated(take_stamps(time, 1));
   resource.set_created(held ? held->created() : resource.updated());
   const auto record = std::make_shared<const stored::Resource>(std::move(resource));
@@ -170,15 +132,33 @@ Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders, Stamp t
   if (found.status != 200) return found;
   const Record& held = found.record;
   if (kind_of(*held) != Kind::node) places_.at(held->parent()).children.erase(held->id());
-  std::vector<Record> family{held};
+  const std::vector<Record> family = family_of(held);
+  std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
+  for (const Record& record : family) {
+    if (!keeps_orders || kind_of(*record) != Kind::receiver) continue;
+    stored::Resource receiver = *record;
+    note_restart(*receiver.mutable_routing(), time);
+    keep_departed(receiver);
+  }
+  return {204};
+}
+
+std::vector<Record> Ledger::family_of(const Record& head) const {
+  std::vector<Record> family{head};
   for (std::size_t i = 0; i < family.size(); ++i) {
     for (const std::string& child : places_.at(family[i]->id()).children) family.push_back(find(child));
   }
-  std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
-  for (const Record& record : family) {
-    if (keeps_orders && kind_of(*record) == Kind::receiver) keep_departed(with_take_recalled(*record, time));
+  return family;
+}
+
+// A device that has restarted registers its node first, and need not unregister.
+void Ledger::note_node_restart(const Record& node, Stamp time) {
+  for (const Record& record : family_of(node)) {
+    const stored::Routing& held = record->routing();
+    if (held.delivered().watched() &&
+        (held.delivered().time() > time || held.word() == stored::Routing::AWAITED))
+      change_routing(record->id(), [time](stored::Routing& routing) { note_restart(routing, time); });
   }
-  return {204};
 }
 
 void Ledger::keep_departed(const stored::Resource& receiver) {
@@ -193,7 +173,8 @@ void Ledger::keep_departed(const stored::Resource& receiver) {
   awaiting_orders_.erase(receiver.id());
   departed_.erase(receiver.id());
   if (!routing.waiting().empty()) awaiting_orders_.insert(receiver.id());
-  if (!routing.waiting().empty() || !routing.alarm().empty() || routing.delivered().spare())
+  if (!routing.waiting().empty() || !routing.alarm().empty() || routing.delivered().spare() ||
+      routing.word() == stored::Routing::DOUBTED)
     departed_[receiver.id()] = std::move(kept);
 }
 
@@ -212,8 +193,8 @@ Record Ledger::find_or_departed(const std::string& id) const {
 Ledger Ledger::orders_alone() const {
   Ledger left([](const Record&, bool) {}, limits_);
   for (const auto& [id, receiver] : departed_) left.keep_departed(*receiver);
-  left.former_labels_ = former_labels_;
-  for (const auto& [kind, label, id] : labels_) left.former_labels_.insert(label_key(kind, label));
+  left.contents_.former_labels = contents_.former_labels;
+  for (const auto& [kind, label, id] : labels_) left.contents_.former_labels.insert(label_key(kind, label));
   for (const auto& [id, place] : places_) {
     if (contents_.records[place.slot]->has_routing()) left.keep_departed(*contents_.records[place.slot]);
   }
@@ -269,6 +250,7 @@ Stamp Ledger::take_stamps(Stamp time, Stamp count) {
 void Ledger::clear_alarm(const std::string& receiver) {
   change_routing(receiver, [gone = departed_.contains(receiver)](stored::Routing& routing) {
     routing.clear_alarm();
+    if (routing.word() == stored::Routing::DOUBTED) routing.clear_word();
     if (gone && routing.has_delivered()) routing.mutable_delivered()->clear_spare();
   });
 }
@@ -302,25 +284,22 @@ void Ledger::drop_orders(const std::function<bool(const stored::Order&)>& unwant
 }
 
 void Ledger::deliver(const stored::Delivery& delivery) {
-  change_routing(delivery.receiver(), [&](stored::Routing& routing) {
-    auto order = take_order(routing, delivery.salvo());
-    if (!order) return;
-    if (!delivery.needless()) routing.set_alarm(delivery.failure());
-    if (!delivery.failure().empty()) return;
-    routing.set_followed(delivery.followed());
-    if (routing.has_delivered()) *routing.mutable_before() = routing.delivered();
-    *routing.mutable_delivered() = std::move(*order);
-  });
+  change_receiver(delivery.receiver(),
+                  [&](stored::Resource& receiver) { note_delivery(receiver, delivery); });
+}
+
+void Ledger::change_routing(const std::string& receiver,
+                            const std::function<void(stored::Routing&)>& change) {
+  change_receiver(receiver, [&](stored::Resource& changed) { change(*changed.mutable_routing()); });
 }
 
 // Queries do not show routing, so this takes no stamp.
-void Ledger::change_routing(const std::string& receiver,
-                            const std::function<void(stored::Routing&)>& change) {
-  const Record held = find_or_departed(receiver);
+void Ledger::change_receiver(const std::string& id, const std::function<void(stored::Resource&)>& change) {
+  const Record held = find_or_departed(id);
   if (!held) return;
   auto changed = std::make_shared<stored::Resource>(*held);
-  change(*changed->mutable_routing());
-  departed_.contains(receiver) ? keep_departed(*changed) : store(changed);
+  change(*changed);
+  departed_.contains(id) ? keep_departed(*changed) : store(changed);
 }
 
 Record Ledger::find(const std::string& id) const {
@@ -359,7 +338,7 @@ Record Ledger::named(Kind kind, const std::string& name) const {
 bool Ledger::knows_label(Kind kind, const std::string& label) const {
   const auto first = labels_.lower_bound({kind, label, ""});
   return (first != labels_.end() && get<0>(*first) == kind && get<1>(*first) == label) ||
-         former_labels_.contains(label_key(kind, label));
+         contents_.former_labels.contains(label_key(kind, label));
 }
 
 Record Ledger::only_with(const Labels& labels, Kind kind, const std::string& label) const {
@@ -420,10 +399,10 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
   note(labels_, kind, resource.label(), resource.id());
   note(folded_labels_, kind, fold_name(resource.label()), resource.id());
   if (held) {
-    former_labels_.erase(label_key(kind, resource.label()));
+    contents_.former_labels.erase(label_key(kind, resource.label()));
   } else {
-    if (former_labels_.size() >= limits_.resources) former_labels_.erase(former_labels_.begin());
-    former_labels_.insert(label_key(kind, resource.label()));
+    if (contents_.former_labels.size() >= limits_.resources) contents_.former_labels.erase_least();
+    contents_.former_labels.insert(label_key(kind, resource.label()));
   }
   if (kind != Kind::receiver) return;
   const stored::Routing& routing = resource.routing();

@@ -7,13 +7,14 @@
 #include "control/timeline.h"
 #include "registry/log/log.h"
 #include "registry/state/paged.h"
+#include "web/nmos_registry/former_labels.h"
+#include "web/nmos_registry/routing.h"
 #include "web/nmos_registry/schema.h"
 
 namespace fabric::nmos {
 
 using Record = std::shared_ptr<const stored::Resource>;
 using OwnSender = std::shared_ptr<const stored::OwnSender>;
-using Stamp = std::int64_t;  // plant time, made unique: the order that queries are paged in
 
 // The plant's own resources take their first stamps from this many, up to Contents::described.
 inline constexpr Stamp kOwnStamps = 1 << 22;
@@ -36,15 +37,7 @@ inline Verdict not_its_own() { return {403, "it was registered from another devi
 bool is_sound(const stored::Change& change);
 bool is_sound(const stored::Batch& batch);
 
-inline bool has_spoken_since(const stored::Resource& receiver, const stored::Order& order) {
-  return receiver.updated() > order.time();
-}
-
-// As after an activation with an SDP file alone.
-bool plays_an_unnamed_sender(const stored::Resource& receiver);
-
-// Such an order may be scheduled, or take a spare input, without saying so.
-inline bool is_of_an_earlier_release(const stored::Order& order) { return !order.outlasts(); }
+std::uint64_t label_key(Kind kind, const std::string& label);
 
 // Null for a node of the plant that has been there ever since the plant was described.
 const stored::Absence* find_absence(const stored::Head& head, const std::string& node);
@@ -57,6 +50,7 @@ class Ledger {
     registry::Paged<Record> records;  // with gaps
     registry::Paged<Stamp> switched;  // when each destination last changed, or 0; its levels count on from it
     registry::Paged<OwnSender> senders;  // by flow, with gaps
+    FormerLabels former_labels;
   };
 
   // Told of each change: the record as it is now, or as it was if it is `gone`.
@@ -129,6 +123,9 @@ class Ledger {
   void note_absence(const stored::Absence& news, Stamp time);
   void keep_sender(stored::OwnSender sender);
   void deliver(const stored::Delivery& delivery);
+  void note_node_restart(const Record& node, Stamp time);
+  std::vector<Record> family_of(const Record& head) const;  // parents first
+  void change_receiver(const std::string& id, const std::function<void(stored::Resource&)>& change);
   void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);
 
   Record only_with(const Labels& labels, Kind kind, const std::string& label) const;
@@ -144,7 +141,6 @@ class Ledger {
   std::vector<std::size_t> gaps_;
   Labels labels_;
   Labels folded_labels_;
-  std::set<std::uint64_t> former_labels_;                    // digests, with their kinds
   std::set<std::pair<std::string, std::string>> listeners_;  // senders, each with a receiver that may want it
   std::set<std::string> awaiting_orders_;
   std::map<std::string, Record> departed_;

@@ -47,12 +47,12 @@ struct Writer {
 }  // namespace
 
 Ledger::Contents Ledger::freeze() {
-  return {contents_.head, contents_.records.freeze(), contents_.switched.freeze(),
-          contents_.senders.freeze()};
+  return {contents_.head, contents_.records.freeze(), contents_.switched.freeze(), contents_.senders.freeze(),
+          contents_.former_labels};
 }
 
 log::SnapshotPieces Ledger::snapshot() {
-  return Writer{freeze(), departed(), {former_labels_.begin(), former_labels_.end()}};
+  return Writer{freeze(), departed(), contents_.former_labels.sorted()};
 }
 
 void Ledger::restore(std::span<const std::string> pieces) {
@@ -69,7 +69,7 @@ void Ledger::restore(std::span<const std::string> pieces) {
       if (resource.kind() >= kKinds.size()) throw registry::FormatError();
       store(std::make_shared<const stored::Resource>(std::move(resource)));
     }
-    former_labels_.insert(piece.former_labels().begin(), piece.former_labels().end());
+    for (const std::uint64_t key : piece.former_labels()) contents_.former_labels.insert(key);
   }
   for (const auto& [id, place] : places_) {
     const Record& record = contents_.records[place.slot];

@@ -19,10 +19,10 @@ const stored::Order& wanted_order(const stored::Routing& routing, PlantTime now)
 
 class Listing {
  public:
-  Listing(const OwnNames& names, const registry::Paged<Record>& records, PlantTime now)
-      : names_(names), now_(now) {
-    for (std::size_t i = 0; i < records.size(); ++i) {
-      const Record& record = records[i];
+  Listing(const OwnNames& names, const Ledger::Contents& contents, PlantTime now)
+      : names_(names), former_labels_(contents.former_labels), now_(now) {
+    for (std::size_t i = 0; i < contents.records.size(); ++i) {
+      const Record& record = contents.records[i];
       if (!record) continue;
       by_id_[record->id()] = &record;
       const Kind kind = kind_of(*record);
@@ -39,10 +39,31 @@ class Listing {
     for (const stored::Resource* receiver : receivers_) all.push_back(registered_row(*receiver));
     for (const Record& receiver : departed) ++labels_[{Kind::receiver, receiver->label()}];
     for (const Record& receiver : departed) all.push_back(departed_row(*receiver));
+    const auto is_label = label_test();
+    for (ThirdParty& row : all) row.is_label = is_label;
     return all;
   }
 
  private:
+  std::shared_ptr<const ThirdParty::IsLabel> label_test() const {
+    std::set<std::string> shared;
+    for (const auto& [label, bearers] : labels_) {
+      if (label.first == Kind::receiver && bearers > 1) shared.emplace(label.second);
+    }
+    return std::make_shared<const ThirdParty::IsLabel>(
+        [former = former_labels_, shared = std::move(shared)](const std::string& name) {
+          return shared.contains(name) || former.contains(label_key(Kind::receiver, name));
+        });
+  }
+
+  std::string alarm_of(const stored::Routing& routing) const {
+    const stored::Order& last = routing.delivered();
+    if (!routing.alarm().empty() || routing.word() != stored::Routing::DOUBTED ||
+        now_ < time_of(last) + kGiveUp)
+      return routing.alarm();
+    return "its device never said that it cut, and may have lost its last take";
+  }
+
   Record find(const std::string& id) const {
     const auto found = by_id_.find(id);
     return found == by_id_.end() ? nullptr : *found->second;
@@ -69,8 +90,8 @@ class Listing {
                    .id = receiver.id(),
                    .level = receiver.essence(),
                    .wanted = wanted_order(routing, now_).source(),
-                   .alarm = routing.alarm(),
-                   .failed = !routing.alarm().empty()};
+                   .alarm = alarm_of(routing)};
+    row.failed = !row.alarm.empty();
     for (const stored::Order& order : routing.waiting())
       row.awaited.push_back(flow_of(names_, order, receiver.essence()));
     if (time_of(routing.delivered()) > now_)
@@ -110,6 +131,7 @@ class Listing {
   }
 
   const OwnNames& names_;
+  const FormerLabels& former_labels_;
   const PlantTime now_;
   std::unordered_map<std::string_view, const Record*> by_id_;
   std::map<std::pair<Kind, std::string_view>, int> labels_;
@@ -118,9 +140,9 @@ class Listing {
 
 }  // namespace
 
-std::vector<ThirdParty> list_receivers(const OwnNames& names, const registry::Paged<Record>& records,
+std::vector<ThirdParty> list_receivers(const OwnNames& names, const Ledger::Contents& contents,
                                        std::span<const Record> departed, PlantTime now) {
-  return Listing(names, records, now).rows(departed);
+  return Listing(names, contents, now).rows(departed);
 }
 
 }  // namespace fabric::nmos

@@ -5,7 +5,7 @@
 
 namespace fabric::nmos {
 
-std::vector<ThirdParty> list_receivers(const OwnNames& names, const registry::Paged<Record>& records,
+std::vector<ThirdParty> list_receivers(const OwnNames& names, const Ledger::Contents& contents,
                                        std::span<const Record> departed, PlantTime now);
 
 }  // namespace fabric::nmos

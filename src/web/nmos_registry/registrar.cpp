@@ -341,8 +341,9 @@ std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& na
 
 ListThirdParties Registrar::freeze_destinations() {
   if (ledger_.empty()) return nullptr;
-  return [names = names_, records = ledger_.freeze().records, departed = ledger_.departed(),
-          now = context_.time()] { return list_receivers(*names, records, departed, now); };
+  return [names = names_, contents = ledger_.freeze(), departed = ledger_.departed(), now = context_.time()] {
+    return list_receivers(*names, contents, departed, now);
+  };
 }
 
 }  // namespace fabric::nmos

@@ -113,6 +113,7 @@ stored::Order make_order(const Ledger& ledger, const OwnNames& names, const stor
   order.set_receiver(receiver.id());
   order.set_name(route.name);
   order.set_outlasts(true);
+  order.set_watched(true);
   order.set_source(wanted_source(route.asked, receiver.essence()));
   if (!order.source().empty()) choose_sender(ledger, names, receiver, order);
   return order;

@@ -10,6 +10,9 @@ namespace fabric::nmos {
 // To fetch a sender's SDP and hand it to the receiver.
 inline constexpr Nanos kDeliveryTime = 250ms;
 
+// After its instant: a take must not fire when nobody expects it any more.
+inline constexpr Nanos kGiveUp = 2s;
+
 inline PlantTime time_of(const stored::Order& order) { return PlantTime{Nanos{order.time()}}; }
 
 // In its salvo's record, or null.

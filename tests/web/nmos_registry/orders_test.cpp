@@ -48,18 +48,29 @@ class Orders : public testing::Test {
     commit(change, epoch_ns(now));
   }
 
+  void add_receiver(const std::string& id, const std::string& label) {
+    stored::Change change;
+    *change.mutable_put() = *ledger.find("speaker");
+    change.mutable_put()->set_id(id);
+    change.mutable_put()->set_label(label);
+    commit(change);
+  }
+
   // "PGM" leaves, and "pgm" stays.
   void leave_one_of_two_labels() {
-    for (const char* label : {"PGM", "pgm"}) {
-      stored::Change change;
-      *change.mutable_put() = *ledger.find("speaker");
-      change.mutable_put()->set_id(std::string("id of ") + label);
-      change.mutable_put()->set_label(label);
-      commit(change);
-    }
+    for (const std::string label : {"PGM", "pgm"}) add_receiver("id of " + label, label);
     stored::Change change;
     *change.mutable_remove() = *ledger.named(Kind::receiver, "PGM");
     commit(change);
+  }
+
+  void register_again(const std::string& id, Nanos in, const std::string& peer = "") {
+    stored::Change change;
+    stored::Resource& resource = *change.mutable_put() = *ledger.find(id);
+    resource.clear_routing();
+    resource.set_peer(peer);
+    resource.set_json(fmt::format(R"({{"version": {}}})", in.count()));
+    commit(change, epoch_ns(now + in));
   }
 
   registry::Relay check() const {
@@ -88,7 +99,7 @@ class Orders : public testing::Test {
   }
 
   ThirdParty row_in(Nanos time) {
-    return list_receivers(names, ledger.freeze().records, ledger.departed(), now + time).at(0);
+    return list_receivers(names, ledger.freeze(), ledger.departed(), now + time).at(0);
   }
 
   bool borrows_in(Nanos time) const { return ledger.borrows("spare", epoch_ns(now + time)); }
@@ -181,7 +192,7 @@ TEST_F(Orders, WaitAgainIfTheirReceiverLeavesBeforeTheCut) {
   EXPECT_EQ(ledger.find("speaker")->routing().delivered().source(), "mic");
 }
 
-TEST_F(Orders, KnownIssueWaitAgainOrRaiseAnAlarmIfTheirDeviceRestartsWithoutLeaving) {
+TEST_F(Orders, WaitAgainIfTheirDeviceRestartsWithoutLeaving) {
   hand_over(order_in(1s), "sting");
   for (const char* id : {"node", "box", "speaker"}) {
     stored::Change change;
@@ -190,7 +201,50 @@ TEST_F(Orders, KnownIssueWaitAgainOrRaiseAnAlarmIfTheirDeviceRestartsWithoutLeav
     change.mutable_put()->set_json(R"({"subscription": {"sender_id": null, "active": false}})");
     commit(change, epoch_ns(now));
   }
-  EXPECT_TRUE(waiting() == 1 || !row_in(1min).alarm.empty());
+  EXPECT_EQ(waiting(), 1);
+}
+
+TEST_F(Orders, OfAnEarlierReleaseAreNotRecalledByARegistration) {
+  stored::Order order = order_in(1s);
+  order.clear_watched();
+  hand_over(order, "sting");
+  register_again("node", 0s);
+  register_again("speaker", 5s);
+  EXPECT_EQ(waiting(), 0);
+  EXPECT_EQ(row_in(1min).alarm, "");
+}
+
+TEST_F(Orders, RaiseAnAlarmIfTheirDeviceComesBackAfterTheCutWithoutThem) {
+  hand_over(order_in(1s), "sting");
+  register_again("speaker", 5s);
+  pass_through_a_snapshot();
+  EXPECT_THAT(row_in(5s).alarm, HasSubstr("may have lost"));
+  ledger.clear_alarm("speaker");
+  register_again("speaker", 6s);
+  EXPECT_EQ(row_in(6s).alarm, "");
+}
+
+TEST_F(Orders, RaiseAnAlarmIfTheirDeviceGoesWithoutHavingSaidThatItCut) {
+  hand_over(order_in(-5s), "sting");
+  leave(true);
+  EXPECT_THAT(row_in(0s).alarm, HasSubstr("may have lost"));
+  come();
+  EXPECT_THAT(row_in(0s).alarm, HasSubstr("may have lost"));
+  register_again("speaker", 1s, "sting");
+  EXPECT_EQ(row_in(1s).alarm, "");
+}
+
+TEST_F(Orders, RaiseNoAlarmOnceTheirDeviceHasSaidThatItCut) {
+  hand_over(order_in(-9s), "sting");
+  register_again("speaker", -9500ms, "mic");
+  EXPECT_EQ(waiting(), 0);
+  EXPECT_EQ(row_in(-8900ms).alarm, "");
+  register_again("speaker", -8800ms, "sting");
+  register_again("node", -5s);
+  register_again("speaker", -5s, "another controller's");
+  EXPECT_EQ(row_in(1min).alarm, "");
+  leave(true);
+  EXPECT_TRUE(ledger.empty());
 }
 
 TEST_F(Orders, DoNotGoToALabelInAnotherCaseOnceTheExactOneHasLeft) {
@@ -200,9 +254,18 @@ TEST_F(Orders, DoNotGoToALabelInAnotherCaseOnceTheExactOneHasLeft) {
   EXPECT_EQ(ledger.named(Kind::receiver, "Pgm"), ledger.find("id of pgm"));
 }
 
-TEST_F(Orders, KnownIssueAreNotShownForALabelInAnotherCaseOnceTheExactOneHasLeft) {
+TEST_F(Orders, AreNotShownForALabelInAnotherCaseOnceTheExactOneHasLeft) {
   leave_one_of_two_labels();
-  const auto rows = list_receivers(names, ledger.freeze().records, ledger.departed(), now);
+  const auto rows = list_receivers(names, ledger.freeze(), ledger.departed(), now);
+  EXPECT_EQ(find_third_party(rows, "PGM"), nullptr);
+  EXPECT_NE(find_third_party(rows, "Pgm"), nullptr);
+}
+
+TEST_F(Orders, AreNotShownForALabelInAnotherCaseIfSeveralHaveTheExactOne) {
+  leave_one_of_two_labels();
+  add_receiver("first", "PGM");
+  add_receiver("second", "PGM");
+  const auto rows = list_receivers(names, ledger.freeze(), ledger.departed(), now);
   EXPECT_EQ(find_third_party(rows, "PGM"), nullptr);
 }
 

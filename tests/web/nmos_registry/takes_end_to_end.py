@@ -61,6 +61,17 @@ class Waiting(Takes):
         self.add("sender", self.mic)
         self.handed_over(salvo)
 
+    def test_a_take_is_handed_over_again_if_its_device_restarts_or_else_raises_an_alarm(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(4))
+        self.take("mic", frame=self.frame_in(HOUR))
+        self.handed_over(salvo)
+
+        def is_noticed() -> bool:
+            self.add("node", self.node)
+            return len(self.box.patches(self.speaker)) > 1 or "alarm" in self.row()
+
+        wait_until(is_noticed, "the restart is noticed")
+
     def test_a_take_fails_if_its_receiver_stays_away(self) -> None:
         salvo = self.take("mic", frame=self.frame_in(6))
         self.leave()
@@ -239,6 +250,23 @@ class Names(Takes):
     def test_a_label_that_would_mean_a_destination_of_the_plant_is_not_its_name(self) -> None:
         twin = self.add("receiver", devices.receiver("MON2", self.device))
         self.assertEqual(self.exported(), {"speaker": None, twin["id"]: None})
+
+    def test_why_explains_one_and_its_alarm(self) -> None:
+        self.box.refusals = [400]
+        self.failure_of(self.take("mic"))
+        wait_until(lambda: "alarm" in self.row(), "it shows an alarm")
+        why = json.loads(self.plant.fabric("why", "speaker", "--json").stdout)
+        self.assertEqual(why["status"], "unverified")
+        self.assertIn("wrong rate", why["findings"][0]["cause"])
+
+    def test_a_save_says_that_it_cannot_hold_one(self) -> None:
+        self.assertIn("speaker is left out", self.plant.fabric("save", "all", "--current").stderr)
+        sheet = "destination,source\nspeaker,mic\n"
+        for refused in (
+            self.plant.fabric("save", "one", "--current", "speaker"),
+            self.plant.fabric("save", "one", "-", stdin=sheet),
+        ):
+            self.assertIn("is a third-party receiver", refused.stderr)
 
     def test_they_match_in_any_case(self) -> None:
         for asked, source in (("CAM1", "cam1"), ("Mic", "mic")):

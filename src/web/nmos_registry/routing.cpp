@@ -1,0 +1,72 @@
+#include "web/nmos_registry/routing.h"
+
+#include <boost/json.hpp>
+
+namespace fabric::nmos {
+namespace {
+
+std::optional<stored::Order> take_order(stored::Routing& routing, std::uint64_t salvo) {
+  auto& waiting = *routing.mutable_waiting();
+  const auto found =
+      std::find_if(waiting.begin(), waiting.end(), [&](const auto& order) { return order.salvo() == salvo; });
+  if (found == waiting.end()) return std::nullopt;
+  stored::Order order = std::move(*found);
+  waiting.erase(found);
+  return order;
+}
+
+bool may_play(const stored::Resource& receiver, const stored::Order& order) {
+  return receiver.peer() == order.sender() || plays_an_unnamed_sender(receiver);
+}
+
+}  // namespace
+
+bool plays_an_unnamed_sender(const stored::Resource& receiver) {
+  if (!receiver.peer().empty()) return false;
+  boost::json::error_code error;
+  const boost::json::value data = boost::json::parse(receiver.json(), error);
+  const boost::json::value* active = data.find_pointer("/subscription/active", error);
+  return active != nullptr && *active == true;
+}
+
+bool holds_spare(const stored::Resource& receiver, const stored::Order& order) {
+  const bool may_be_spare = order.spare() || (is_of_an_earlier_release(order) && order.own_sender());
+  return may_be_spare && (!has_spoken_since(receiver, order) || may_play(receiver, order));
+}
+
+void note_delivery(stored::Resource& receiver, const stored::Delivery& delivery) {
+  stored::Routing& routing = *receiver.mutable_routing();
+  auto order = take_order(routing, delivery.salvo());
+  if (!order) return;
+  if (!delivery.needless()) routing.set_alarm(delivery.failure());
+  if (!delivery.failure().empty()) return;
+  routing.set_followed(delivery.followed());
+  const bool has_word = receiver.peer() == order->sender() ||
+                        (has_spoken_since(receiver, *order) && plays_an_unnamed_sender(receiver));
+  routing.set_word(order->watched() && !has_word ? stored::Routing::AWAITED : stored::Routing::SETTLED);
+  if (routing.has_delivered()) *routing.mutable_before() = routing.delivered();
+  *routing.mutable_delivered() = std::move(*order);
+}
+
+void note_word(stored::Resource& receiver) {
+  if (receiver.routing().word() == stored::Routing::SETTLED) return;
+  stored::Routing& routing = *receiver.mutable_routing();
+  routing.set_word(may_play(receiver, routing.delivered()) ? stored::Routing::SETTLED
+                                                           : stored::Routing::DOUBTED);
+}
+
+void note_restart(stored::Routing& routing, Stamp time) {
+  if (routing.delivered().time() <= time) {
+    if (routing.word() == stored::Routing::AWAITED) routing.set_word(stored::Routing::DOUBTED);
+    return;
+  }
+  auto& waiting = *routing.mutable_waiting();
+  *waiting.Add() = routing.delivered();
+  std::rotate(waiting.begin(), std::prev(waiting.end()), waiting.end());
+  *routing.mutable_delivered() = routing.before();
+  routing.clear_before();
+  routing.clear_followed();
+  routing.clear_word();
+}
+
+}  // namespace fabric::nmos
