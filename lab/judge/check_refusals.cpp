@@ -11,6 +11,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kRegaining = 3s;  // contact, a quorum, a path or a source, after a fault
+constexpr Nanos kRequestLife = 2500ms;
 constexpr std::ptrdiff_t kOverloadedAt = 64;
 constexpr std::size_t kMostWaiting = 256;
 
@@ -61,6 +62,7 @@ class Grounds {
         {"no quorum", &Grounds::registry_is_out_of_reach, true},
         {"no contact with a replica", &Grounds::registry_is_out_of_reach, true},
         {"not know the time", &Grounds::registry_is_out_of_reach, true},
+        {"held up for too long", &Grounds::was_held_up},
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
         {"cannot keep up", &Grounds::is_losing_frames},
         {"overloaded", &Grounds::is_overloaded},
@@ -171,6 +173,10 @@ class Grounds {
 
   bool registry_is_out_of_reach() const {
     return faults_.may_hold_up(refused_.via, lately()) || log_went_back();
+  }
+
+  bool was_held_up() const {
+    return window_.until - window_.from + faults_.clock_error(lately()) >= kRequestLife;
   }
 
   bool is_joining(ProcessId node) const {

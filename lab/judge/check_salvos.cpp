@@ -25,6 +25,14 @@ Nanos time_played(const Tape& tape, std::int64_t from, std::int64_t until) {
   return frames * tape.grid().period();
 }
 
+// A write that begins as a disk's slowness ends still takes the whole of that time.
+bool may_await_a_write(const Hearing& hearing, Window window) {
+  return std::ranges::any_of(hearing.faults.all(), [&](const FaultNote& fault) {
+    return fault.kind == FaultNote::Kind::disk && fault.amount > 0ns &&
+           overlaps(fault, {window.from - fault.amount, window.until});
+  });
+}
+
 // A take that missed its frame is dropped if later ones claim its levels before it is renamed.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
   const Tape& tape = hearing.tapes[id];
@@ -35,11 +43,11 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
       if (other == &take || other->flows[level] == kLeftAlone || other->named.empty()) return false;
       if (other->withdrawn())
         return other->fired && other->flows[level] == take.flows[level];  // it did this one's work
-      const TrueTime due = tape.due(other->planned);
+      const Window before{tape.due(other->planned) - kRenameWithin, tape.due(other->planned)};
       return !other->precedes(take) &&
              (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
-              hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows,
-                                            {due - kRenameWithin, due}));
+              hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
+              may_await_a_write(hearing, before));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
   }

@@ -68,6 +68,20 @@ TEST(Refusals, AWholeRequestNeedsItsCauseToo) {
   EXPECT_THAT(judged(400, R"({"error": "it is not JSON"})", true), ElementsAre("unfounded_refusal"));
 }
 
+TEST(Refusals, ARequestWasHeldUpOnlyIfItsAnswerTookThatLong) {
+  const auto judged = [](Nanos taken) {
+    Stage stage;
+    stage.judge().record({"POST", "/api/v1/salvos",
+                          R"({"id": "a", "routes": [{"destination": "mon1", "source": "cam2"}]})",
+                          stage.plant().replicas[0], stage.due(10), stage.due(10) + taken, 503,
+                          R"({"outcome": "rejected", "reason": "the request was held up for too long"})"});
+    stage.play(200);
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(2500ms), IsEmpty());
+  EXPECT_THAT(judged(2400ms), ElementsAre("unfounded_refusal"));
+}
+
 TEST(Refusals, AFaultFoundsOnlyItsOwnCauseAndOnlyWhileItLasts) {
   const auto cut_off = [](const std::string& node, std::int64_t until) {
     return [=](Stage& stage) { stage.fault(Kind::partition, {node}, 5, until); };

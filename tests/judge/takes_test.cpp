@@ -156,6 +156,22 @@ TEST(Takes, ATakeThatIsReplacedTooLateIsLostAndTheVerdictSaysHow) {
   EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as replaced"));
 }
 
+TEST(Takes, ATakeMayBeReplacedWhileASlowDisksLastWriteLasts) {
+  const auto judged = [](Nanos slower_by) {
+    Stage stage;
+    stage.judge().note({.kind = Kind::disk,
+                        .from = stage.due(5),
+                        .until = stage.due(50),
+                        .processes = stage.plant().replicas,
+                        .amount = slower_by});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("b", 200, "accepted", 200, {{"mon1", "cam3"}});
+    return kinds(play(stage, {{200, "mon1", "cam3"}}));
+  };
+  EXPECT_THAT(judged(1100ms), IsEmpty());
+  EXPECT_THAT(judged(900ms), ElementsAre("lost_change"));
+}
+
 TEST(Takes, ATakeMayBeReplacedHoweverLateIfItsNodeHardlyPlayedInBetween) {
   const auto judged = [](std::int64_t wakes, std::string_view later) {
     Stage stage({.strict = false});
