@@ -158,8 +158,8 @@ This is the list as of 0.5.0. [The pages on each bug](bugs) say what became of t
 | Seeds | Seen as | What we know | Why it is left |
 |---|---|---|---|
 | 122029443 | `false_history` | A node restarted on a take that a lock then withdrew, and another take cut on the first frame of that. The record gives the withdrawn take's picture as what played before, and it never played. | [Mended since](bugs/as-run-guesses-after-restart.md). |
-| 122057434 | `split_salvo` | A node restarted, and a take that had replaced this one there was withdrawn, so this one got a new frame. The judge may be wrong, as in 602136. | Not traced further. |
-| 122061866 | `split_salvo` | The leader's disk was slow, the entry came 229 ms late, and one node's clock stepped back 2 s. | Not traced further. |
+| 122057434 | `split_salvo` | A node restarted, and a take that had replaced this one there was withdrawn, so this one got a new frame. | [Fixed](bugs/salvo-splits-at-a-troubled-node.md). |
+| 122061866 | `split_salvo` | The leader's disk was slow, the entry came 229 ms late, and one node's clock stepped back 2 s. | [Fixed](bugs/salvo-splits-at-a-troubled-node.md). |
 | 121071396 | `split_salvo` | A follower beside the leader died, and the third replica was 3.7 ms away. One node cut, and the other had only the leader's push, 4.6 ms behind time. We infer that the follower's push reached the first, and its acknowledgement never reached the leader. `Transit::entry` counts on the second soonest push, but both of the soonest rest on that follower. | Planning for the far replica adds its round trip to every salvo on such a plant. Writing acknowledgements before pushes would help against a crash, but not a power cut. Neither was tried. |
 | 121092920 | `split_salvo` | 0.65 s after a site's partition had healed, a salvo was accepted for a flow that had yet to come over a 175 ms link. The reason given was true. | The judge allows 1 s for mending, whatever the distance. The planner could have seen that the flow was missing. |
 | 120037121, 120072779, 121014869 | 1 to 3 frames muted | Two equally late messages were testified as a slip, while another link was dead or could not see. That left no part with most of the clocks. | Withdrawing the slip once the outward messages clear it would weaken what catches a site's step. |

@@ -21,7 +21,7 @@ mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lo
 #define node_cut(s) (s == reverted)
 #define node_resumed(s) (s == reverted || s == unknown)
 #define node_replaced(s) (s == accepted || s == cancelled)
-#define node_unknown(s) (s == accepted || s == lost)
+#define node_unknown(s) (s == lost)
 #define node_missed(s) (s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == overtaken)
 #define node_overtaken(s) (s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == missed)
 

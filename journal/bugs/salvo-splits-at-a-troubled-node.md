@@ -1,14 +1,20 @@
-# A salvo can split when one of its nodes restarts or steps (open)
+# A salvo split when one of its nodes restarted or stepped
 
-The seeded search found both cases. Each was traced, and neither is fixed. Every destination still cuts whole, and the record gives its frame.
+Found by the seeded search.
 
-**Seed 122057434.** The salvo's frame passed, and its route to one destination changed nothing there, since an earlier take had the same source. That node
-was killed before it had reported. It restarted on a later take, which a lock then withdrew, so this one was given a new frame to put its source back.
-The output was right on the salvo's frame, and the record names only the later one. The registry cannot know that it had fired. The judge calls this a split,
-and it was left as strict as it is.
+**How it showed.** In seed 122057434 a node was killed before it had reported a take. It restarted on a later one, which a lock then withdrew. The
+first take was given a new frame, a second after the rest of its salvo, and its record said that it had been late. In seed 122061866 a slow disk made
+a whole salvo miss twice, while one node's clock had stepped back. The second time, that node's take was given a frame 19 before the others'.
 
-**Seed 122061866.** The leader's disk was slow, so the whole salvo missed, and missed its new frame too. One node's clock had stepped back 2 s meanwhile.
-The second time, that node's take was given one frame and the other node's takes another, 19 frames later. The leader waits only 120 ms for every node's
-word of a miss, and we infer that the stepped node's came apart from the other's. Waiting longer would let one troubled node hold up all the rest, and was not tried.
+**Cause.** A take that the node's earlier run may have fired was wanted again as if it had missed, so one salvo could cut a destination twice. And the
+leader waits only 120 ms for every node's word of a miss. It named a frame for a later word without regard to the frame that the rest were waiting
+for.
 
-**Tests.** `drills.KnownIssue.seed-122057434` and `drills.KnownIssue.seed-122061866`.
+**Fix.** Such a take stays `unconfirmed`, and a put-back restores its sources. A miss that is heard of late is given no frame before that of the
+salvo's other missed takes.
+
+**Cost.** A put-back comes about 100 ms later than the new frame did, and the unconfirmed take cannot be undone.
+
+**A wrong guess.** The second seed was first put down to the 120 ms alone. Waiting longer would have let one troubled node hold up all the rest.
+
+**Tests.** `registry.Rescheduling.ATakeThatAnEarlierRunMayHaveFiredIsNotFiredAgain`, and the drills `seed-122057434` and `seed-122061866`.

@@ -62,7 +62,7 @@ constexpr bool may_become(Holder holder, TakeState from, TakeState to) {
     case replaced:
       return is_one_of(to, {accepted, cancelled});
     case unknown:
-      return is_one_of(to, {accepted, lost});
+      return to == lost;
     case cut:
       return to == reverted;
     case resumed:

@@ -53,9 +53,10 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   runs_ = std::move(runs);
   dropped_ = std::move(dropped);
   cut_frame_ = kNever;
-  // If the take that replaced one has turned out to be cancelled, that one is wanted after all.
+  // If the take that replaced one has turned out to be cancelled, that one is wanted after all. One that an
+  // earlier run may have fired must not fire again, and is left to the repair.
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    if (!has_fired(i) || has_aired(runs_[i].state) || timeline_.takes[i].repair || superseded(i)) continue;
+    if (runs_[i].state != TakeState::replaced || timeline_.takes[i].repair || superseded(i)) continue;
     runs_[i].become(TakeState::accepted);
     runs_[i].starved_since.reset();
     runs_[i].displaced = true;

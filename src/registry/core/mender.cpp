@@ -161,6 +161,18 @@ bool Mender::awaits_withdrawal(const Record& salvo) const {
   return false;
 }
 
+// The instant that those of its takes are waiting for whose misses were heard of sooner.
+PlantTime Mender::named_for_others(const Record& salvo) const {
+  PlantTime time;
+  for (const RouteResult& route : salvo.result.routes) {
+    if (route.state != TakeState::accepted || !route.renamed) continue;
+    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
+    if (take != nullptr && take->renames > 0)
+      time = std::max(time, due_at(context_.plant.destinations[route.destination], take->frame - 1) + 1ns);
+  }
+  return time;
+}
+
 void Mender::amend(const Record& salvo, const Misses& misses) {
   pb::Entry entry;
   pb::AmendEntry& amend = *entry.mutable_amend();
@@ -192,6 +204,7 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   // rest.
   if (!renamed.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(renamed));
   PlantTime time = frames_.earliest(renamed) + timing::kRenameLead * (1 << growths);
+  time = std::max(time, named_for_others(salvo));
   for (DestinationId destination : renamed) {
     const FrameNumber missed = context_.state.timeline(destination).find(salvo.entry)->frame;
     time = std::max(time, due_at(context_.plant.destinations[destination], missed) + 1ns);

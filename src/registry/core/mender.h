@@ -41,6 +41,7 @@ class Mender {
   bool is_stopping(const Record& salvo) const;
   std::vector<DestinationId> overtaken(const Record& salvo) const;
   bool awaits_withdrawal(const Record& salvo) const;
+  PlantTime named_for_others(const Record& salvo) const;
   void amend(const Record& salvo, const Misses& misses);
   void fail_takes_set_aside();
   std::vector<SalvoKey> takes_in_the_way(DestinationId destination, Revision known,

@@ -83,9 +83,12 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
     const auto had_some = [&](const Take& later) {
       Flows rest = left;
       strike_out(rest, later.flows);
-      return rest != left && has_aired(word_on(id, later).state);
+      return rest != left &&
+             (word.state == TakeState::unknown ? due_at(destination, later.place) <= context_.time()
+                                               : has_aired(word_on(id, later).state));
     };
-    if (!keeps_all(left) && (!has_aired(word.state) || std::any_of(end, takes.end(), had_some))) end = take;
+    if (!keeps_all(left) && (word.state == TakeState::replaced || std::any_of(end, takes.end(), had_some)))
+      end = take;
   }
   return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }
