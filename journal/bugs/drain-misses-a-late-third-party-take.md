@@ -1,11 +1,16 @@
-# A drain misses a third-party take that is accepted just after it was judged
+# A drain missed a third-party take that was accepted just after it was judged
 
-Suspected by a model that read the code, and shown by another in the simulator. It is open, and no fix was tried.
+Suspected by a model that read the code, and shown by another in the simulator.
 
-**How it shows.** A node's drain is judged harmless, a take of its source to a third-party receiver is scheduled, and the drain is then accepted.
+**How it showed.** A node's drain was judged harmless, a take of its source to a third-party receiver was scheduled, and the drain was then accepted.
+An IS-05 sender that was enabled in that moment was missed too, and `apply` missed both when it removed their source.
 
-**Cause.** The leader has a drain judged again only if a timeline has moved, and such a take is on no timeline.
+**Cause.** The leader had a change judged again only if a timeline had moved, and these are on no timeline.
 
-**What a fix needs.** Judging again after every such take could starve a drain. The leader must try those takes itself, as it does timelines.
+**Fix.** It also does so after any entry with a setting or a third party's take. It then checks both itself, while it holds other requests, so that a
+stream of them cannot starve the change.
 
-**Test.** `diagnosis.Draining.KnownIssueSeesAThirdPartysTakeThatCameAfterItWasJudged`, expected to fail.
+**Cost.** If such an entry comes during the second judgement, the leader lists the third-party receivers once on its main thread.
+
+**Tests.** `diagnosis.Draining.SeesAThirdPartysTakeThatCameAfterItWasJudged`, `diagnosis.Draining.SeesASenderThatWasEnabledAfterItWasJudged` and
+`editions.NodeSettings.ASourceIsNotRemovedIfItsSenderWasEnabledAfterThatWasJudged`.

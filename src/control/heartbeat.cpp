@@ -42,6 +42,7 @@ LocalTime Heartbeat::poll(LocalTime now) {
   return contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
     message.mutable_report()->set_locked(locked_);
     if (stored_) message.mutable_report()->set_stored(*stored_);
+    message.mutable_report()->mutable_unheard()->Add(unheard_.begin(), unheard_.end());
     message.mutable_report()->set_emptied(emptied_);
     message.mutable_report()->set_standby(standby_);
     if (add_to_report) add_to_report(*message.mutable_report());
@@ -57,8 +58,10 @@ void Heartbeat::set_standby(std::uint64_t digest) {
   if (std::exchange(standby_, digest) != digest) contacts_.report_by({});
 }
 
-void Heartbeat::set_stored(std::optional<std::uint64_t> revision) {
-  if (std::exchange(stored_, revision) != revision) contacts_.report_by({});
+void Heartbeat::set_stored(std::optional<std::uint64_t> revision, const std::vector<ProcessId>& unheard) {
+  if (stored_ != revision || unheard_ != unheard) contacts_.report_by({});
+  stored_ = revision;
+  unheard_ = unheard;
 }
 
 void Heartbeat::set_locked(bool locked) {

@@ -26,7 +26,8 @@ class Heartbeat {
 
   // Replicas tell each other this, since only one that knows plant time can name a frame.
   void set_locked(bool locked);
-  void set_stored(std::optional<std::uint64_t> revision);  // see Report
+  void set_stored(std::optional<std::uint64_t> revision,
+                  const std::vector<ProcessId>& unheard);  // see Report
   const Contacts& contacts() const { return contacts_; }
 
   // For routers. Nothing until a replica has said.
@@ -40,6 +41,7 @@ class Heartbeat {
   Contacts contacts_;
   bool locked_ = false;
   std::optional<std::uint64_t> stored_;
+  std::vector<ProcessId> unheard_;
   std::optional<bool> drained_;
   std::pair<std::uint64_t, std::uint64_t> drained_as_of_;  // epoch and revision
   bool emptied_ = false;

@@ -52,7 +52,10 @@ struct Drain {
     const auto deadline = Steady::now() + std::chrono::duration<double>(common.options.client.timeout_s);
     json::value now = state(replicas);
     for (; now.at("drain") != "drained"; now = state(replicas)) {
-      if (Steady::now() > deadline) throw std::runtime_error("it is not drained yet");
+      if (Steady::now() > deadline) {
+        if (!now.at("possible").as_bool()) break;
+        throw std::runtime_error("it is not drained yet");
+      }
       std::this_thread::sleep_for(kLookInterval);
     }
     return now;

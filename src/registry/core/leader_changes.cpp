@@ -31,29 +31,33 @@ void Leader::advance_change() {
   const Intent& intent = errand.request->intent;
   const ask::Judgement& judged = *judgement_of(intent);
   if (!context_.rejudge || !judged.objection.empty() || is_void(intent)) return propose_edit(errand, key);
+  const Revision seen = verdict ? verdict->revision : judged.revision;
   std::vector<DestinationId> moved;
   for (DestinationId id : present(context_.plant.destinations)) {
-    if (context_.state.timeline(id).revision > (verdict ? verdict->revision : judged.revision))
-      moved.push_back(id);
+    if (context_.state.timeline(id).revision > seen) moved.push_back(id);
   }
-  if (!verdict) return moved.empty() ? propose_edit(errand, key) : judge_again(errand);
+  if (!verdict)
+    return moved.empty() && context_.used_off_timelines <= seen ? propose_edit(errand, key)
+                                                                : judge_again(errand);
 
   for (DestinationId id : moved) {
     if (verdict->judge_later && verdict->objection.empty())
       verdict->objection = verdict->judge_later(id, context_.state.timeline(id));
   }
+  if (verdict->judge_off_timelines && verdict->objection.empty())
+    verdict->objection = verdict->judge_off_timelines();
   if (!verdict->objection.empty()) {
     SalvoRequest request = *errand.request;
     request.intent = with_objection(std::move(request.intent), verdict->objection);
     errand.request = std::make_shared<const SalvoRequest>(std::move(request));
   }
   propose_edit(errand, key);
-  context_.io.aside([large = std::move(verdict->judge_later)] {}, {});  // to be freed there
+  context_.io.aside([large = std::move(verdict)] {}, {});  // to be freed there
 }
 
 void Leader::judge_again(const Errand& errand) {
   judging_ = true;
-  context_.rejudge(errand.request->intent, [this, errand](std::optional<Verdict> verdict) {
+  context_.rejudge(*errand.request, [this, errand](std::optional<Verdict> verdict) {
     judging_ = false;
     if (verdict) hold_for(errand, std::move(verdict));
   });

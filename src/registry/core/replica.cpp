@@ -123,7 +123,8 @@ LocalTime Replica::poll() {
   hand_over_if_unfit();
   warn_of_strangers();
   heartbeat_.set_locked(context.knows_time());
-  report_store();
+  for (const ProcessId silent : drain_watch_.poll(context)) courier_.probe(silent);
+  heartbeat_.set_stored(drain_watch_.stored(context), drain_watch_.unheard());
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =
       std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
@@ -157,7 +158,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   const auto leader =
       context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
   std::vector<Testimony> testimony = context.evidence.all();
-  testimony[context.self].stored = stored();
+  testimony[context.self].stored = drain_watch_.stored(context);
+  testimony[context.self].unheard = drain_watch_.unheard();
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{

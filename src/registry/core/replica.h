@@ -5,6 +5,7 @@
 
 #include "control/heartbeat.h"
 #include "registry/core/desk.h"
+#include "registry/core/drain_watch.h"
 #include "registry/core/mender.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
@@ -55,8 +56,6 @@ class Replica final : public log::Application {
   void follow_service();
   void hand_over_if_unfit();
   void warn_of_strangers();
-  void report_store();
-  std::optional<Revision> stored() const;  // see Testimony
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
   log::Roster kept_replicas() const;  // of this edition's, by the log's
@@ -97,8 +96,7 @@ class Replica final : public log::Application {
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
   SteadyTime next_warning_;
-  std::pair<Revision, log::Index> drains_at_;  // their revision, and an entry that is no earlier
-  Revision drains_stored_ = 0;
+  DrainWatch drain_watch_;
   const Stalls* stalls_ = nullptr;
   SteadyTime next_stalls_;
   std::optional<SteadyTime> tidy_at_;

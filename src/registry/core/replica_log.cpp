@@ -30,6 +30,8 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     for (ProcessId node = 0; node < context.evidence.all().size(); ++node) check_history(node);
     poll_again_ = true;
   }
+  if (entry->salvo().orders_size() + entry->salvo().settings_size() > 0 || entry->has_cancel())
+    context.used_off_timelines = context.state.revision();
   if (entry->salvo().has_intent()) publish_library();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
@@ -62,6 +64,7 @@ log::SnapshotPieces Replica::snapshot() {
 void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) {
   context.state.restore(pieces);
   context.sittings.restore(pieces);
+  context.used_off_timelines = context.state.revision();
   if (context.annex != nullptr) context.annex->restore(pieces);
   publish_library();
   leave_service();
@@ -79,19 +82,6 @@ void Replica::on_leading(LocalTime /*now*/, bool leading) {
 void Replica::on_serving(LocalTime /*now*/, bool /*serving*/) {
   leave_service();
   poll_again_ = true;
-}
-
-// A disk shows that it has failed only at its next write, so a drain waits for the others to store it.
-void Replica::report_store() {
-  const log::Log& log = *context.log;
-  const Revision drains = context.state.drains()->revision;
-  if (drains != drains_at_.first) drains_at_ = {drains, log.applied()};
-  if (log.synced() >= drains_at_.second) drains_stored_ = drains;
-  heartbeat_.set_stored(stored());
-}
-
-std::optional<Revision> Replica::stored() const {
-  return context.log->serving() && context.log->keeps_up() ? std::optional(drains_stored_) : std::nullopt;
 }
 
 void Replica::warn_of_strangers() {

@@ -8,11 +8,11 @@ namespace fabric::diagnosis {
 namespace {
 
 // Such a take is on no timeline, and its sender is enabled only just before the cut.
-std::string lost_third_party_take(const Plant& plant, const StatusSnapshot& status,
-                                  const std::function<bool(ProcessId)>& is_lost) {
-  for (const ThirdParty& receiver : status.third_parties()) {
+std::string lost_third_party_take(const Plant& plant, const std::vector<bool>& lost_nodes,
+                                  std::span<const ThirdParty> receivers) {
+  for (const ThirdParty& receiver : receivers) {
     for (const FlowId flow : receiver.awaited) {
-      if (!is_flow(flow) || !is_lost(plant.flows[flow].node)) continue;
+      if (!is_flow(flow) || !lost_nodes[plant.flows[flow].node]) continue;
       return fmt::format(R"("{}" would lose a scheduled take: its source "{}" comes from "{}")",
                          receiver.name, plant.source_of(flow).name,
                          plant.processes[plant.flows[flow].node].name);
@@ -21,10 +21,8 @@ std::string lost_third_party_take(const Plant& plant, const StatusSnapshot& stat
   return {};
 }
 
-}  // namespace
-
-Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-                 ProcessId process) {
+Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                ProcessId process) {
   std::vector<bool> off = out_of_service(plant, status);
   off[process] = true;
   const auto after = std::make_shared<Remainder>(plant, off, links_up, apart(status));
@@ -34,13 +32,35 @@ Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<con
   const auto mended = std::make_shared<Remainder>(plant, off);
   const Remainder before(plant, out_of_service(plant, status), links_up, apart(status));
   const Remainder mended_before(plant, drained(plant, status));
-  std::string lost = lost_third_party_take(plant, status, [&](ProcessId node) {
-    return before.is_in_touch(node) ? !after->is_in_touch(node)
-                                    : mended_before.is_in_touch(node) && !mended->is_in_touch(node);
-  });
-  if (!lost.empty()) return {std::move(lost)};
-  return judge_routes(plant, status, links_up, *after, std::bind_front(&Remainder::admit, after),
-                      std::bind_front(&Remainder::admit, mended));
+  std::vector<bool> lost(plant.processes.size());
+  for (ProcessId node = 0; node < lost.size(); ++node) {
+    lost[node] = before.is_in_touch(node) ? !after->is_in_touch(node)
+                                          : mended_before.is_in_touch(node) && !mended->is_in_touch(node);
+  }
+  if (std::string cause = lost_third_party_take(plant, lost, status.third_parties()); !cause.empty())
+    return {std::move(cause)};
+  Harm harm = judge_routes(plant, status, links_up, *after, std::bind_front(&Remainder::admit, after),
+                           std::bind_front(&Remainder::admit, mended));
+  harm.judge_third_parties = std::bind_front(lost_third_party_take, std::cref(plant), std::move(lost));
+  return harm;
+}
+
+}  // namespace
+
+// A replica or node that is drained already still works until it is stopped, so routes may be relying on it.
+Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                 ProcessId process) {
+  if (!status.is_drained(process) || plant.processes[process].role == Role::router)
+    return judge_stop(plant, status, links_up, process);
+  StatusSnapshot::Contents contents = status.contents();
+  registry::Drains others = *contents.drains;
+  others.names.erase(plant.processes[process].name);
+  contents.drains = std::make_shared<const registry::Drains>(std::move(others));
+  const auto undrained = std::make_shared<const StatusSnapshot>(plant, std::move(contents));
+  Harm harm = judge_stop(plant, *undrained, links_up, process);
+  harm.judge_later = [undrained, judge = std::move(harm.judge_later)](
+                         DestinationId id, const Timeline& timeline) { return judge(id, timeline); };
+  return harm;
 }
 
 }  // namespace fabric::diagnosis

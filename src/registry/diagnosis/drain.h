@@ -13,6 +13,9 @@ struct Harm {
   // Unless it is objected to: the objection, if any, for a timeline that has changed since. It is quick, and
   // needs the plants and the status that were judged.
   std::function<std::string(DestinationId, const Timeline&)> judge_later;
+
+  // Likewise for takes to third parties, which are on no timeline.
+  std::function<std::string(std::span<const ThirdParty>)> judge_third_parties;
 };
 
 // `links_up` is by link. For any thread, and too slow for the machine's.

@@ -29,6 +29,9 @@ struct Testimony {
   std::string version;
   std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear
 
+  // From a replica, while one is drained: the replicas and nodes that have not answered it since that drain.
+  std::vector<ProcessId> unheard;  // sorted
+
   struct Lag {  // of a node that runs an earlier edition than this replica
     SteadyTime since;
     std::uint32_t flows = 0;  // that it knows

@@ -171,12 +171,30 @@ bool StatusSnapshot::is_alive(ProcessId process) const {
   return process == contents_.self || age(process) <= timing::kProcessAge;
 }
 
-// A disk shows that it has failed only at its next write, which may be the drain itself.
-bool StatusSnapshot::others_have_stored_drains() const {
-  const auto has_stored = [&](ProcessId id) {
-    return !is_drained(id) && is_alive(id) && contents_.testimony[id].stored >= contents_.drains->revision;
+// By what they have proved since the last drain: see drain_watch.h. A node that says that it hears none of
+// them is left to whoever judges the drain, who knows whether it is in use.
+bool StatusSnapshot::others_carry_on() const {
+  std::vector<ProcessId> others = plant_.replicas;
+  std::erase_if(others, [&](ProcessId id) {
+    return is_drained(id) || !is_alive(id) || contents_.testimony[id].stored < contents_.drains->revision;
+  });
+  const auto has_heard = [&](ProcessId replica, ProcessId id) {
+    return !std::ranges::binary_search(contents_.testimony[replica].unheard, id);
   };
-  return 2 * std::ranges::count_if(plant_.replicas, has_stored) > std::ssize(plant_.replicas);
+  const auto could_lead = [&](ProcessId replica) {
+    return 2 * std::ranges::count_if(others, std::bind_front(has_heard, replica)) >
+           std::ssize(plant_.replicas);
+  };
+  const auto is_in_doubt = [&](ProcessId id) {
+    const auto is_heard_by = [&](ProcessId replica) { return has_heard(replica, id); };
+    const auto has_given_up = [&](ProcessId replica) {
+      return std::ranges::count(contents_.testimony[id].unanswering, replica) != 0;
+    };
+    return plant_.processes[id].role == Role::node && is_alive(id) &&
+           std::ranges::none_of(others, is_heard_by) && !std::ranges::all_of(others, has_given_up);
+  };
+  return std::ranges::any_of(others, could_lead) &&
+         std::ranges::none_of(present(plant_.processes), is_in_doubt);
 }
 
 ProcessStatus StatusSnapshot::process(ProcessId process) const {
@@ -189,7 +207,7 @@ ProcessStatus StatusSnapshot::process(ProcessId process) const {
   const bool carries =
       plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;
   const bool needed =
-      plant_.processes[process].role == Role::registry && (status.leader || !others_have_stored_drains());
+      plant_.processes[process].role == Role::registry && (status.leader || !others_carry_on());
   status.drain = status.alive && (carries || needed) ? Drain::draining : Drain::drained;
   return status;
 }

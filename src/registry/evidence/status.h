@@ -137,7 +137,7 @@ class StatusSnapshot {
 
  private:
   bool is_alive(ProcessId process) const;
-  bool others_have_stored_drains() const;
+  bool others_carry_on() const;
   struct Wanted {
     const Flows& flows;
     Revision entry = 0;  // the latest that it rests on

@@ -35,11 +35,15 @@ struct Verdict {
   Revision revision = 0;  // of the routes that were judged
   std::string objection;
   std::function<std::string(DestinationId, const Timeline&)> judge_later;  // unset if no route can matter
+
+  // Third parties' takes and IS-05 senders, as they are now. It keeps alive what both of these read.
+  std::function<std::string()> judge_off_timelines;
 };
 
 // Judges one against the routes of now, off the machine's thread. It calls back later, once, with nothing if
 // it cannot.
-using Rejudge = std::function<void(const Intent& change, std::function<void(std::optional<Verdict>)> done)>;
+using Rejudge =
+    std::function<void(const SalvoRequest& change, std::function<void(std::optional<Verdict>)> done)>;
 
 struct Context {
   const Plant& plant;         // the replica's own copy, which changes in place with each edition
@@ -58,6 +62,7 @@ struct Context {
   LocalTime now;
   Annex* annex = nullptr;
   Rejudge rejudge;
+  Revision used_off_timelines = 0;  // no later entry changes a setting, or has a take to a third party
   Sittings sittings;
   Gleanings gleanings;
   Lateness lateness{plant};

@@ -25,28 +25,6 @@ std::vector<std::string> restart_causes(const Plant& running, const Plant& next)
   return causes;
 }
 
-std::string sender_in_use(const Plant& running, const Plant& next, const Situation& now) {
-  for (const FlowId flow : delta(running.flows, next.flows).removed) {
-    const auto settings = now.settings.find(running.flows[flow].node);
-    if (settings == now.settings.end()) continue;
-    if (std::string cause = sender_on_air(running, {&flow, 1}, settings->second, now.status->time());
-        !cause.empty())
-      return cause;
-  }
-  return {};
-}
-
-std::string awaited_by_third_party(const Plant& running, const Plant& next, const Situation& now) {
-  for (const ThirdParty& receiver : now.status->third_parties()) {
-    for (const FlowId flow : receiver.awaited) {
-      if (flow < next.flows.size() && next.flows[flow].removed)
-        return fmt::format(R"("{}" is in a scheduled take for "{}")", running.source_of(flow).name,
-                           receiver.name);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
@@ -69,8 +47,9 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
       registry::removals_in_use(before, after, now.status->contents().timelines, force);
   const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
   object(use.cause);
-  object(awaited_by_third_party(running, *next, now));
-  if (!force) object(sender_in_use(running, *next, now));
+  object(awaited_by_third_party(running, *next, now.status->third_parties()));
+  const auto settings_of = [&](ProcessId node) -> const SettingsByKey& { return now.settings[node]; };
+  if (!force) object(removed_sender_on_air(running, *next, settings_of, now.status->time()));
   object(harm.objection);
   if (hooks.vet) object(hooks.vet(running, *next));
   if (after.ByteSizeLong() > kMaxCatalogBytes)

@@ -11,7 +11,7 @@ namespace fabric::editions {
 struct Situation {
   std::shared_ptr<const StatusSnapshot> status;
   std::vector<std::int64_t> links_up;
-  std::map<ProcessId, SettingsByKey> settings;  // by node
+  std::vector<SettingsByKey> settings;  // by process
 };
 
 struct Proposal {

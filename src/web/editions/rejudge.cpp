@@ -3,6 +3,7 @@
 #include "plant/change.h"
 #include "registry/diagnosis/change.h"
 #include "registry/planning/context.h"
+#include "web/editions/senders.h"
 
 namespace fabric::editions {
 namespace {
@@ -20,40 +21,77 @@ bool may_harm_routes(const Plant& running, const Plant& next) {
                      next.destinations.end(), is_routed);
 }
 
-Verdict judge(const Intent& change, const std::shared_ptr<const StatusSnapshot>& status,
-              std::span<const std::int64_t> links_up) try {
+using Status = std::shared_ptr<const StatusSnapshot>;
+
+// Listing them takes long on a large NMOS registry, so not unless one may have been given a take.
+std::vector<ThirdParty> third_parties_if_changed(const registry::Context& context, Revision since) {
+  if (context.annex == nullptr || context.used_off_timelines <= since) return {};
+  const ListThirdParties list = context.annex->freeze_destinations();
+  return list ? list() : std::vector<ThirdParty>{};
+}
+
+const SettingsByKey& settings_of(const registry::Context& context, ProcessId node) {
+  return context.state.settings().of(context.plant.processes[node].name).by_key;
+}
+
+// `context` is only for what the verdict is asked later, on the machine's thread.
+Verdict judge_drain(const registry::Context& context, ProcessId process, const Status& status,
+                    std::span<const std::int64_t> links_up) {
+  const Plant& plant = status->plant();
+  diagnosis::Harm harm = diagnosis::judge_drain(plant, *status, links_up, process);
+  return {status->revision(), harm.objection, std::move(harm.judge_later),
+          [&context, &plant, process, status, judge_third_parties = std::move(harm.judge_third_parties)] {
+            std::string cause = judge_third_parties(third_parties_if_changed(context, status->revision()));
+            if (!cause.empty() || !status->process(process).alive) return cause;
+            return sender_on_air(plant, plant.processes[process].flows, settings_of(context, process),
+                                 context.time());
+          }};
+}
+
+Verdict judge_edition(const registry::Context& context, const ask::NewEdition& edition, bool force,
+                      const Status& status, std::span<const std::int64_t> links_up) try {
   const Plant& running = status->plant();
-  diagnosis::Harm harm;
-  std::shared_ptr<const Plant> next;
-  if (const auto* edition = std::get_if<ask::NewEdition>(&change)) {
-    pb::Catalog catalog;
-    catalog.ParseFromString(edition->catalog);
-    next = read_record(catalog.edition(), running.edition.seed);
-    if (may_harm_routes(running, *next)) harm = diagnosis::judge_change(running, *next, *status, links_up);
-  } else if (const auto process = running.process_ids.find(std::get<ask::Drain>(change).process);
-             process != running.process_ids.end()) {
-    harm = diagnosis::judge_drain(running, *status, links_up, process->second);
-  }
-  if (!harm.objection.empty() || !harm.judge_later) return {status->revision(), harm.objection};
-  return {status->revision(), "",
-          [status, next, later = std::move(harm.judge_later)](DestinationId id, const Timeline& timeline) {
-            return later(id, timeline);
+  pb::Catalog catalog;
+  catalog.ParseFromString(edition.catalog);
+  const std::shared_ptr<const Plant> next = read_record(catalog.edition(), running.edition.seed);
+  diagnosis::Harm harm{awaited_by_third_party(running, *next, status->third_parties())};
+  if (harm.objection.empty() && may_harm_routes(running, *next))
+    harm = diagnosis::judge_change(running, *next, *status, links_up);
+  return {status->revision(), harm.objection, std::move(harm.judge_later),
+          [&context, &running, next, status, force] {
+            std::string cause =
+                awaited_by_third_party(running, *next, third_parties_if_changed(context, status->revision()));
+            if (!cause.empty() || force) return cause;
+            return removed_sender_on_air(running, *next, std::bind_front(settings_of, std::cref(context)),
+                                         context.time());
           }};
 } catch (const PlantError& error) {
   return {status->revision(), error.what()};
 }
 
-void rejudge(Registry& registry, Io& io, LocalTime now, const Intent& change, const Done& done) {
-  registry.read_status(now, [&registry, &io, change, done](auto status) {
+Verdict judge(const registry::Context& context, const SalvoRequest& change, const Status& status,
+              std::span<const std::int64_t> links_up) {
+  if (const auto* edition = std::get_if<ask::NewEdition>(&change.intent))
+    return judge_edition(context, *edition, change.force, status, links_up);
+  const auto& ids = status->plant().process_ids;
+  const auto process = ids.find(std::get<ask::Drain>(change.intent).process);
+  return process == ids.end() ? Verdict{status->revision()}
+                              : judge_drain(context, process->second, status, links_up);
+}
+
+void rejudge(Registry& registry, Io& io, LocalTime now, const SalvoRequest& change, const Done& done) {
+  registry.read_status(now, [&registry, &context = registry.wake(now), &io, change, done](auto status) {
     if (!status->confirmed()) return io.post([done](LocalTime) { done(std::nullopt); });
     const auto verdict = std::make_shared<Verdict>();
-    io.aside([change, status, verdict,
-              links_up = registry.annals().values_at(
-                  registry::Topic::link, PlantTime::max())] { *verdict = judge(change, status, links_up); },
-             [&registry, verdict, done](LocalTime later) {
-               registry.wake(later);
-               done(std::move(*verdict));
-             });
+    io.aside(
+        [&context, change, status, verdict,
+         links_up = registry.annals().values_at(registry::Topic::link, PlantTime::max())] {
+          *verdict = judge(context, change, status, links_up);
+        },
+        [&registry, verdict, done](LocalTime later) {
+          registry.wake(later);
+          done(std::move(*verdict));
+        });
   });
 }
 
@@ -61,7 +99,7 @@ void rejudge(Registry& registry, Io& io, LocalTime now, const Intent& change, co
 
 void rejudge_changes(Registry& registry, Io& io, LocalTime now) {
   // The leader asks from inside the log's calls.
-  registry.wake(now).rejudge = [&registry, &io](const Intent& change, const Done& done) {
+  registry.wake(now).rejudge = [&registry, &io](const SalvoRequest& change, const Done& done) {
     io.post([&registry, &io, change, done](LocalTime later) { rejudge(registry, io, later, change, done); });
   };
 }

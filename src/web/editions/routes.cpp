@@ -104,9 +104,8 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
 Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> status) {
   Situation now{std::move(status),
                 front.registry.annals().values_at(registry::Topic::link, PlantTime::max())};
-  for (const ProcessId id : present(front.names->plant().processes)) {
-    if (!front.registry.settings(id).empty()) now.settings[id] = front.registry.settings(id);
-  }
+  for (ProcessId id = 0; id < front.names->plant().processes.size(); ++id)
+    now.settings.push_back(front.registry.settings(id));
   return now;
 }
 

@@ -1,5 +1,8 @@
 #include "web/editions/senders.h"
 
+#include <fmt/format.h>
+
+#include "plant/change.h"
 #include "plant/describe.h"
 #include "web/nmos_node/keys.h"
 
@@ -13,6 +16,28 @@ std::string sender_on_air(const Plant& plant, std::span<const FlowId> flows, con
     if (nmos_node::is_or_will_be_enabled(find_setting(settings, nmos_node::sender_key(plant, flow)),
                                          now + kAtOnce))
       return describe_flow(plant, flow) + " is in use: its IS-05 sender is enabled";
+  }
+  return {};
+}
+
+std::string removed_sender_on_air(const Plant& running, const Plant& next,
+                                  const std::function<const SettingsByKey&(ProcessId)>& settings_of,
+                                  PlantTime now) {
+  for (const FlowId flow : delta(running.flows, next.flows).removed) {
+    std::string cause = sender_on_air(running, {&flow, 1}, settings_of(running.flows[flow].node), now);
+    if (!cause.empty()) return cause;
+  }
+  return {};
+}
+
+std::string awaited_by_third_party(const Plant& running, const Plant& next,
+                                   std::span<const ThirdParty> receivers) {
+  for (const ThirdParty& receiver : receivers) {
+    for (const FlowId flow : receiver.awaited) {
+      if (flow < next.flows.size() && next.flows[flow].removed)
+        return fmt::format(R"("{}" is in a scheduled take for "{}")", running.source_of(flow).name,
+                           receiver.name);
+    }
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #include "registry/diagnosis/drain.h"
 
 #include "tests/registry/diagnosis/two_planes.h"
+#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::test {
 namespace {
@@ -142,7 +143,7 @@ TEST_F(Draining, RefusesTheReplicaThatHoldsTheOthersTogether) {
   EXPECT_EQ(objection(plant.processes[others[0]].name, middle), "");
 }
 
-TEST_F(Draining, KnownIssueRefusesTheReplicaThatHasJustComeToHoldTheOthersTogether) {
+TEST_F(Draining, KeepsTheReplicaThatHasJustComeToHoldTheOthersTogether) {
   const ProcessId middle = leader();
   std::vector<ProcessId> others = plant.replicas;
   std::erase(others, middle);
@@ -151,9 +152,24 @@ TEST_F(Draining, KnownIssueRefusesTheReplicaThatHasJustComeToHoldTheOthersTogeth
   submit(judged(plant.processes[middle].name));
   run(1s);
   EXPECT_NE(status(middle)->process(middle).drain, Drain::drained);
+  run(5s);
+  EXPECT_NE(status(middle)->process(middle).drain, Drain::drained);
 }
 
-TEST_F(Draining, KnownIssueSeesAThirdPartysTakeThatCameAfterItWasJudged) {
+TEST_F(Draining, KeepsAReplicaUntilItIsKnownWhetherEachNodeHearsAnother) {
+  inject({.kind = FaultKind::partition,
+          .targets = {process("out")},
+          .peers = {process("reg2"), process("reg3")},
+          .control_only = true});
+  ASSERT_EQ(submit(judged("reg1"))->outcome, Outcome::accepted);
+  for (int look = 0; look < 30; ++look) {
+    run(50ms);
+    const bool drained = status(process("reg1"))->process(process("reg1")).drain == Drain::drained;
+    EXPECT_TRUE(!drained || !objection("reg1", process("reg1")).empty()) << look;
+  }
+}
+
+TEST_F(Draining, SeesAThirdPartysTakeThatCameAfterItWasJudged) {
   register_speaker();
   submit({.id = "free", .routes = {route("mixed", "cam1")}});
   run(1s);
@@ -162,6 +178,17 @@ TEST_F(Draining, KnownIssueSeesAThirdPartysTakeThatCameAfterItWasJudged) {
   ASSERT_EQ(submit({.id = "cue", .frame = frame_in(1h), .routes = {cue}})->outcome, Outcome::accepted);
   ASSERT_THAT(objection("desk", follower()), HasSubstr("would lose a scheduled take"));
   EXPECT_THAT(submit(early)->reason, HasSubstr("would lose a scheduled take"));
+}
+
+TEST_F(Draining, SeesASenderThatWasEnabledAfterItWasJudged) {
+  submit({.id = "free", .routes = {route("mixed", "cam1")}});
+  run(1s);
+  const SalvoRequest early = judged("desk");
+  pb::Connection enabled;
+  enabled.set_enabled(true);
+  const SettingChange change{"desk", setting_key::sender("split", "audio"), enabled.SerializeAsString()};
+  ASSERT_EQ(submit({.id = "enable", .settings = {change}})->outcome, Outcome::accepted);
+  EXPECT_THAT(submit(early)->reason, HasSubstr("its IS-05 sender is enabled"));
 }
 
 TEST_F(Draining, RefusesTheOnlyReplicaThatANodeInUseHears) {
@@ -205,6 +232,13 @@ TEST_F(Draining, ANodeMustBeUnusedAndThenTakesNoRoute) {
   EXPECT_EQ(drain("spare"), "");
   EXPECT_THAT(submit({.id = "now", .routes = {route("unused", "cam1")}})->routes.at(0).reason,
               HasSubstr("is drained"));
+}
+
+TEST_F(Draining, ADrainedNodeMustNotBeStoppedOnceATakeIsForcedOntoIt) {
+  EXPECT_EQ(drain("spare"), "");
+  submit({.id = "forced", .force = true, .routes = {route("unused", "cam1")}});
+  run(1s);
+  EXPECT_THAT(objection("spare", follower()), HasSubstr("\"unused\" would lose its output"));
 }
 
 // Only blue leads from "in" to "spare", and nothing plays there yet.

@@ -73,6 +73,21 @@ TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
   EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
 }
 
+// The change is held up on its way to the leader.
+TEST_F(NodeSettings, ASourceIsNotRemovedIfItsSenderWasEnabledAfterThatWasJudged) {
+  const ProcessId via = follower();
+  tap = [via](ProcessId from, ProcessId, std::string_view message) {
+    pb::Control control;
+    return from != via || !control.ParseFromString(std::string(message)) || !control.has_request();
+  };
+  const Reply removal = order(via, {{R"({ name = "guest", node = "out2" },)", ""}});
+  run(100ms);
+  const SettingChange enable{"out2", setting_key::sender("guest", "audio"), connection(true)};
+  ASSERT_EQ(submit(leader(), {.id = "enable", .settings = {enable}})->outcome, Outcome::accepted);
+  tap = nullptr;
+  EXPECT_THAT(verdict(await(removal)), HasSubstr("its IS-05 sender is enabled"));
+}
+
 TEST_F(NodeSettings, ARestoreLeavesALockedDestinationItsStream) {
   connect("mon1", "spare1", "A");
   const json::value backup = get("/api/v1/admin/backup");
