@@ -31,7 +31,7 @@ paths:
     post:
       operationId: fireSalvo
       summary: Switch destinations on one frame
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody:
         required: true
         content:
@@ -246,21 +246,21 @@ paths:
     post:
       operationId: lock
       summary: Lock destinations, and cancel their scheduled takes
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
       responses: *change
   /api/v1/unlock:
     post:
       operationId: unlock
       summary: Unlock destinations
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
       responses: *change
   /api/v1/acknowledge:
     post:
       operationId: acknowledge
       summary: Stop showing that the last take of these destinations failed
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AcknowledgeRequest"}}}}
       responses: *change
   /api/v1/overrides:
@@ -297,7 +297,7 @@ paths:
     put:
       operationId: save
       summary: Save a salvo, or replace it
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SaveRequest"}}}}
       responses: *change
     delete:
@@ -310,14 +310,14 @@ paths:
     post:
       operationId: fireSaved
       summary: Fire, schedule or check a saved salvo
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
       responses: *change
   /api/v1/undo:
     post:
       operationId: undo
       summary: Undo one of your own salvos
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UndoRequest"}}}}
       responses: *change
   /api/v1/history:
@@ -538,6 +538,7 @@ components:
     status: {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
     from: {name: From, in: header, description: "Who asks, for the record", schema: {type: string, maxLength: 64}}
     deadline: {name: Fabric-Deadline, in: header, description: "A plant time in nanoseconds, after which no leader takes the request up", schema: {type: integer}}
+    sent: {name: Fabric-Sent, in: header, description: "The sender's own TAI time in nanoseconds; a replica refuses a request that is over 0.5 s from it", schema: {type: integer}}
     confirm: {name: confirm, in: query, description: "The replica's present epoch; without it, a preview", schema: {type: integer}}
   responses:
     NewEpoch:

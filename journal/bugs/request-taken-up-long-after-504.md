@@ -17,8 +17,7 @@ a change that is read from such a connection is not looked at.
 **What failed.** The first fix reached locks, fires and undos, but not `POST /salvos`, which has a handler of its own. Its tests had called the
 registry directly. The same handler also went on recording a lagging replica's unknown names.
 
-**What is left.** The command line sends no deadline, since it would first have to ask for the time, so a proxy can hold its request up unseen.
-A cancel, a drain, a plant change and an IS-05 activation get a fresh 2.5 s once they have passed the first check, so 5 s at most.
+**What is left.** A cancel, a drain, a plant change and an IS-05 activation get a fresh 2.5 s once they have passed the first check, so 5 s at most.
 A body that is too large for the socket's buffer counts from its last bytes.
 
 **Rejected.** Taking a closed connection for a client that has given up: scripts that pipe a request into `nc` close their side at once.

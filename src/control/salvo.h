@@ -42,10 +42,16 @@ struct SettingChange {
   std::optional<std::uint32_t> route;  // if given, it is made only if that route of the salvo is accepted
 };
 
+inline constexpr const char* kNotSentJustNow =
+    "the request was held up, or its sender's clock is not the plant's, so it was not passed on";
+
 // For how long one sending of a request may be taken up.
 struct Patience {
   std::function<Nanos()> age;      // since it reached the plant; unset if it has only just come
   std::optional<PlantTime> until;  // by its sender's word
+
+  // When it was sent, by its sender's own clock, and its age on top. Only the first replica has this.
+  std::function<PlantTime()> senders_time;
 
   Nanos left() const { return timing::kRequestLife - (age ? age() : 0ns); }
 };

@@ -1,4 +1,4 @@
-fabric_library(cli fabric_admission fabric_security fabric_sheet)
+fabric_library(cli fabric_admission fabric_runtime fabric_security fabric_sheet)
 
 add_executable(fabric main.cpp)
 # A template's code lies with the first library that uses it, so those that every process runs come first.

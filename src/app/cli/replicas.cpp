@@ -10,6 +10,8 @@
 #include "app/cli/exit.h"
 #include "app/cli/files.h"
 #include "app/cli/print.h"
+#include "control/salvo.h"
+#include "host/runtime/true_clock.h"
 #include "host/security/credentials.h"
 #include "plant/units.h"
 #include "web/api/field.h"
@@ -62,6 +64,11 @@ bool is_verdict(const http::Result& result) {
 
 bool may_act(const http::Result& result) {
   return result.sent && !is_verdict(result) && !is_turned_away(result);
+}
+
+bool is_untimely(const http::Result& result) {
+  const boost::json::value body = is_turned_away(result) ? json_in(*result.response) : nullptr;
+  return has_outcome(body) && text_of(body, "reason") == kNotSentJustNow;
 }
 
 bool is_acceptance(const std::optional<http::Result>& result) {
@@ -176,6 +183,34 @@ http::Result Replicas::attempt_two(const web::Request& request, milliseconds tim
   return finish(first);
 }
 
+// A proxy or a network could deliver a change after this command has given up on it. Asking for the plant's
+// time first would slow every take, so that is done only if this host's own turns out to differ.
+http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeout,
+                                       Steady::time_point deadline, bool& in_doubt) {
+  if (request.method == "GET") return attempt(std::move(request), timeout);
+  const auto send = [&] {
+    return hurried_ && replicas_.size() > 1 ? attempt_two(request, timeout, in_doubt)
+                                            : attempt(request, timeout);
+  };
+  if (!plant_started_) {
+    request.headers["fabric-sent"] = std::to_string(runtime::true_now().time_since_epoch().count());
+    http::Result result = send();
+    if (!is_untimely(result) || !learn_time()) return result;
+    request.headers.erase("fabric-sent");
+  }
+  // A drain or a change to the plant may take seconds to judge.
+  if (hurried_) deadline = std::min(deadline, Steady::now() + std::max<Nanos>(timeout, timing::kRequestLife));
+  request.headers["fabric-deadline"] = std::to_string(epoch_ns(*plant_started_ + (deadline - started_)));
+  return send();
+}
+
+bool Replicas::learn_time() try {
+  plant_started_ = start().time;
+  return true;
+} catch (const Failure&) {
+  return false;
+}
+
 boost::json::value Replicas::body_of(const web::Response& response) const {
   try {
     return api::parse_json(response.body);
@@ -202,11 +237,8 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
   for (int round = 1; reached && left().count() > 0; ++round) {
     reached = false;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
-      const web::Request request{method, target, body};
       const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
-      const http::Result result = hurried_ && replicas_.size() > 1 && method != "GET"
-                                      ? attempt_two(request, patience, in_doubt)
-                                      : attempt(request, patience);
+      const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       reached |= result.sent;
       in_doubt |= may_act(result) && method != "GET";

@@ -85,12 +85,15 @@ class Replicas {
   Awaited begin(std::size_t replica, web::Request request, std::chrono::milliseconds timeout,
                 http::OnBody on_body = {});
   http::Result finish(const Awaited& awaited);
+  http::Result attempt_in_time(web::Request request, std::chrono::milliseconds timeout,
+                               std::chrono::steady_clock::time_point deadline, bool& in_doubt);
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
   http::Result attempt_two(const web::Request& request, std::chrono::milliseconds timeout, bool& in_doubt);
   std::optional<Reading> read_round(const std::string& target, std::chrono::steady_clock::time_point deadline,
                                     Exit if_absent, bool& reached);
   boost::json::value body_of(const web::Response& response) const;
   Answer verdict_in(const web::Response& response, bool in_doubt) const;
+  bool learn_time();
   void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
   std::string problems() const;
 
@@ -99,6 +102,7 @@ class Replicas {
   std::size_t current_ = 0;
   std::chrono::milliseconds timeout_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
+  std::optional<PlantTime> plant_started_;  // the same instant, once a replica has been asked
   bool hurried_ = false;
 };
 

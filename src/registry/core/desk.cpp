@@ -15,6 +15,7 @@ constexpr std::size_t kQuickToSurvey = 32;
 constexpr std::size_t kQuickToPlan = 24;  // routes
 constexpr std::size_t kMaxWhoBytes = 256;
 constexpr Nanos kRetry = 10ms;
+constexpr Nanos kTimeToArrive = 500ms;
 constexpr Nanos kRepeatPerByte = 800ns;  // so that copies of a large request do not pile up on a slow link
 constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
 
@@ -123,6 +124,8 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
   const SteadyTime deadline = context_.steady() + request.patience.left();
   const bool past =
       context_.knows_time() && context_.time() > request.patience.until.value_or(PlantTime::max());
+  const bool untimely = request.patience.senders_time && context_.knows_time() &&
+                        abs(context_.time() - request.patience.senders_time()) > kTimeToArrive;
   Waiting waiting{.errand = {.request = std::make_shared<const SalvoRequest>(std::move(request)),
                              .cancel = cancel,
                              .call = context_.io.random(),
@@ -131,6 +134,7 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                   .deadline = deadline,
                   .came = context_.steady()};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
+  if (untimely) return give_up(key, waiting, kNotSentJustNow);
   if (past || deadline <= context_.steady())
     return give_up(key, waiting, "the request was held up for too long, so it was not passed on");
   if (is_cut_off()) return give_up(key, waiting, kNoQuorum);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
 #include <charconv>
@@ -188,6 +189,18 @@ SalvoRequest read_members(const json::value& root, const Names& names,
   return request;
 }
 
+std::optional<PlantTime> time_in_header(const web::Request& request, const std::string& name) {
+  const auto header = request.headers.find(boost::algorithm::to_lower_copy(name));
+  if (header == request.headers.end()) return std::nullopt;
+  const std::string& text = header->second;
+  std::int64_t time = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), time);
+  if (error != std::errc() || end != text.data() + text.size() || time < 0)
+    throw BadRequest(
+        fmt::format("the {} header must be a plant time in nanoseconds, as in \"time_ns\"", name));
+  return PlantTime{std::min<Nanos>(Nanos{time}, Nanos::max() - 24h)};
+}
+
 }  // namespace
 
 std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
@@ -268,14 +281,9 @@ std::string who_asks(const web::Request& request) {
 void read_sender(const web::Request& from, SalvoRequest& request) {
   request.who = who_asks(from);
   if (judgement_of(request.intent) == nullptr) request.patience.age = from.age;  // judging may take seconds
-  const auto deadline = from.headers.find("fabric-deadline");
-  if (deadline == from.headers.end()) return;
-  const std::string& text = deadline->second;
-  std::int64_t until = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), until);
-  if (error != std::errc() || end != text.data() + text.size() || until < 0)
-    throw BadRequest("the Fabric-Deadline header must be a plant time in nanoseconds, as in \"time_ns\"");
-  request.patience.until = PlantTime{Nanos{until}};
+  request.patience.until = time_in_header(from, "Fabric-Deadline");
+  if (const auto sent = time_in_header(from, "Fabric-Sent"))
+    request.patience.senders_time = [sent, age = from.age] { return *sent + (age ? age() : 0ns); };
 }
 
 }  // namespace fabric::api

@@ -1,4 +1,5 @@
 """What a command says is so, behind a proxy, a frozen replica or a broken stream, and for odd arguments."""
+import http.client
 import json
 import os
 import signal
@@ -10,6 +11,7 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Callable
+from urllib.parse import urlsplit
 
 from running_plant import FABRIC, PATIENCE_S, PLANT_FILE, RunningPlant
 
@@ -20,23 +22,28 @@ def fabric(*arguments: str) -> "subprocess.CompletedProcess[str]":
     return subprocess.run([FABRIC, *arguments], capture_output=True, text=True, timeout=PATIENCE_S)
 
 
+def serve(test: unittest.TestCase, script: Callable[[str, str, bytes, dict[str, str]], tuple[int, str]]) -> str:
+    class Handler(BaseHTTPRequestHandler):
+        def answer(self) -> None:
+            body = self.rfile.read(int(self.headers["content-length"] or 0))
+            headers = {name.lower(): value for name, value in self.headers.items()}
+            status, text = script(self.command, self.path, body, headers)
+            self.send_response(status)
+            self.send_header("fabric-confirmed", "true")
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+        do_GET = do_POST = answer
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    test.addCleanup(server.shutdown)
+    return f"http://127.0.0.1:{server.server_port}"
+
+
 class Scripted(unittest.TestCase):
     def serve(self, script: Script) -> str:
-        class Handler(BaseHTTPRequestHandler):
-            def answer(self) -> None:
-                body = self.rfile.read(int(self.headers["content-length"] or 0))
-                status, text = script(self.command, self.path, body)
-                self.send_response(status)
-                self.send_header("fabric-confirmed", "true")
-                self.end_headers()
-                self.wfile.write(text.encode())
-
-            do_GET = do_POST = answer
-
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.addCleanup(server.shutdown)
-        return f"http://127.0.0.1:{server.server_port}"
+        return serve(self, lambda method, target, body, _: script(method, target, body))
 
     def test_a_proxys_error_does_not_say_that_nothing_changed(self) -> None:
         for answer in [(503, "down"), (503, '{"error": "upstream"}'), (429, "slow down"), (408, "")]:
@@ -132,6 +139,38 @@ class OnAPlant(unittest.TestCase):
         other = self.plant.fabric("take", "mon1", "cam1", "--in", "600", "--id", "again")
         self.assertEqual(other.returncode, 4)
         self.plant.fabric("cancel", "again")
+
+    def relayed(self, method: str, target: str, body: bytes, headers: dict[str, str]) -> tuple[int, str]:
+        connection = http.client.HTTPConnection(urlsplit(self.plant.url).netloc, timeout=PATIENCE_S)
+        self.addCleanup(connection.close)
+        connection.request(method, target, body, {k: v for k, v in headers.items() if k != "host"})
+        reply = connection.getresponse()
+        return reply.status, reply.read().decode()
+
+    def test_a_take_that_a_proxy_delivers_after_the_command_has_ended_does_not_act(self) -> None:
+        held = []
+
+        def hold(method: str, target: str, body: bytes, headers: dict[str, str]) -> tuple[int, str]:
+            held.append((method, target, body, headers))
+            return 504, "the upstream server is slow"
+
+        url = serve(self, hold)
+        self.assertEqual(fabric("take", "mon1", "cam2", "--id", "held", "--timeout", "1", "--url", url).returncode, 5)
+        time.sleep(0.6)
+        self.assertEqual(self.relayed(*held[-1])[0], 503)
+
+    def test_a_take_from_a_host_whose_clock_is_wrong_gets_a_deadline_by_the_plants(self) -> None:
+        for error_s in (-3600, 3600):
+            sent = []
+
+            def skew(method: str, target: str, body: bytes, headers: dict[str, str]) -> tuple[int, str]:
+                if "fabric-sent" in headers:
+                    headers["fabric-sent"] = str(int(headers["fabric-sent"]) + error_s * 10**9)
+                sent.append(headers)
+                return self.relayed(method, target, body, headers)
+
+            self.assertEqual(fabric("take", "mon1", "cam1", "--url", serve(self, skew)).returncode, 0)
+            self.assertIn("fabric-deadline", sent[-1])
 
     def test_a_note_of_several_lines_is_refused_only_if_it_names_a_destination(self) -> None:
         for line, code in (("pan, tilt, zoom", 0), ("MON2, cam3", 1)):
