@@ -8,8 +8,8 @@ without naming the cause.
 **Cause.** The plant's digest covered an SDP file's bytes, and those went into JSON undecoded.
 
 **Fix.** An SDP file is decoded as the plant file is, and its digest leaves out a byte order mark, line ends and blank lines. An edition that was
-stored with the digest of the bytes still resumes.
+stored with the digest of the bytes still resumes, and applying its file again changes nothing. At first that made an empty edition.
 
 **Cost.** None.
 
-**Test.** `Load.AnSdpFileIsTheSameHoweverItWasSaved` in `plant_test`.
+**Test.** `Load.AnSdpFileIsTheSameHoweverItWasSaved` in `plant_test`, and `Apply.AFileThatWasStoredByItsBytesIsNoChange` in `editions_test`.

@@ -21,10 +21,12 @@ struct Surveyed {
   json::value log;
   bool quorum = false;
 
+  // A leader has every change that is under way, and runs the latest edition.
   auto rank() const {
     const auto number = [this](const char* key) { return log.at(key).to_number<std::uint64_t>(); };
     return std::tuple(quorum, number("epoch"), quorum ? 0 : number("last_term"), quorum ? 0 : number("last"),
-                      !log.as_object().contains("disk"), number("last_term"), number("last"));
+                      !log.as_object().contains("disk"), quorum && log.at("leader") == log.at("name"),
+                      number("last_term"), number("last"));
   }
 };
 

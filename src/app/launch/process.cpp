@@ -19,6 +19,7 @@
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
+#include "app/launch/occupants.h"
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_words.h"
@@ -179,6 +180,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (!first) return false;
   const ProcessId self = find_self(*first, options);
   if (options.take_over) check_succession(options, first->processes[self].address);
+  const runtime::Descriptor name = occupy_name(options.plant.dir, options.name, options.take_over);
   const Credentials credentials = credentials_for(*first, {self}, options.plant.credentials);
   if (credentials) check_certificate(*credentials, first->processes[self]);
   check_no_log_is_left(options.plant, *first, {self});
@@ -316,7 +318,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
     loop.stop();
   };
   std::jthread lookout;  // `up` has its own
-  if (origin.guardian.get() < 0)
+  if (origin.guardian.get() < 0 || !is_occupied_by_up(options.plant.dir))
     lookout = look_out({plant, options.plant, credentials}, *role.editions, move);
   loop.run(*role.machine, take_place(options));
   // Giving its memory back takes a while, and others have media to move on this CPU.

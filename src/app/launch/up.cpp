@@ -1,8 +1,6 @@
 #include "app/launch/up.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include <boost/json.hpp>
@@ -13,6 +11,7 @@
 #include "app/launch/edition.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
+#include "app/launch/occupants.h"
 #include "app/launch/placement.h"
 #include "app/launch/readiness.h"
 #include "app/launch/signals.h"
@@ -74,16 +73,6 @@ std::vector<ProcessId> processes_on(const Plant& plant, const std::string& host)
   return ids;
 }
 
-runtime::Descriptor lock_folder(const fs::path& dir) {
-  fs::create_directories(dir);
-  runtime::Descriptor lock(
-      runtime::checked(open(dir.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + dir.string()));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error(fmt::format("a plant is already running from {}", dir.string()));
-  }
-  return lock;
-}
-
 void write_whole(const fs::path& file, const json::value& contents) {
   const fs::path draft = fs::path(file).concat(".new");
   std::ofstream stream(draft);
@@ -101,7 +90,6 @@ class Supervisor {
         here_(processes_on(*plant_, options.host)),
         credentials_(credentials_for(*plant_, here_, options_.credentials)),
         layout_(*plant_, options_.base_port),
-        lock_(lock_folder(options_.dir)),
         janitor_([this] { tidy(); }) {}
 
   void start() {
@@ -425,7 +413,6 @@ class Supervisor {
   std::vector<ProcessId> unheard_;   // of those that it began with: they have yet to answer
   std::vector<ProcessId> to_start_;  // once their forerunners of the same name have gone
   runtime::PortLayout layout_;
-  runtime::Descriptor lock_;
   Janitor janitor_;
   Children children_;
   Estimate estimate_;
@@ -444,11 +431,13 @@ int run_up(const UpOptions& options) {
   std::shared_ptr<Plant> plant = starting_edition(options.plant, !options.host.empty());
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
   const auto has_place = [&](const Plant& edition) { return !processes_on(edition, options.host).empty(); };
+  std::optional<runtime::Descriptor> folder;
   while (true) {
     plant = edition_with_place(plant, options.plant, has_place);
     if (!plant) return 0;
     if (!has_place(*plant))
       throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", options.host));
+    if (!folder) folder = occupy_folder(options.plant.dir);
     Supervisor supervisor(program, plant, options);
     supervisor.start();
     if (supervisor.await_playing()) {

@@ -49,8 +49,9 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   editions::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
-  const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
-                     url_of = options.url_of, in_background = worker->poster()](const Plant& edition) {
+  const auto make = [self, &io, &replica, &editions = *role.editions,
+                     threads = options.web_context != nullptr, hooks = options.hooks, url_of = options.url_of,
+                     in_background = worker->poster()](const Plant& edition) {
     api::ProcessView view = view_of(edition, self, io, replica);
     view.threads = threads;
     view.url_of = url_of;
@@ -58,7 +59,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
     view.in_background = in_background;
     api::Router routes =
         api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
-          editions::add_routes(router, front, hooks);
+          editions::add_routes(router, front, editions, hooks);
           nmos_node::add_settings_api(router, front);
         });
     return api::make_handler(std::move(routes), edition);

@@ -154,13 +154,13 @@ void Edges::tend(TrueTime now) {
 }
 
 // A socket belongs to a group on one interface, even if it is bound to none.
-void Edges::follow_interface(Plane plane) {
+void Edges::follow_interface(std::optional<Plane> plane) {
   for (auto& [id, sender] : senders_) {
     for (Outlet& outlet : sender) outlet.follow_interface();
   }
   for (auto& [id, socket] : sockets_) {
     const auto group = groups_.find(id);
-    if (group != groups_.end() ? group->second.plane != plane : !socket.has_lost_interface()) continue;
+    if ((group == groups_.end() || group->second.plane != plane) && !socket.has_lost_interface()) continue;
     epoll_event event{EPOLLIN, {.u32 = id}};
     const bool watched = epoll_ctl(readable_.get(), EPOLL_CTL_MOD, socket.descriptor(), &event) == 0;
     socket.reopen();

@@ -49,8 +49,9 @@ class Edges {
   bool sends_afar() const;
   void note_unresolved(std::vector<std::uint32_t> hosts);
 
-  // Once the plane's address has come to an interface, which may be a new one.
-  void follow_interface(Plane plane);
+  // Reopens the sockets whose interface has gone, and those in a group on a plane whose address has come
+  // back.
+  void follow_interface(std::optional<Plane> plane);
 
   // Of a socket that listens: the same in any process that has it.
   std::uint64_t name_of(EdgeSocket socket) const { return names_.at(socket); }

@@ -90,19 +90,25 @@ void Loop::tend_sockets(TrueTime now) {
 
 // After a failure it tries again at the next look.
 void Loop::follow_interfaces(const InterfaceNumbers& numbers) try {
+  if (inherited_) reopen_sockets(std::nullopt);
+  inherited_ = false;
   for (const Plane plane : kPlanes) {
     const auto at = static_cast<std::size_t>(plane);
     if (numbers[at] != 0 && numbers[at] != (*interfaces_)[at]) {
       spdlog::info("this host has the address {} again", interface_in(process_, plane).address);
-      links_.follow_interfaces();
-      edges_.follow_interface(plane);
-      shards_.follow_interfaces();
-      metronomes_.follow_interfaces();
+      reopen_sockets(plane);
     }
     (*interfaces_)[at] = numbers[at];
   }
 } catch (const std::system_error& error) {
   spdlog::warn("cannot use a network interface that has come back: {}", error.what());
+}
+
+void Loop::reopen_sockets(std::optional<Plane> plane) {
+  links_.follow_interfaces();
+  edges_.follow_interface(plane);
+  shards_.follow_interfaces();
+  metronomes_.follow_interfaces();
 }
 
 void Loop::post_load(TrueTime now) {

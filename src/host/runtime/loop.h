@@ -126,6 +126,7 @@ class Loop final : public Io {
   void watch_sockets();
   void tend_sockets(TrueTime now);
   void follow_interfaces(const InterfaceNumbers& numbers);
+  void reopen_sockets(std::optional<Plane> plane);
   void post_load(TrueTime now);
   MutableBytes open_ring_named(const std::string& name, std::size_t size, std::unique_ptr<Mapping>& ring);
 
@@ -141,6 +142,8 @@ class Loop final : public Io {
   FaultInjector faults_;
   Mailbox mailbox_;
   std::optional<InterfaceNumbers> interfaces_ = interface_numbers(process_);  // that its sockets are on
+  bool inherited_ =
+      !tenure::on_air();  // its sockets, which may be on earlier ones until they have been checked
   Links links_;
   Footing footing_;
   Shards shards_;

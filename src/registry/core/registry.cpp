@@ -95,6 +95,7 @@ Annals Registry::annals() { return replica_->chronicle.freeze(); }
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 bool Registry::is_gleaning() const { return replica_->is_gleaning(); }
+bool Registry::holds_later_edition() const { return replica_->holds_later_edition(); }
 std::optional<ProcessId> Registry::fuller_replica() const { return replica_->fuller_replica(); }
 
 Salvaged Registry::held_routes(LocalTime now) {

@@ -71,6 +71,7 @@ class Registry {
   bool nodes_are_estranged() const;
   bool is_gleaning() const;                         // it has yet to fetch some of what the nodes hold
   std::optional<ProcessId> fuller_replica() const;  // that it hears
+  bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that
   registry::Salvaged held_routes(LocalTime now);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 

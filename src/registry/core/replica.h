@@ -33,6 +33,7 @@ class Replica final : public log::Application {
 
   bool is_gleaning() const;  // what the nodes hold, of which a forced recovery would lose some
   std::optional<ProcessId> fuller_replica() const;
+  bool holds_later_edition() const;
 
   void apply(LocalTime now, const log::Committed& committed) override;
   log::SnapshotPieces snapshot() override;

@@ -101,6 +101,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return "it does not know plant time; it needs a link to a running router";
     if (!plan.backup && plan.status->confirmed() && !registry_.nodes_are_estranged())
       return "it has a quorum, so there is nothing to recover";
+    if (registry_.holds_later_edition())
+      return "it has not taken up a change to the plant, which this would undo: ask another replica, or see "
+             "its log";
     if (const auto fuller = registry_.fuller_replica(); fuller && !plan.status->confirmed()) {
       return fmt::format(
           "\"{}\" has a fuller log, which this would destroy: ask that replica, or stop it first",

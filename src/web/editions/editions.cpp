@@ -53,9 +53,12 @@ void Editions::take_up(LocalTime now, Built built) {
   }
   if (!built.failure.empty() && std::exchange(last_failure_, built.failure) != built.failure)
     spdlog::error("cannot take up the changed plant: {}", built.failure);
+  if (built.plant && hooks_.keep) io_.aside([this, plant = built.plant] { keep(*plant); }, {});
+  if (built.plant || !built.failure.empty()) {
+    for (auto& done : std::exchange(awaiting_next_, {})) once_kept(false, std::move(done));
+  }
   if (!built.plant) return;
 
-  if (hooks_.keep) io_.aside([this, plant = built.plant] { keep(*plant); }, {});
   if (removed) {
     busy_ = true;
     spdlog::info("edition {} of the plant removes this process", built.plant->edition.number());
@@ -69,6 +72,12 @@ void Editions::take_up(LocalTime now, Built built) {
     latest_.swap(built.plant);
   }
   clear_away(std::move(built.plant));
+}
+
+// What is done aside is done in order.
+void Editions::once_kept(bool next, std::function<void()> done) {
+  if (!hooks_.keep) return done();
+  next ? awaiting_next_.push_back(std::move(done)) : io_.aside(std::move(done), {});
 }
 
 // Without it a restart begins with an earlier edition, and is then offered this one again.

@@ -43,6 +43,9 @@ class Editions {
   void offer(std::string record);
   void adopt(LocalTime now, const std::string& record);
 
+  // Calls back once the edition that this process runs is kept, or with `next`, once the next has been tried.
+  void once_kept(bool next, std::function<void()> done);
+
   std::shared_ptr<const Plant> latest() const;
 
  private:
@@ -64,6 +67,7 @@ class Editions {
   std::shared_ptr<const Plant> latest_;
   bool busy_ = false;  // for good, once this process is removed
   std::string last_failure_;
+  std::vector<std::function<void()>> awaiting_next_;
 };
 
 // A handler that `make` builds afresh for each edition, at its first request. A reading that the next edition

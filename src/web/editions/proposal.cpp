@@ -32,7 +32,8 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   const pb::Catalog before = make_catalog(running);
   Proposal proposal{.edition = running.edition.number(), .running_catalog = catalog_digest(before)};
   const auto next = next_edition(running, first_catalog_digest(running), text, now.status->time());
-  if (next->edition.digests.back() == running.edition.digests.back()) return proposal;
+  const std::uint64_t file = running.edition.digests.back();
+  if (next->edition.digests.back() == file || next->edition.verbatim_digest == file) return proposal;
 
   ++proposal.edition;
   proposal.differences = differences(running, *next);

@@ -67,9 +67,18 @@ web::Response write_outcome(const SalvoResult& result, const Proposal& proposal,
   return json.close('}').finish(api::write_salvo(result, api::SalvoVerb::submit, names).status);
 }
 
+// Whoever hears that a file is accepted may start a host with it. Unless some host's folder knows the edition
+// by then, as it might not after a power cut, that host would take the file for another plant.
+SalvoCallback once_kept(const registry::Context& context, Editions& editions, SalvoCallback done) {
+  return [&context, &editions, done = std::move(done)](const std::shared_ptr<const SalvoResult>& result) {
+    if (result->outcome != Outcome::accepted) return done(result);
+    editions.once_kept(!context.same_plant(), [done, result] { done(result); });
+  };
+}
+
 // A refusal goes through the log too, so that its id is decided once.
-void decide(const Front& front, SalvoRequest request, const StatusSnapshot& status, Proposal proposal,
-            const web::Reply& reply) {
+void decide(const Front& front, Editions& editions, SalvoRequest request, const StatusSnapshot& status,
+            Proposal proposal, const web::Reply& reply) {
   const std::string summary = summarise(proposal.differences);
   const std::string objection = fmt::to_string(fmt::join(proposal.objections, "; "));
   request.intent = ask::NewEdition{.summary = summary,
@@ -80,17 +89,17 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
     reply([names, proposal, result] { return write_outcome(*result, proposal, *names); });
   };
   if (!request.dry_run) {
-    return front.io.post(
-        [&registry = front.registry, names = front.names, request, done, reply](LocalTime now) {
-          // What the file would change now says nothing of what its first sending did.
-          registry.submit(now, request,
-                          [&running = registry.wake(now).plant, names, done, reply](const auto& result) {
-                            if (!result->resent && result->refusal != Refusal::id_reused) return done(result);
-                            reply([names, result, edition = running.edition.number()] {
-                              return write_outcome(*result, {.edition = edition}, *names);
-                            });
-                          });
+    return front.io.post([front, &editions, request, done, reply](LocalTime now) {
+      const registry::Context& context = front.registry.wake(now);
+      const SalvoCallback answer = [&editions, names = front.names, done, reply](const auto& result) {
+        if (!result->resent && result->refusal != Refusal::id_reused) return done(result);
+        // What the file would change now says nothing of what its first sending did.
+        reply([names, result, edition = editions.latest()->edition.number()] {
+          return write_outcome(*result, {.edition = edition}, *names);
         });
+      };
+      front.registry.submit(now, request, once_kept(context, editions, answer));
+    });
   }
   SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = objection};
   result.dry_run = true;
@@ -109,17 +118,18 @@ Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> st
   return now;
 }
 
-void change(const Front& front, const Hooks& hooks, const Call& call, const web::Reply& reply) {
-  front.with_status([front, hooks, order = read_order(call, *front.names), reply](auto status) {
+void change(const Front& front, Editions& editions, const Hooks& hooks, const Call& call,
+            const web::Reply& reply) {
+  front.with_status([front, &editions, hooks, order = read_order(call, *front.names), reply](auto status) {
     if (status->contents().overtaken)
       return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
     if (!status->confirmed())
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
     if (front.registry.nodes_are_estranged())
       return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
-    front.in_background([front, hooks, order, reply, now = situation(front, status)] {
+    front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
       try {
-        decide(front, order.request, *now.status,
+        decide(front, editions, order.request, *now.status,
                propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
       } catch (const PlantError& error) {
         reply(web::Ready{http::error_response(400, error.what())});
@@ -204,9 +214,9 @@ api::Router with_own_edition(api::Router router, const Plant& plant) {
   return router;
 }
 
-void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
+void add_routes(api::Router& router, const Front& front, Editions& editions, const Hooks& hooks) {
   const Plant& plant = front.names->plant();
-  router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, hooks));
+  router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, std::ref(editions), hooks));
   add_file_route(router, plant);
   front.add(router, {"GET", api::kLineagePath}, show_lineage);
   router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {

@@ -1,4 +1,5 @@
 """Hosts with folders of their own, and processes that run without `up`, when not all have the same file."""
+import fcntl
 import json
 import os
 import re
@@ -10,6 +11,7 @@ import tempfile
 import unittest
 from pathlib import Path
 from typing import Any, Optional
+from urllib.error import HTTPError
 from urllib.request import urlopen
 
 from running_plant import FABRIC, PATIENCE_S, claim_ports, wait_until
@@ -53,6 +55,7 @@ class Hosts(unittest.TestCase):
         self.addCleanup(claim.close)
         self.port = claim_ports(claim)
         self.program = FABRIC
+        self.wrapper: list[str] = []
         self.addresses: dict[str, str] = {}
         self.running: dict[str, "subprocess.Popen[bytes]"] = {}
         self.addCleanup(self.stop_all)
@@ -60,7 +63,7 @@ class Hosts(unittest.TestCase):
     def launch(self, key: str, host: str, command: str, *options: str) -> None:
         where = ["--dir", str(self.folder / host), "--base-port", str(self.port)]
         with (self.folder / f"{key}.out").open("w") as out:
-            argv = [self.program, command, str(self.file), *where, *options]
+            argv = [*self.wrapper, self.program, command, str(self.file), *where, *options]
             self.running[key] = subprocess.Popen(argv, stdout=out, stderr=out)
 
     def up(self, *hosts: str) -> None:
@@ -168,6 +171,10 @@ class MissedChange(Hosts):
         self.await_live("mon1", "cam0")
         wait_until(lambda: self.get("/api/v1/plant/edition").get("behind") == [], "it has joined")
         self.assertIsNone(self.running["in"].poll())
+
+    def test_so_does_one_that_ends_with_its_supervisor(self) -> None:
+        self.wrapper = ["setpriv", "--pdeathsig", "KILL"]
+        self.test_so_does_a_process_that_runs_without_up()
 
     def test_so_does_a_replica_without_which_there_is_no_quorum(self) -> None:
         self.miss_a_change("r3")
@@ -459,6 +466,55 @@ class Supervising(Hosts):
 
 
 class Commands(Hosts):
+    def test_a_change_is_accepted_only_once_a_folder_has_kept_it(self) -> None:
+        self.start(PLANT, "main")
+        self.listed()
+        self.file.write_text(with_cam0(PLANT))
+        words = ["apply", str(self.file), "--no-wait", "--id", "change", "--timeout", "3"]
+        with (self.folder / "main/edition.lock").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)  # as good as a slow disk
+            codes = {self.fabric(*words).returncode}
+            while self.edition_of("r1") != 1:
+                codes.add(self.fabric(*words).returncode)
+            self.assertNotIn(0, codes)
+        self.must(*words)
+        self.assertIn(b"cam{0..2}", (self.folder / "main/edition").read_bytes())
+
+    def test_a_restore_does_not_undo_a_change_that_a_replica_cannot_take_up(self) -> None:
+        text = on_host("away", "r1").replace('host = "away"', 'host = "away", address = "127.0.0.2"')
+        self.addresses["r1"] = "127.0.0.2"
+        self.start(text, "main", "away")
+        taken = self.enterContext(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        taken.bind(("127.0.0.2", self.port + 3 * len(ROLES) + 3))
+        self.file.write_text(with_cam0(text).replace("link = [", 'link = [{ a = "hub", b = "r1" }, '))
+        wait_until(lambda: self.fabric("apply", str(self.file), "--no-wait", via="r2").returncode == 0, "applied")
+        wait_until(lambda: "cannot take up" in (self.folder / "away/logs/r1.log").read_text(), "r1 is behind")
+        backup = self.folder / "backup.json"
+        wait_until(lambda: self.fabric("backup", str(backup), via="r2").returncode == 0, "it is backed up")
+
+        with self.assertRaises(HTTPError) as refusal:
+            urlopen(self.url() + "/api/v1/admin/restore?confirm=0", backup.read_bytes(), PATIENCE_S)
+        self.assertIn(b"has not taken up", refusal.exception.read())
+        self.must("restore", str(backup), "--confirm")
+        wait_until(lambda: self.fabric("take", "mon1", "cam0", via="r2").returncode == 0, "cam0 is still there")
+
+    def test_a_second_start_on_a_folder_leaves_the_first_its_rings(self) -> None:
+        self.file.write_text(PLANT)
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        ring = self.folder / "main/rings/out"
+        memory = ring.stat().st_ino
+        self.up("main")
+        self.assertEqual(self.running["main"].wait(PATIENCE_S), 1)
+        self.assertEqual(ring.stat().st_ino, memory)
+
+        self.file = self.folder / "draft.toml"
+        self.file.write_text(PLANT.replace('{ name = "in" }', '{ name = "in" }, { name = "van" }').replace("in,out}", "in,van,out}"))
+        self.launch("stray", "main", "node", "--name", "out")
+        self.assertEqual(self.running["stray"].wait(PATIENCE_S), 1)
+        self.assertIn("already running", self.said("stray"))
+        self.assertEqual(ring.stat().st_ino, memory)
+
     def test_recover_finds_a_fuller_replica_on_another_host(self) -> None:
         self.start(on_host("b", "r3", text=on_host("a", "r2")), "main", "a", "b")
         self.stop("b")

@@ -113,6 +113,21 @@ class TwoNetworks(unittest.TestCase):
             lay_cable(cable)
         self.eventually(lambda: protections() == {"both"})
 
+    def test_so_it_does_if_a_node_hands_over_before_it_has_noticed(self) -> None:
+        def protection() -> str:
+            return str(self.destinations()["mon1"]["protection"])
+
+        def hands_over() -> bool:
+            return subprocess.run([FABRIC, "restart", "out", "--dir", self.work / "gallery"]).returncode == 0
+
+        for _ in range(3):  # it looks once a second
+            self.eventually(lambda: protection() == "both")
+            shell("ip link delete blue")
+            self.eventually(lambda: protection() != "both")
+            lay_cable("blue")
+            self.eventually(hands_over)
+        self.eventually(lambda: protection() == "both")
+
     def test_trouble_with_one_peer_stays_with_it(self) -> None:
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
         self.assertEqual(self.destinations()["off101"]["reason"], "its plain RTP is not being sent")

@@ -1,6 +1,7 @@
 // Changes to a plant that runs in virtual time.
 #include "tests/web/editions/apply.h"
 
+#include "web/editions/proposal.h"
 #include "web/editions/routes.h"
 
 namespace fabric::test {
@@ -123,6 +124,20 @@ TEST(ApplyRace, ATakeAndAChangeThatWouldSpoilItsPathNeverBothSucceed) {
     for (const bool at_leader : {false, true}) outcomes.insert(Race().take_wins(lead, at_leader));
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+// As format 2 stored it.
+TEST_F(Apply, AFileThatWasStoredByItsBytesIsNoChange) {
+  PlantText text = plant.edition.text;
+  text.toml.replace(text.toml.find("source = ["), 10,
+                    R"(source = [{ name = "desk", video = false, audio = { sdp = "a.sdp" } },)");
+  text.files["a.sdp"] =
+      "v=0\r\ns=desk\r\nm=audio 6000 RTP/AVP 96\r\nc=IN IP4 127.0.0.1\r\na=rtpmap:96 "
+      "L16/48000/1\r\na=ptime:1\r\n";
+  Plant running = parse_plant(text, 0);
+  ASSERT_NE(std::exchange(running.edition.digests.back(), running.edition.verbatim_digest),
+            running.edition.verbatim_digest);
+  EXPECT_EQ(editions::propose(running, {status(leader())}, text, false, {}).edition, 0);
 }
 
 TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
