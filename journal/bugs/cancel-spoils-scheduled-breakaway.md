@@ -1,12 +1,13 @@
-# A cancel spoils a scheduled breakaway without a word
+# A cancel spoilt a scheduled breakaway without a word
 
-Noted by a model while it fixed related faults, and then shown in the simulator. Still open.
+Found by a model while it fixed related faults, and then shown in the simulator.
 
-**How it shows.** A breakaway is accepted because a take before it brings a picture on the same clock. That take is cancelled. Neither the
-cancel's answer nor the breakaway's record warns that it will now mix two clocks.
+**How it showed.** A breakaway was accepted because a take before it brought a picture on the same clock. That take was cancelled, and nothing said
+that the breakaway would now mix two clocks on too short a link offset.
 
-**Cause.** Scheduled breakaways are checked again when a take is accepted, but not when one is withdrawn.
+**Cause.** Scheduled breakaways were checked again when a take was accepted, but not when one was withdrawn.
 
-**Attempt.** No fix has been tried. The cancel should give the warning that a take gives.
+**Fix.** A cancel's answer gives the warning that a take's does. Refusing the cancel would be worse, and the breakaway's audio is marked, not
+misaligned.
 
-**Test.** `registry.Breakaway.KnownIssueACancelThatSpoilsAScheduledOneSaysSo`, expected to fail.
+**Tests.** `registry.Breakaway.ACancelThatSpoilsAScheduledOneSaysSo`.

@@ -1,12 +1,16 @@
-# A cut that only a dead replica heard of is put back
+# A cut that only a dead replica had heard of was put back
 
-Noted by a model while it fixed related faults, and then shown in the simulator. Still open.
+Found by a model while it fixed related faults, and then shown in the simulator.
 
-**How it shows.** A node's reports reach one follower alone, which shows a take as cut and then dies. A lock puts the old source back.
-It did so when the follower died up to 300 ms after the take was due, and not from 400 ms on.
+**How it showed.** A node's reports reached one follower alone, which showed a take as cut and then died. A lock put the old source back.
 
-**Cause.** The follower showed the cut before the log had it, and the leader can ask only the replicas that are up.
+**Cause.** The leader withdraws a stopped take once its node is silent and no replica says that it has cut. It took a replica's silence for a no.
 
-**Attempt.** No fix has been tried. A cut would have to be shown only once a majority has heard of it.
+**Fix.** It withdraws a take that was due only if every replica that was up then has answered, and has not restarted since. Otherwise the take stays
+`closing` until its node speaks: it stands if it had cut, and never cuts if it had not.
 
-**Test.** `registry.LeaderCutOff.KnownIssueALockKeepsACutThatOnlyADeadReplicaHeardOf`, expected to fail.
+**Cost.** With both the node and a replica just lost, the lock's answer takes 2.5 s and says `unconfirmed`.
+
+**Rejected.** Showing a cut only once a majority has heard of it would delay every cut's display.
+
+**Tests.** `registry.LeaderCutOff.ALockKeepsACutThatOnlyADeadReplicaHeardOf`.

@@ -1,12 +1,21 @@
-# A look-up says "not on record" just after a process was killed, and the take then cuts
+# A look-up said "not on record" while another process held the take
 
-Suspected by a model that read the code, and shown by another in the simulator. It is open, and no fix was tried.
+Found by a model that read the code, and shown by another in the simulator.
 
-**How it shows.** A node passes a take on and is killed. The take is 0.5 s on its way, a look-up meanwhile says 404, and the take cuts.
-The same happens at a replica that forwarded a take, was killed, and is back before the take arrives.
+**How it showed.** A node passed a take on and was killed. The take was 0.5 s on its way, a look-up meanwhile said 404, and the take cut. The same
+happened at a replica that had forwarded a take and restarted, and whenever a look-up or a cancel overtook its salvo.
 
-**Cause.** A replica withholds 404 for 2.5 s after another replica has hung up. It hears no node hang up, and forgets at a restart.
+**Cause.** A replica knew only of its own sendings, and of another replica's hang-up.
 
-**What a fix needs.** Withholding 404 for a replica's first 2.5 s would mend the second case. The first needs word of a node's end.
+**Fix.** Every report says how old its sender's oldest open request is, and a new process answers for its last run for 2.5 s. A 404 waits until each
+node and replica has shown that it holds nothing older than the look-up, or has been silent for 3.5 s, or until 2.5 s have passed. A cancel of an
+unknown id waits likewise, and is sent again if its salvo arrives. A replica that wakes from a stall of 2.5 s refuses what came during it.
 
-**Tests.** `registry.LateRequests.KnownIssueNoLookUpMisses*`, expected to fail.
+**Cost.** A 404 takes 0.2 to 0.4 s, since nodes are not hurried to report. It takes up to 2.5 s just after a process has started or gone silent.
+
+**Rejected.** Recording the look-up, so that the leader refuses the id: viewers would write to the log, and a valid take would be refused. Always
+waiting 2.5 s: too slow for a checker that looks up many ids.
+
+**What is left.** A process that only this replica cannot hear is not waited for, once that has lasted 3.5 s.
+
+**Tests.** `registry.LateRequests.NoLookUpMisses*` and `ACancelThatOvertakesItsSalvoStopsIt`.

@@ -13,8 +13,6 @@ replica itself holds no sending of that id. On slow disks a 404 therefore takes 
 missing id was read so thoroughly. `GET /history/ID` was not read so at all. Both are now, for any salvo that a cancel could still change. It also saw,
 by reading, that a follower which is killed leaves what it forwarded alive. So for 2.5 s after a replica has hung up, no other says 404.
 
-**What a 404 does not cover.** A sending that is still within its 2.5 s at another replica, and has had no answer, may yet be taken up.
-Making 404 final for that too would refuse a valid take whenever a look-up overtook it. Nor does it cover what a node passed on before it
-was killed, if the look-up comes within 2.5 s, since no replica hears a node hang up. The same holds at a replica that has itself just started.
+Sendings that other processes hold are [another page's](look-up-misses-a-killed-process-request.md).
 
 **Tests.** `registry.FailingDisks.ALookUpDoesNotMiss*`, `registry.LateRequests.NoLookUpMisses*` and `editions.Lagging.TheHistoryDoesNotMiss*`.

@@ -1,11 +1,11 @@
-# A put-back at a dead node has no levels
+# A put-back at a dead node had no levels
 
-Noted by a model while it fixed related faults, and then shown in the simulator. Still open.
+Found by a model while it fixed related faults, and then shown in the simulator.
 
-**How it shows.** The as-run log has one line for it, with no level and no sources.
+**How it showed.** The as-run log had one line for it, with no level and no sources.
 
-**Cause.** Only the dead node knew which levels were astray.
+**Cause.** A put-back names no flows, and only the dead node knew which levels were astray.
 
-**Attempt.** No fix has been tried. The record could list each level that the withdrawn take set, as not aired.
+**Fix.** One that is not known to have played lists every level, from an unknown source to the right one. Entries of earlier rules replay as before.
 
-**Test.** `registry.OnRecord.KnownIssueAPutBackThatFallsDueAtADeadNodeHasItsLevels`, expected to fail.
+**Tests.** `registry.OnRecord.APutBackThatFallsDueAtADeadNodeHasItsLevels`.

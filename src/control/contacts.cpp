@@ -90,6 +90,12 @@ void Contacts::set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& re
   request.set_life((clock_.at(now) - replica->heard + life).count());
 }
 
+// The run before this one may have passed some on.
+Nanos Contacts::open_for(std::optional<SteadyTime> oldest) const {
+  if (clock_.uptime() < timing::kRequestLife) return timing::kRequestLife;
+  return clock_.now() - oldest.value_or(clock_.now());
+}
+
 std::optional<SteadyTime> end_of_life(const SteadyClock& clock, const pb::Request& request) {
   const auto issued = clock.redeem(request.echo());
   if (!issued) return std::nullopt;

@@ -73,6 +73,9 @@ class Contacts {
   // makes that sooner.
   void set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& request) const;
 
+  // For a report. `oldest` is when its oldest unanswered request came.
+  Nanos open_for(std::optional<SteadyTime> oldest) const;
+
   const SteadyClock& clock() const { return clock_; }
 
  private:

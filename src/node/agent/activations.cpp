@@ -7,6 +7,7 @@ namespace fabric {
 namespace {
 
 constexpr std::size_t kMaxCalls = 4096;
+constexpr Nanos kPatience = timing::kRequestLife + timing::kReportPeriod;
 
 }  // namespace
 
@@ -20,8 +21,7 @@ void Activations::send(LocalTime now, pb::Request request, SalvoCallback done) {
   contacts_.set_life(now, replica->id, request.has_life() ? Nanos{request.life()} : timing::kRequestLife,
                      request);
   request.set_call(++next_call_);
-  const SteadyTime deadline = contacts_.clock().at(now) + timing::kRequestLife + timing::kReportPeriod;
-  calls_[next_call_] = {request.id(), deadline, std::move(done)};
+  calls_[next_call_] = {request.id(), contacts_.clock().at(now), std::move(done)};
   pb::Control message;
   *message.mutable_request() = std::move(request);
   channel_.send(replica->id, message);
@@ -32,8 +32,12 @@ void Activations::on_answer(const pb::Answer& answer) {
   if (call) call.mapped().done(std::make_shared<const SalvoResult>(decode(answer.result())));
 }
 
+std::optional<SteadyTime> Activations::oldest() const {
+  return calls_.empty() ? std::nullopt : std::optional(calls_.begin()->second.came);
+}
+
 void Activations::expire(LocalTime now) {
-  while (!calls_.empty() && calls_.begin()->second.deadline <= contacts_.clock().at(now)) {
+  while (!calls_.empty() && calls_.begin()->second.came + kPatience <= contacts_.clock().at(now)) {
     Call call = std::move(calls_.extract(calls_.begin()).mapped());
     call.done(bare_result(call.id, Outcome::unknown, Refusal::none, "the registry did not answer in time"));
   }

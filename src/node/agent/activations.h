@@ -18,11 +18,12 @@ class Activations {
   void on_answer(const pb::Answer& answer);
   void expire(LocalTime now);
   bool empty() const { return calls_.empty(); }
+  std::optional<SteadyTime> oldest() const;  // when it came
 
  private:
   struct Call {
     std::string id;
-    SteadyTime deadline;
+    SteadyTime came;
     SalvoCallback done;
   };
 

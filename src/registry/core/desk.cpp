@@ -106,8 +106,7 @@ void Desk::lookup(std::string id, SalvoCallback done) {
   auto answer = [this, id = std::move(id), done = std::move(done)](bool confirmed) {
     done(confirmed ? with_levels(id) : no_answer(id));
   };
-  begin_confirming(
-      {.deadline = context_.steady() + timing::kRequestLife, .done = std::move(answer), .sought = key});
+  confirm(timing::kRequestLife, std::move(answer), {}, key);
 }
 
 // Any replica that is current knows all that the leader would judge by.
@@ -135,7 +134,7 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                   .came = context_.steady()};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
   if (untimely) return give_up(key, waiting, kNotSentJustNow);
-  if (past || deadline <= context_.steady())
+  if (past || deadline <= context_.steady() || deadline - timing::kRequestLife < woke_at_)
     return give_up(key, waiting, "the request was held up for too long, so it was not passed on");
   if (is_cut_off()) return give_up(key, waiting, kNoQuorum);
   if (is_full() || (!cancel && overload_.refuses(context_.steady(), waiting_.size()))) {
@@ -161,7 +160,11 @@ bool Desk::is_cut_off() const {
 
 // After a longer one, the requests that it finds are those whose clients have given up.
 void Desk::on_stall(Nanos length) {
-  if (length < timing::kRequestLife) waking_until_ = context_.steady() + timing::kQuorumAge;
+  if (length < timing::kRequestLife) {
+    waking_until_ = context_.steady() + timing::kQuorumAge;
+  } else {
+    woke_at_ = context_.steady();
+  }
 }
 
 // One that has just woken may think that it still leads. It keeps its requests, so that it can yet refuse
@@ -237,7 +240,9 @@ void Desk::on_applied(const pb::Entry& entry) {
     // The leader's word of that may have overtaken these hints.
     if (const auto record = waiting.has_hinted ? context_.state.history().record(key) : nullptr)
       courier_.revoke_hints(record->result);
-    if (entry.has_cancel()) {
+    if (entry.has_cancel() && !context_.state.history().knows(key)) {
+      cancel_if_it_comes(waiting);
+    } else if (entry.has_cancel()) {
       const bool near = entry.cancel().near();
       stopping_.push_back({waiting, key, near, !near && is_past_stopping(request)});
     } else if (waiting.errand.call == entry.salvo().call() && verb_of(request.intent) == Verb::lock) {
@@ -315,7 +320,26 @@ void Desk::answer_stopped() {
   }
 }
 
-void Desk::on_hang_up() { orphans_until_ = context_.steady() + timing::kRequestLife; }
+// It may have overtaken its salvo.
+void Desk::cancel_if_it_comes(const Waiting& cancel) {
+  const SalvoKey key = digest(cancel.errand.request->id);
+  auto answer = [this, key, cancel](bool confirmed) {
+    SalvoRequest request = *cancel.errand.request;
+    if (!confirmed) return cancel.done(no_answer(request.id));
+    if (!context_.state.history().knows(key)) return cancel.done(on_record(request.id));
+    request.patience.age = [left = cancel.deadline - context_.steady()] {
+      return timing::kRequestLife - left;
+    };
+    wait_for_entry(std::move(request), true, cancel.done);
+  };
+  confirm(cancel.deadline - context_.steady(), std::move(answer), {}, key);
+}
+
+Nanos Desk::open_for() const {
+  Nanos longest = contacts_.open_for({});
+  for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
+  return longest;
+}
 
 void Desk::on_leading() {
   for (auto& [key, waiting] : waiting_) waiting.next_try = {};
@@ -323,7 +347,7 @@ void Desk::on_leading() {
 
 void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated,
                    std::optional<SalvoKey> sought) {
-  begin_confirming({context_.steady() + patience, std::move(done), dated, sought});
+  begin_confirming({context_.steady() + patience, std::move(done), dated, sought, context_.steady()});
 }
 
 void Desk::begin_confirming(Confirmation confirmation) {
@@ -343,12 +367,14 @@ void Desk::ask_quorum(Confirmation confirmation) {
   if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
   ++confirming_;
   const bool thorough = confirmation.sought && may_change(*confirmation.sought);
-  const bool held =
-      thorough && (waiting_.contains(*confirmation.sought) || context_.steady() < orphans_until_);
-  auto on_read = [this, held, thorough, confirmation = std::move(confirmation)](LocalTime, bool current) {
+  const auto is_unknown = [this, key = confirmation.sought] { return !context_.state.history().knows(*key); };
+  const bool held_here = thorough && waiting_.contains(*confirmation.sought);
+  const bool held_elsewhere = thorough && is_unknown() && !sendings_.have_ended(confirmation.began);
+  auto on_read = [=, this, confirmation = std::move(confirmation)](LocalTime, bool current) mutable {
     --confirming_;
-    if (thorough && (held || context_.steady() < orphans_until_))
-      current = current && context_.state.history().knows(*confirmation.sought);
+    if (current && held_elsewhere)
+      confirmation.deadline = std::max(confirmation.deadline, context_.steady() + timing::kLease);
+    if (held_here || held_elsewhere) current = current && !is_unknown();
     if (current && context_.in_service() && context_.clock.leap(confirmation.dated) == 0ns)
       return confirmation.done(true);
     next_confirmation_ = context_.steady() + kRetry;

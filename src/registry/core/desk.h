@@ -5,6 +5,7 @@
 #include "control/contacts.h"
 #include "registry/core/leader.h"
 #include "registry/core/overload.h"
+#include "registry/core/sendings.h"
 
 namespace fabric::registry {
 
@@ -22,16 +23,17 @@ class Desk {
 
   // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
   // With `dated`, it also waits until no step of the oscillator can be hidden before that reading.
-  // With `sought`, it also waits until no sending or cancel of that id which has ended can still act.
+  // With `sought`, it also waits until no sending of that id which the plant has had, and no cancel of it
+  // that has ended, can still act. That wait is beside `patience`.
   void confirm(Nanos patience, std::function<void(bool confirmed)> done, LocalTime dated = {},
                std::optional<SalvoKey> sought = {});
 
   void on_applied(const pb::Entry& entry);
   void on_leading();
-  void on_hang_up();  // of another replica
   void on_stall(Nanos length);
   void close() { closed_ = true; }  // for good: this replica is being removed
   SteadyTime poll();
+  Nanos open_for() const;  // see Report
 
  private:
   struct Waiting {
@@ -56,6 +58,7 @@ class Desk {
     std::function<void(bool)> done;
     LocalTime dated;
     std::optional<SalvoKey> sought;
+    SteadyTime began;
   };
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
@@ -81,6 +84,7 @@ class Desk {
   bool awaits_node(const RouteResult& route) const;
   bool is_unheard(const RouteResult& route) const;
   void answer_stopped();
+  void cancel_if_it_comes(const Waiting& cancel);
 
   Context& context_;
   Planner& planner_;
@@ -95,7 +99,8 @@ class Desk {
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
   SteadyTime waking_until_;
-  SteadyTime orphans_until_;  // a leader may take up what a replica that has ended had forwarded
+  SteadyTime woke_at_;  // from a stall so long that the others stopped counting on this replica
+  Sendings sendings_{context_, courier_};
   bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;

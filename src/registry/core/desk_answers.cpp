@@ -4,6 +4,7 @@
 #include "control/timing.h"
 #include "registry/core/desk.h"
 #include "registry/core/recovery.h"
+#include "registry/planning/warnings.h"
 #include "registry/state/as_run.h"
 
 namespace fabric::registry {
@@ -149,6 +150,9 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
     refuse("the cancel is on record, but the salvo may have cut before it arrived");
   } else if (any_is(TakeState::withdrawn)) {
     result.reason = "a node is cut off; unless it is back in time it cuts, and is put back when it returns";
+  }
+  for (RouteResult& route : result.routes) {
+    if (context_.same_plant() && is_called_off(route.state)) warn_of_cancel(context_, route);
   }
   return std::make_shared<const SalvoResult>(std::move(result));
 }

@@ -25,6 +25,17 @@ bool Hearsay::inquire(ProcessId node, SteadyTime since) {
   return answered || now - inquiry.began >= patience;
 }
 
+bool Hearsay::is_complete(ProcessId node, Nanos past) const {
+  const auto& answers = inquiries_.at(node).answers;
+  const SteadyTime since = context_.steady() - past;
+  return std::ranges::all_of(context_.plant.replicas, [&](ProcessId replica) {
+    if (replica == context_.self) return context_.evidence.clock().uptime() >= past;
+    const auto answer = answers.find(replica);
+    return (answer != answers.end() && answer->second.asked >= since && answer->second.started <= since) ||
+           context_.evidence.silent_for(replica, past + timing::kProcessAge);
+  });
+}
+
 void Hearsay::on_message(ProcessId replica, const pb::Hearsay& message) {
   if (!message.has_report()) return answer(replica, message);
   const auto inquiry = inquiries_.find(message.node());
@@ -33,12 +44,14 @@ void Hearsay::on_message(ProcessId replica, const pb::Hearsay& message) {
   Answer& answer = inquiry->second.answers[replica];
   if (*asked < answer.asked) return;
   answer.asked = *asked;
+  answer.started = context_.steady() - std::clamp<Nanos>(Nanos{message.uptime()}, 0s, timing::kHorizon);
   answer.reports.hear(context_.plant, message.node(), message.report());
 }
 
 void Hearsay::answer(ProcessId leader, const pb::Hearsay& question) {
   pb::Control out;
   *out.mutable_hearsay() = question;
+  out.mutable_hearsay()->set_uptime(context_.evidence.clock().uptime().count());
   context_.evidence.takes().repeat(question.node(), *out.mutable_hearsay()->mutable_report());
   context_.channel.send(leader, out);
 }

@@ -14,6 +14,9 @@ class Hearsay {
   // have all answered, or have had time to.
   bool inquire(ProcessId node, SteadyTime since);
 
+  // Whether every replica that may have heard from the node in that much of the past has said what it heard.
+  bool is_complete(ProcessId node, Nanos past) const;
+
   void on_message(ProcessId replica, const pb::Hearsay& message);
   void forget() { inquiries_.clear(); }
 
@@ -23,6 +26,7 @@ class Hearsay {
  private:
   struct Answer {
     SteadyTime asked;
+    SteadyTime started;  // the replica, at the latest
     TakeReports reports;
   };
   struct Inquiry {

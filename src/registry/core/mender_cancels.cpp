@@ -37,19 +37,23 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     const PlantTime due = due_at(destination, take->frame);
     const bool still_ahead = take->frame != take->place && due >= reachable;  // it has missed before
     const bool stands = is_over(said) && said != TakeState::unknown;
-    if (whole && !stands) undecided_.insert(salvo.key);
+    bool left_to_node = false;
     if (stands) {
       next_settle_ = {};
     } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
       entry.mutable_amend()->add_withdrawn(id);
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
-      if (due > context_.time() || hearsay_.inquire(destination.node, awaited_since))
-        entry.mutable_amend()->add_withdrawn(id);
+      const bool is_due = due <= context_.time();
+      const bool inquired = !is_due || hearsay_.inquire(destination.node, awaited_since);
+      // A replica that has since ended may have shown it as cut.
+      left_to_node = is_due && inquired && !hearsay_.is_complete(destination.node, context_.time() - due);
+      if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
       awaited.insert(destination.node);
     }
+    if (whole && !stands && !left_to_node) undecided_.insert(salvo.key);
   }
   // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
   for (const DestinationId id : closing) {

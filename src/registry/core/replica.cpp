@@ -66,7 +66,10 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     message.set_log(std::move(bytes));
     context.channel.send(to, message);
   });
-  heartbeat_.add_to_report = std::bind_front(&Replica::add_log_end, this);
+  heartbeat_.add_to_report = [this](pb::Report& report) {
+    add_log_end(report);
+    report.set_open_for(desk.open_for().count());
+  };
 }
 
 // With every link up, so that all replicas find the same.

@@ -33,7 +33,6 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     ++context.counts.malformed;
   } else if (bytes.empty() && (replica || context.log->has_vote(from))) {
     context.log->on_hang_up(context.now, from);
-    desk.on_hang_up();
   } else if (!context.channel.same_origin(*message)) {
     if (!bytes.empty()) ignore(from);
   } else if (message->has_log() && (replica || context.log->has_vote(from))) {

@@ -71,6 +71,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
       testimony.lag && threads_[from].run == report.sent().run() ? testimony.lag->since : clock_.now();
   threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
   testimony = {.proved = proved,
+               .answered_through = proved - std::clamp<Nanos>(Nanos{report.open_for()}, 0s, 1min),
                .locked = report.locked(),
                .emptied = report.emptied(),
                .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,

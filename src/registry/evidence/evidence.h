@@ -15,6 +15,7 @@ using Observations = Paged<std::shared_ptr<const Observation>>;
 struct Testimony {
   // When this replica issued the ticket that the report echoed. The report is no older than that.
   SteadyTime proved;
+  SteadyTime answered_through;  // no request that reached it before this is still open
   bool locked = false;
   bool emptied = false;
   std::optional<Revision> stored;  // of the drains on a replica's disk; none while it cannot store changes

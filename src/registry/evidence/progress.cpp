@@ -24,6 +24,8 @@ RouteResult StatusSnapshot::as_run(const registry::Record& salvo, const RouteRes
     if (const auto word = word_on(route.destination, *take); has_aired(word.state)) {
       doubt_forecast(route.destination, *take, run.levels);
       registry::conclude(run, word);
+    } else if (take->repair) {
+      run.levels = registry::put_back_levels(wanted_at(*contents_.timelines[route.destination], take->place));
     }
   }
   return run;

@@ -28,6 +28,16 @@ void warn_of_breakaways(const Context& context, const RouteRequest& route, Frame
   }
 }
 
+void warn_of_cancel(const Context& context, RouteResult& route) {
+  if (route.destination == kNoDestination) return;
+  const Flows left = wanted_at(context.state.timeline(route.destination), route.frame);
+  RouteRequest instead{route.destination, Route(left.size(), kKeepFlow)};
+  for (const LevelChange& change : route.levels) {
+    if (change.level < left.size()) instead.flows[change.level] = left[change.level];
+  }
+  warn_of_breakaways(context, instead, route.frame, route.reason);
+}
+
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning) {
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     if (route.flows[level] != kNoFlow) continue;

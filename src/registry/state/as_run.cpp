@@ -38,6 +38,10 @@ std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take) {
   return levels;
 }
 
+std::vector<LevelChange> put_back_levels(const Flows& right) {
+  return level_changes(Flows(right.size(), kKeepFlow), right);
+}
+
 std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows) {
   std::vector<LevelChange> levels;
   levels.reserve(flows.size() - std::ranges::count(flows, kKeepFlow));

@@ -11,7 +11,10 @@ const Take* last_to_set(const Timeline& timeline, const Take& before, std::uint3
 // The levels that a take on this timeline sets, each from what the takes before it set.
 std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take);
 
-// The same, each from `before`.
+// For a put-back that is not known to have played. Only its node knows which levels are astray, and to what.
+std::vector<LevelChange> put_back_levels(const Flows& right);
+
+// The same as `foresee`, each from `before`.
 std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows);
 
 // Brings a route, with its levels as foreseen, to the state in which its node says that it ended.

@@ -20,7 +20,8 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a scheduled saved salvo keeps its take to a locked destination, for as long as that would change nothing;
 // - a put-back that never played says why.
 // From 2:
-// - a level that is cancelled out of a take stays on record.
+// - a level that is cancelled out of a take stays on record;
+// - a put-back that never played lists its levels.
 inline constexpr std::uint32_t kRules = 2;
 
 // The processes that are out of service for maintenance.

@@ -136,6 +136,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry, std::uint32_t rules) {
                           ? "its node restarted on the right sources, and cannot tell whether this had played"
                           : "it was not needed, since the right sources were playing";
     }
+    if (rules > 1 && take.repair && !has_aired(word.state)) route->levels = put_back_levels(timeline.base);
     Flows before = played;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;

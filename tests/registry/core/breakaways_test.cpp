@@ -56,12 +56,12 @@ TEST_F(Breakaway, ATakeThatSpoilsAScheduledOneSaysSo) {
   EXPECT_THAT(spoiler.reason, HasSubstr("once salvo \"cue\" has cut"));
 }
 
-TEST_F(Breakaway, KnownIssueACancelThatSpoilsAScheduledOneSaysSo) {
+TEST_F(Breakaway, ACancelThatSpoilsAScheduledOneSaysSo) {
   send("picture", route("mon", "cam3"), 1s);
   EXPECT_EQ(send("cue", sound("cam4"), 3s).state, TakeState::accepted);
-  const Answer answer = cancel("picture");
-  const bool warned = (answer->reason + answer->routes.at(0).reason).find("\"cue\"") != std::string::npos;
-  EXPECT_TRUE(warned || !lookup("cue")->routes.at(0).reason.empty());
+  send("harmless", route("mon", "cam4"), 2s);
+  EXPECT_EQ(cancel("harmless")->routes.at(0).reason, "cancelled by ada");
+  EXPECT_THAT(cancel("picture")->routes.at(0).reason, HasSubstr("once salvo \"cue\" has cut"));
 }
 
 TEST_F(Breakaway, IsCheckedForTwoClocksWhileTheSourceThatItKeepsIsDown) {

@@ -155,7 +155,7 @@ TEST_F(LeaderCutOff, ALockKeepsATakeThatAFollowerHasShownAsCut) {
   }
 }
 
-TEST_F(LeaderCutOff, KnownIssueALockKeepsACutThatOnlyADeadReplicaHeardOf) {
+TEST_F(LeaderCutOff, ALockKeepsACutThatOnlyADeadReplicaHeardOf) {
   const ProcessId witness = follower();
   const std::string id = take("cam2", 300ms);
   run(20ms);

@@ -6,25 +6,32 @@ namespace {
 
 class LateRequests : public Operations {
  protected:
-  // Returns the id of a take that is still on its way when the process that passed it on is killed.
-  std::string pass_on_and_die(ProcessId dying, Nanos delay) {
+  LateRequests() { run(3s); }  // until nothing from before the start could be on its way
+
+  // Returns the id of a take that is still on its way.
+  std::string pass_on_slowly(ProcessId via, Nanos delay, std::optional<FrameNumber> frame = {}) {
     tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
       pb::Control message;
-      if (from != dying || !message.ParseFromString(std::string(bytes)) || !message.has_request())
-        return true;
+      if (from != via || !message.ParseFromString(std::string(bytes)) || !message.has_request()) return true;
       sim.at(sim.now() + delay, [=, this, late = std::string(bytes)] { deliver(from, to, late); });
       return false;
     };
-    const SalvoRequest request = by("ada", {route("mon1", "cam2")});
-    on(dying, [=, this](LocalTime now) {
+    SalvoRequest request = by("ada", {route("mon1", "cam2")});
+    request.frame = frame;
+    on(via, [=, this](LocalTime now) {
       const auto ignore = [](const Answer&) {};
-      plant.processes[dying].role == Role::node ? agent(dying).submit(now, request, ignore)
-                                                : registry(dying).submit(now, request, ignore);
+      plant.processes[via].role == Role::node ? agent(via).submit(now, request, ignore)
+                                              : registry(via).submit(now, request, ignore);
     });
     run(20ms);
+    return request.id;
+  }
+
+  std::string pass_on_and_die(ProcessId dying, Nanos delay) {
+    std::string id = pass_on_slowly(dying, delay);
     sim.kill(dying, false);
     run(20ms);
-    return request.id;
+    return id;
   }
 
   Outcome look_up(ProcessId via, const std::string& id) {
@@ -53,20 +60,44 @@ TEST_F(LateRequests, NoLookUpMissesWhatAFollowerForwardedBeforeItDied) {
   EXPECT_EQ(look_up(survivor, "never sent"), Outcome::not_found);
 }
 
-TEST_F(LateRequests, KnownIssueNoLookUpMissesWhatANodePassedOnBeforeItDied) {
+TEST_F(LateRequests, NoLookUpMissesWhatANodePassedOnBeforeItDied) {
   const std::string id = pass_on_and_die(process("out2"), 500ms);
-  const Outcome found = look_up(leader(), id);
-  run(3s);
-  EXPECT_FALSE(found == Outcome::not_found && playing("mon1") == "cam2 cam2");
+  EXPECT_EQ(look_up(leader(), id), Outcome::accepted);
+  EXPECT_EQ(look_up(leader(), "never sent"), Outcome::not_found);
 }
 
-TEST_F(LateRequests, KnownIssueNoLookUpMissesWhatAReplicaForwardedBeforeItRestarted) {
+TEST_F(LateRequests, NoLookUpMissesWhatAReplicaForwardedBeforeItRestarted) {
   const ProcessId restarted = follower();
   const std::string id = pass_on_and_die(restarted, 2s);
   sim.start(restarted);
-  const Outcome found = look_up(restarted, id);
+  EXPECT_EQ(look_up(restarted, id), Outcome::accepted);
+}
+
+TEST_F(LateRequests, NoLookUpMissesWhatANodePassedOnBeforeItRestarted) {
+  const std::string id = pass_on_and_die(process("out2"), 700ms);
+  sim.start(process("out2"));
+  EXPECT_EQ(look_up(leader(), id), Outcome::accepted);
+}
+
+TEST_F(LateRequests, NoLookUpMissesWhatIsStillOnItsWay) {
+  for (const ProcessId via : {follower(), process("out2")})
+    EXPECT_EQ(look_up(leader(), pass_on_slowly(via, 700ms)), Outcome::accepted);
+}
+
+TEST_F(LateRequests, ACancelThatOvertakesItsSalvoStopsIt) {
+  const std::string id = pass_on_slowly(process("out2"), 700ms, frame_in(2s));
+  EXPECT_EQ(cancel(id)->outcome, Outcome::accepted);
   run(3s);
-  EXPECT_FALSE(found == Outcome::not_found && playing("mon1") == "cam2 cam2");
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
+TEST_F(LateRequests, AnIdThatWasNeverSentIsSoonKnownToBeAbsentThoughProcessesAreDown) {
+  sim.kill(process("out2"), false);
+  sim.kill(follower(), false);
+  run(5s);
+  const TrueTime asked = sim.now();
+  EXPECT_EQ(look_up(leader(), "never sent"), Outcome::not_found);
+  EXPECT_LT(sim.now() - asked, 500ms);
 }
 
 TEST_F(LateRequests, TheTimeThatItWaitedAtItsHostCounts) {

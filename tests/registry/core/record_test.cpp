@@ -110,8 +110,8 @@ TEST_F(OnRecord, APutBackThatFallsDueAtADeadNodeSaysSo) {
   EXPECT_THAT(lookup(put_back)->routes.at(0).reason, HasSubstr("restarted on the right sources"));
 }
 
-TEST_F(OnRecord, KnownIssueAPutBackThatFallsDueAtADeadNodeHasItsLevels) {
-  EXPECT_THAT(as_run(put_back_at_dead_node()), testing::SizeIs(2));
+TEST_F(OnRecord, APutBackThatFallsDueAtADeadNodeHasItsLevels) {
+  EXPECT_THAT(as_run(put_back_at_dead_node()), ElementsAre("(?>cam1)", "(?>cam1)"));
 }
 
 TEST_F(OnRecord, ANodeIsGivenTheNamesOfOtherNodesDestinationsWithItsAnswer) {

@@ -1,0 +1,24 @@
+// Whether a request that this replica has not seen could still be on its way from another process.
+#pragma once
+
+#include "registry/planning/courier.h"
+
+namespace fabric::registry {
+
+class Sendings {
+ public:
+  Sendings(Context& context, Courier& courier) : context_(context), courier_(courier) {}
+
+  // Whether every request that reached another process before `time` has been answered, or has expired.
+  // If not, ask again: replicas are asked to say.
+  bool have_ended(SteadyTime time);
+
+ private:
+  bool may_hold(ProcessId process, SteadyTime time) const;
+
+  Context& context_;
+  Courier& courier_;
+  SteadyTime next_probe_;
+};
+
+}  // namespace fabric::registry
