@@ -1,12 +1,17 @@
-# A cancelled override still splits a saved salvo
+# A cancelled override split a saved salvo
 
-Noted by a model while it fixed related faults, and then shown in the simulator. Still open.
+Found by a model while it fixed related faults, and then shown in the simulator.
 
-**How it shows.** A scheduled saved salvo restates a destination, which is then locked. An override is scheduled and cancelled, and the destination
-is unlocked and switched. The rest of the salvo cuts without it.
+**How it showed.** A scheduled saved salvo restated a destination, which was then locked. An override was scheduled and cancelled, and the destination
+was unlocked and switched. The rest of the salvo cut without it.
 
-**Cause.** The override cancels the restating take when it is accepted, and nothing brings that take back.
+**Cause.** The override cancelled the restating take as soon as it was accepted, since a node must never hold both.
 
-**Attempt.** No fix has been tried. One must see to it that a node never holds both takes.
+**Fix.** While a scheduled override stands before it, the take is barred: it stays in the registry, with its capacity, and is left out of every push.
+It is cancelled once the override has cut, and goes back to the node if the override or the lock goes. The node needed no change.
 
-**Test.** `registry.SavedSalvo.KnownIssueSetsADestinationWhoseScheduledOverrideWasCancelled`, expected to fail.
+**What failed.** Cancelling the whole salvo at any override. Two tests of 0.5.0 say that the rest goes ahead, and an emergency take to one monitor
+should not stop a programme change.
+
+**Tests.** `registry.SavedSalvo.SetsADestinationWhoseScheduledOverrideWasCancelled`, `DoesNotUndoAScheduledOverrideThroughTheLock` and
+`FollowsAScheduledOverrideOnceTheLockHasGone`.

@@ -20,6 +20,7 @@ Take decode(const pb::Take& take) {
           .renames = static_cast<std::uint8_t>(take.renames()),
           .closing = take.closing(),
           .restates = take.restates(),
+          .barred = take.barred(),
           .late = take.late(),
           .awaited = take.awaited() & kAllLevels};
 }
@@ -245,6 +246,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_renames(take.renames);
   out.set_closing(take.closing);
   out.set_restates(take.restates);
+  out.set_barred(take.barred);
   out.set_awaited(take.awaited);
 }
 

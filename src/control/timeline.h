@@ -42,6 +42,7 @@ struct Take {
   std::uint8_t renames = 0;
   bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
   bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
+  bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
   bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
 
   // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
@@ -122,7 +123,7 @@ bool changes_nothing(const Flows& route, const Changes& changes) {
 inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   Flows flows = timeline.base;
   for (const Take& take : timeline.takes) {
-    if (take.immediate || take.place <= frame) overlay(flows, take.flows);
+    if (!take.barred && (take.immediate || take.place <= frame)) overlay(flows, take.flows);
   }
   return flows;
 }

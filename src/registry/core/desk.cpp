@@ -131,7 +131,8 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                              .expires = deadline},
                   .done = std::move(done),
                   .deadline = deadline,
-                  .came = context_.steady()};
+                  .came = context_.steady(),
+                  .turn = ++turns_};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
   if (untimely) return give_up(key, waiting, kNotSentJustNow);
   if (past || deadline <= context_.steady() || deadline - timing::kRequestLife < woke_at_)
@@ -142,7 +143,9 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
     return give_up(key, waiting, "the registry is overloaded, so the request was not passed on");
   }
   Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
-  if (const auto leader = known_leader()) forward(kept, *leader);
+  const auto leader = known_leader();
+  if (leader && (leader == all_sent_to_ || waiting_.size() == 1)) return forward(kept, *leader);
+  next_survey_ = {};  // earlier requests go first
 }
 
 bool Desk::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWaiting; }
@@ -271,6 +274,7 @@ void Desk::survey() {
     return leader && is_stale(context_, *each.errand.request);
   };
   std::vector<decltype(waiting_)::node_type> ended;
+  std::vector<Waiting*> due;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto at = next++;
     Waiting& waiting = at->second;
@@ -279,11 +283,14 @@ void Desk::survey() {
     if (recorded || now >= waiting.deadline || is_outdated(waiting) || (!waiting.sent_to && is_cut_off())) {
       ended.push_back(waiting_.extract(at));
     } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
-      forward(waiting, *leader);
+      due.push_back(&waiting);
     } else if (!leader) {
       waiting.next_try = {};  // the same one may be elected again
     }
   }
+  std::ranges::sort(due, {}, &Waiting::turn);
+  for (Waiting* waiting : due) forward(*waiting, *leader);
+  all_sent_to_ = leader;
   for (const auto& each : ended) {
     const Waiting& waiting = each.mapped();
     if (!waiting.errand.cancel && context_.state.history().knows(each.key())) {
@@ -343,6 +350,7 @@ Nanos Desk::open_for() const {
 
 void Desk::on_leading() {
   for (auto& [key, waiting] : waiting_) waiting.next_try = {};
+  all_sent_to_.reset();
 }
 
 void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated,

@@ -44,6 +44,7 @@ class Desk {
     SteadyTime next_try;
     std::optional<log::Replica> sent_to;
     bool has_hinted = false;
+    std::uint64_t turn = 0;
   };
   // A cancel or a lock that is in the log. Its answer waits for the nodes whose takes it withdrew.
   struct Stopping {
@@ -104,6 +105,8 @@ class Desk {
   bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;
+  std::uint64_t turns_ = 0;
+  std::optional<log::Replica> all_sent_to_;
 };
 
 }  // namespace fabric::registry

@@ -44,12 +44,13 @@ void Leader::take_up(const Errand& errand) {
   // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
   const bool elect = context_.log->leader() == context_.self && !context_.log->leading();
   if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
-  if (!active() || has_expired(errand)) return;
+  if (!active() || has_expired(errand) || line_.has(errand)) return;
   const SalvoKey key = digest(errand.request->id);
   errand.cancel ? consider_cancel(errand, key) : consider_salvo(errand, key);
 }
 
-void Leader::consider_salvo(Errand errand, SalvoKey key) {
+void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
+  Errand errand = asked;
   // Its replica hints again each time that it forwards it.
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
     return courier_.revoke_hints(proposed->second->result);
@@ -61,17 +62,21 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
     if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
     return;
   }
+  const auto wait = [&] { line_.add(asked, *errand.request); };
+  if (line_.blocks(*errand.request) || awaits_earlier(*errand.request)) return wait();
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
-  if (awaits_earlier(*errand.request)) return;
   errand.request = resolve(context_, under_way_, errand.request);
-  if (awaits_reports(errand)) return;
+  if (line_.blocks(*errand.request) || awaits_reports(errand)) return wait();
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (verb_of(errand.request->intent) == Verb::undo) {
     plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
                        return passes_scheduled_take(context_, route);
                      });
   }
-  if (plan.undecided) return under_way_.release(*errand.request, plan);
+  if (plan.undecided) {
+    under_way_.release(*errand.request, plan);
+    return wait();
+  }
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(key, *errand.request, plan);
   courier_.revoke_hints(plan.result);
@@ -79,8 +84,7 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   propose_salvo(errand, std::move(plan), false);
 }
 
-// Its replica forwards it again. Nodes that have not answered by the time they would be out of contact are
-// skipped.
+// Nodes that have not answered by the time they would be out of contact are skipped.
 bool Leader::awaits_reports(const Errand& undo) {
   if (!undo.asked || context_.time() - *undo.asked > timing::kContact) return false;
   std::set<ProcessId> nodes;
@@ -139,6 +143,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
 void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   if (proposed_cancels_.contains(errand.call) || std::ranges::count(recent_cancels_, errand.call) != 0)
     return;
+  if (line_.has_salvo(key)) return line_.add(errand, *errand.request);
   const auto record = context_.state.history().record(key);
   const SalvoResult* salvo = record ? &record->result : nullptr;
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
@@ -216,6 +221,7 @@ bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
 // It leads again only once it has applied all that came before, so it needs these guards no longer.
 void Leader::on_deposed() {
   swept_ = false;
+  line_.take_all();
   for (const auto& [number, settled] : std::exchange(unsettled_, {})) settled();
 }
 

@@ -3,22 +3,12 @@
 
 #include <deque>
 
+#include "registry/core/waiting_line.h"
 #include "registry/planning/courier.h"
 #include "registry/planning/planner.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
-
-// A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
-// it.
-struct Errand {
-  std::shared_ptr<const SalvoRequest> request;
-  bool cancel = false;
-  std::uint64_t call = 0;
-  std::optional<PlantTime> asked;
-  std::optional<Hinted> hinted;
-  SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
-};
 
 class Leader {
  public:
@@ -62,8 +52,9 @@ class Leader {
   void follow_quorum();
   void fail_impossible_takes();
   void work_off_queue();
+  void try_line_again();
   void take_up(const Errand& errand);
-  void consider_salvo(Errand errand, SalvoKey key);
+  void consider_salvo(const Errand& asked, SalvoKey key);
   void propose_edit(const Errand& errand, SalvoKey key);
   void judge_again(const Errand& errand);
   bool is_void(const Intent& change) const;
@@ -88,6 +79,8 @@ class Leader {
   bool catalog_proposed_ = false;
   bool swept_ = false;  // for impossible takes, since it began to lead
   std::deque<Errand> queue_;
+  WaitingLine line_;
+  SteadyTime next_try_;   // of those
   std::size_t work_ = 0;  // in routes, since the log was last polled
 
   std::optional<PlantTime> unbroken_since_;  // since when this replica has had a quorum

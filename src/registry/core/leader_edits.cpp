@@ -60,7 +60,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
     } else if (auto target = find_target(context_, route.name)) {
       // A take that is on its way is not yet among those that wait for the receiver.
       if (std::ranges::any_of(proposed_, [](const auto& each) { return !each.second->orders.empty(); }))
-        return;
+        return line_.add(errand, request);
       target->set_route(plan.result.routes.size());
       *salvo.add_third_parties() = std::move(*target);
       plan.result.routes.push_back({.name = route.name});
@@ -98,6 +98,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   const auto finish = [this, key, destinations, holds = holding_] {
     proposed_.erase(key);
     under_way_.note_locking(destinations, -1);
+    next_try_ = {};
     hold_is_over_ = hold_is_over_ || holds;
     if (!holds) advance_change();
   };

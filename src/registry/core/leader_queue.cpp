@@ -16,6 +16,15 @@ void Leader::consider(const Errand& errand) {
   if (queue_.size() == 1) work_off_queue();
 }
 
+// Looking again takes about a tenth of the leader's time at most.
+void Leader::try_line_again() {
+  constexpr Nanos kRest = 5ms;
+  constexpr Nanos kRestPerRoute = 20us;
+  if (line_.empty() || !active() || context_.steady() < next_try_) return;
+  for (const Errand& errand : line_.take_all()) take_up(errand);
+  next_try_ = context_.steady() + kRest + kRestPerRoute * line_.routes();
+}
+
 void Leader::work_off_queue() {
   while (!queue_.empty() && work_ < kRoutesInATurn) {
     const Errand errand = std::move(queue_.front());

@@ -49,7 +49,7 @@ class Mender {
   void propose_amend(pb::Entry& entry);
   void close_takes();
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
-  bool is_still_stoppable(const Record& salvo, std::span<const DestinationId> closing);
+  bool is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped);
   bool may_be_recalled(SalvoKey key) const;
   std::set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();

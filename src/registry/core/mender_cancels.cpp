@@ -70,16 +70,19 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
 }
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.
-bool Mender::is_still_stoppable(const Record& salvo, std::span<const DestinationId> closing) {
-  const Nanos gained = frames_.recovered_by();
+bool Mender::is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped) {
+  for (const RouteResult& route : salvo.result.routes) {
+    if (salvo.closes_whole && route.state == TakeState::accepted) stopped.push_back(route.destination);
+  }
   const auto goes_on = [&](const RouteResult& route) {
     const Take* take = is_pending(route.state)
                            ? context_.state.timeline(route.destination).find(salvo.entry, route.frame)
                            : nullptr;
     return route.state == TakeState::relayed || (take != nullptr && take->immediate);
   };
-  return gained > 0ns &&
-         frames_.earliest(closing) - gained + context_.clock.rough_bound(context_.now) + timing::kMissGather <
+  return salvo.result.time > context_.time() &&
+         frames_.earliest(stopped) - frames_.recovered_by() + context_.clock.rough_bound(context_.now) +
+                 timing::kMissGather <
              salvo.result.time &&
          std::ranges::none_of(salvo.result.routes, goes_on);
 }

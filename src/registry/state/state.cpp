@@ -21,11 +21,11 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kSalvo:
       return apply_salvo(entry.salvo());
     case pb::Entry::kCancel:
-      return takes().cancel(entry.cancel(), rules_);
+      return takes().cancel(entry.cancel());
     case pb::Entry::kAmend:
       return takes().amend(entry.amend());
     case pb::Entry::kSettle:
-      return takes().settle(entry.settle(), rules_);
+      return takes().settle(entry.settle());
     case pb::Entry::kAnnex:
     case pb::Entry::KIND_NOT_SET:
       break;
@@ -104,7 +104,7 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
   timeline.takes.insert(before, std::move(take));
 }
 
-Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
+Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
   Changed changed;
   std::vector<DestinationId> locked;
   changed.reserve(record.result.routes.size());
@@ -143,7 +143,11 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
     });
     changed.push_back(route.destination);
   }
-  if (!locked.empty()) takes().follow_takes(locked);
+  if (!locked.empty()) {
+    std::ranges::copy(takes().follow_takes(locked, record.result), std::back_inserter(changed));
+    std::ranges::sort(changed);
+    changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  }
   for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
     if (overridden.route() >= record.result.routes.size()) throw FormatError();
     if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))

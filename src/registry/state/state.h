@@ -21,7 +21,10 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a put-back that never played says why.
 // From 2:
 // - a level that is cancelled out of a take stays on record;
-// - a put-back that never played lists its levels.
+// - a put-back that never played lists its levels;
+// - a saved salvo that a lock lets pass, and a take under way then spoils, is stopped whole and named;
+// - one that a scheduled override would spoil keeps its take until the override has cut;
+// - a take that passed one lock is judged afresh by the next.
 inline constexpr std::uint32_t kRules = 2;
 
 // The processes that are out of service for maintenance.
@@ -75,14 +78,14 @@ class State {
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
  private:
-  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_}; }
+  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_, rules_}; }
 
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
 
   bool waits(const Record& record, PlantTime now) const;
   void insert_in_order(Timeline& timeline, Take take, PlantTime named) const;
-  Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
+  Changed add_takes(const pb::SalvoEntry& entry, Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
 

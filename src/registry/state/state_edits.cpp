@@ -108,8 +108,11 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   for (RouteResult& route : result.routes) {
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
-    if (pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route))
-      set_lock(route.destination, result.verb == Verb::lock ? lock : nullptr);
+    if (!pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route)) continue;
+    schedule_.edit(route.destination, [&](Timeline& timeline) {
+      timeline.lock = result.verb == Verb::lock ? lock : nullptr;
+      for (Take& take : timeline.takes) take.restates = take.restates && rules_ < 2;
+    });
   }
   ThirdPartyLocks locks = *third_party_locks_;
   for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
@@ -123,7 +126,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, rules_) : Changed{};
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result) : takes().unbar(result);
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

@@ -97,7 +97,7 @@ void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
 }
 
 // What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
-Changed TakeChanges::settle(const pb::SettleEntry& entry, std::uint32_t rules) {
+Changed TakeChanges::settle(const pb::SettleEntry& entry) {
   if (entry.destinations_size() != entry.entries_size() || entry.reported_size() != entry.reports_size())
     throw FormatError();
   Flows played;                    // the base, without what this entry has folded into it that never aired
@@ -131,12 +131,12 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry, std::uint32_t rules) {
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
     conclude(*route, word);
-    if (rules > 0 && take.repair && !has_aired(word.state)) {
+    if (rules_ > 0 && take.repair && !has_aired(word.state)) {
       route->reason = word.state == TakeState::unknown
                           ? "its node restarted on the right sources, and cannot tell whether this had played"
                           : "it was not needed, since the right sources were playing";
     }
-    if (rules > 1 && take.repair && !has_aired(word.state)) route->levels = put_back_levels(timeline.base);
+    if (rules_ > 1 && take.repair && !has_aired(word.state)) route->levels = put_back_levels(timeline.base);
     Flows before = played;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;
@@ -151,7 +151,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry, std::uint32_t rules) {
     schedule_.edit(destination, [&](Timeline& folded) {
       const Take& first = folded.takes.front();
       if (has_aired(word.state) && !first.repair) {
-        folded.failed = folded.failed && !(rules > 0 && first.frame > folded.failed_on);
+        folded.failed = folded.failed && !(rules_ > 0 && first.frame > folded.failed_on);
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
       }
@@ -210,11 +210,7 @@ void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime
 }
 
 Changed TakeChanges::commit() {
-  std::ranges::sort(changed_);
-  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
-  const std::size_t changes = changed_.size();
-  for (std::size_t at = 0; at < changes; ++at) stop_false_restatements(changed_[at]);
-  changed_.resize(changes);  // those added none that is new
+  stop_false_restatements();
   for (const DestinationId destination : changed_) {
     if (!has_gaps_) break;
     schedule_.edit(destination, [](Timeline& timeline) {

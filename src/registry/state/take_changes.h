@@ -14,19 +14,26 @@ using Changed = std::vector<DestinationId>;  // those whose timelines did
 class TakeChanges {
  public:
   TakeChanges(Schedule& schedule, History& history, Settings& settings, std::set<SalvoKey>& closing,
-              Revision revision)
-      : schedule_(schedule), history_(history), settings_(settings), closing_(closing), revision_(revision) {}
+              Revision revision, std::uint32_t rules)
+      : schedule_(schedule),
+        history_(history),
+        settings_(settings),
+        closing_(closing),
+        revision_(revision),
+        rules_(rules) {}
 
   Changed amend(const pb::AmendEntry& entry);
-  Changed settle(const pb::SettleEntry& entry, std::uint32_t rules);
+  Changed settle(const pb::SettleEntry& entry);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
 
   // In take_stops.cpp.
-  Changed cancel(const pb::CancelEntry& entry, std::uint32_t rules);
-  void follow_takes(std::span<const DestinationId> locked);  // that have just been added to these
-  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
-                   std::uint32_t rules);
+  Changed cancel(const pb::CancelEntry& entry);
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
+
+  // In take_restatements.cpp.
+  Changed follow_takes(std::span<const DestinationId> locked, SalvoResult& added);  // just now, to these
+  Changed unbar(const SalvoResult& unlock);
 
  private:
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
@@ -40,12 +47,15 @@ class TakeChanges {
   Changed commit();
 
   Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
-  void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause,
-                   std::uint32_t rules);
+  void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
   void set_closing(const Record& record, RouteResult& route, bool closing);
+  void stop_false_restatements();
   void stop_false_restatements(DestinationId destination);
+  void spoil(Record& record, RouteResult& route);
+  void set_barred(DestinationId destination, std::size_t take, bool barred);
+  void name_spoilt(SalvoResult& cause);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(const Record& record);
@@ -69,9 +79,12 @@ class TakeChanges {
   Settings& settings_;
   std::set<SalvoKey>& closing_;  // salvos with a take in that state
   Revision revision_;
+  std::uint32_t rules_;
   Drafts drafts_{history_};
   Changed changed_;
+  std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
   bool has_gaps_ = false;
+  bool follows_lock_ = false;  // so a salvo that is spoilt goes whole
 };
 
 }  // namespace fabric::registry

@@ -94,7 +94,7 @@ const TakeReports::OfNode* TakeReports::since(const Plant& plant, DestinationId 
 
 NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
   const OfNode* said = since(plant, destination, era, take.named_by);
-  if (said == nullptr) return {};
+  if (said == nullptr || take.barred) return {};
   const auto found = said->takes.find({destination, take.key});
   if (found == said->takes.end()) {
     const bool decided = said->decided_through >= due_at(plant.destinations[destination], take.frame);

@@ -67,12 +67,12 @@ class Following {
 
 }  // namespace
 
-Changed TakeChanges::cancel(const pb::CancelEntry& entry, std::uint32_t rules) {
+Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
   if (!entry.settings().empty()) {
-    if (!entry.near()) cancel_part(entry, *record, cause, rules);
+    if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
   }
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
@@ -81,8 +81,7 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry, std::uint32_t rules) {
   return commit();
 }
 
-void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause,
-                              std::uint32_t rules) {
+void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause) {
   for (const pb::CancelEntry::Level& named : entry.levels()) {
     RouteResult* route = drafts_.take(record.key, named.destination());
     const Take* take =
@@ -95,7 +94,7 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     } else {
       change_take(*route, record.entry, [&](Timeline& timeline, auto changed) {
         for (const LevelChange& change : foresee(timeline, *changed)) {
-          if (rules >= 2 && change.level == named.level()) route->cancelled.push_back(change);
+          if (rules_ >= 2 && change.level == named.level()) route->cancelled.push_back(change);
         }
         changed->flows = rest;
         changed->named_by = revision_;
@@ -128,11 +127,11 @@ TakeChanges::Waiting TakeChanges::find_waiting(const pb::SalvoEntry& entry, cons
 }
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
-                              std::uint32_t rules) {
+Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
   const PlantTime from = decode_time(entry.binds_from());
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
+  follows_lock_ = true;
   Following following;
   for (const auto& [key, locked] : find_waiting(entry, result)) {
     Record* record = drafts_.record(key);
@@ -155,7 +154,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       RouteResult& route = salvo.routes[place];
       const auto by = locked.find({route.destination, route.name});
       if (by == locked.end() || !stands(route.state)) continue;
-      if (rules > 0 && spared && route.state == TakeState::accepted && !is_near(route)) {
+      if (rules_ > 0 && spared && route.state == TakeState::accepted && !is_near(route)) {
         change_take(route, record->entry, [](Timeline&, auto take) { take->restates = true; });
         continue;
       }
@@ -175,32 +174,14 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
     following.add(salvo);
     drop_settings_if_void(*record);
   }
+  if (rules_ > 1) {
+    stop_false_restatements();
+    name_spoilt(result);
+    for (const auto& [destination, each] : spoilt_) following.add(drafts_.record(digest(each.salvo))->result);
+  }
   following.update(result);
   std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
   return commit();
-}
-
-void TakeChanges::follow_takes(std::span<const DestinationId> locked) {
-  changed_.assign(locked.begin(), locked.end());
-  commit();
-}
-
-// A saved salvo's take passes a lock because it would change nothing. What comes before it may end that.
-void TakeChanges::stop_false_restatements(DestinationId destination) {
-  if (!schedule_[destination].lock) return;
-  Flows flows = schedule_[destination].base;
-  for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
-    const Take& take = schedule_[destination].takes[at];
-    RouteResult* route = take.restates && !changes_nothing(flows, take.flows)
-                             ? drafts_.take(take.key, destination, take.route)
-                             : nullptr;
-    if (route == nullptr || !is_pending(route->state)) {
-      overlay(flows, take.flows);
-      continue;
-    }
-    withdraw(*drafts_.record(take.key), *route,
-             describe(*schedule_[destination].lock) + ", and it has other sources now");
-  }
 }
 
 std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
@@ -216,6 +197,7 @@ void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) 
     if (first == nullptr) first = route;
   }
   if (first == nullptr) return;
+  follows_lock_ = true;
   if (entry.whole()) {
     const std::string cause = cause_for_all(*first, first->reason);
     for (RouteResult& route : record.result.routes) {

@@ -230,7 +230,7 @@ TEST_F(SavedSalvo, DoesNotCutThroughALockIfTheOverrideThatItRestatesIsCancelled)
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
-TEST_F(SavedSalvo, KnownIssueSetsADestinationWhoseScheduledOverrideWasCancelled) {
+TEST_F(SavedSalvo, SetsADestinationWhoseScheduledOverrideWasCancelled) {
   SalvoRequest salvo = fire("cam1");
   salvo.frame = frame_in(2s);
   submit(salvo);
@@ -243,6 +243,74 @@ TEST_F(SavedSalvo, KnownIssueSetsADestinationWhoseScheduledOverrideWasCancelled)
   take("cam3");
   run(3s);
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
+// Whether the node hears of what follows or not, and however close behind the override the salvo is.
+TEST_F(SavedSalvo, DoesNotUndoAScheduledOverrideThroughTheLock) {
+  for (const bool heard : {true, false}) {
+    for (const int frames : {1, 40}) {
+      SalvoRequest through = overriding(by("bob", {route("mon1", "cam4")}));
+      SalvoRequest salvo = fire("cam1");
+      through.frame = frame_in(1s);
+      salvo.frame = *through.frame + frames;
+      submit(salvo);
+      submit(lock("bob", "mon1"));
+      submit(through);
+      run(20ms);
+      if (!heard) cut_off("out1");
+      run(2500ms);
+      EXPECT_EQ(playing("mon1"), "cam4 cam4");
+      EXPECT_EQ(playing("mon2"), "cam2 cam2");
+      heal();
+      EXPECT_EQ(playing("mon1"), "cam4 cam4");
+      EXPECT_EQ(state(salvo.id), cancelled);
+      submit(lock("bob", "mon1", Verb::unlock));
+      submit(by("ada", {route("mon1", "cam1"), route("mon2", "cam1")}));
+      run(500ms);
+    }
+  }
+}
+
+TEST_F(SavedSalvo, FollowsAScheduledOverrideOnceTheLockHasGone) {
+  const SalvoRequest salvo = later(fire("cam1"));
+  submit(salvo);
+  submit(lock("bob", "mon1"));
+  SalvoRequest through = overriding(by("bob", {route("mon1", "cam4")}));
+  through.frame = frame_in(1s);
+  submit(through);
+  submit(lock("bob", "mon1", Verb::unlock));
+  run(3s);
+  EXPECT_THAT(as_run(salvo.id), testing::ElementsAre("cam4>cam1", "cam4>cam1"));
+}
+
+TEST_F(SavedSalvo, IsNamedByTheOverrideThatTakesADestinationOutOfIt) {
+  const SalvoRequest salvo = later(fire("cam1"));
+  submit(salvo);
+  submit(lock("bob", "mon1"));
+  EXPECT_EQ(submit(overriding(by("bob", {route("mon1", "cam4")})))->stopped.at(0).salvo, salvo.id);
+}
+
+TEST_F(SavedSalvo, IsStoppedWholeByALockJustBehindATakeThatSpoilsIt) {
+  const SalvoRequest salvo = later(fire("cam1"));
+  submit(salvo);
+  post(by("ada", {route("mon1", "cam3")}));
+  const Answer answer = submit(leader(), lock("bob", "mon1"));
+  const auto named = std::ranges::find(answer->stopped, salvo.id, &Stoppage::salvo);
+  EXPECT_TRUE(named != answer->stopped.end() && named->whole);
+  run(3s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(SavedSalvo, StandsUnderALockJustAfterItHasCutThoughItOncePassedAnother) {
+  const Answer salvo = submit(later(fire("cam1")));
+  submit(lock("bob", "mon1"));
+  submit(lock("bob", "mon1", Verb::unlock));
+  take("cam3");
+  take("cam4", 1h);
+  sim.run_until(TrueTime{salvo->time.time_since_epoch()} + 5ms);
+  submit(lock("bob", "mon1"));
+  run(1s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
@@ -277,6 +345,17 @@ TEST_F(SlowDisksOnce, ACancelOrLockJustAfterStillStopsATakeThatIsFarEnoughOff) {
     EXPECT_EQ((locks ? submit(lock("bob", "mon1")) : cancel(id))->outcome, Outcome::accepted);
     run(5s);
     EXPECT_EQ(fired(), 0) << locks;
+  }
+}
+
+TEST_F(SlowDisksOnce, ACancelStopsSuchATakeHoweverManyQuickCommitsCameBefore) {
+  for (int quick = 0; quick < 6; ++quick) {
+    const std::string id = take("cam2", 6900ms);
+    suffer();
+    for (int i = 0; i < quick; ++i) submit(lock("bob", "far1"));
+    EXPECT_EQ(cancel(id)->outcome, Outcome::accepted) << quick;
+    run(5s);
+    ASSERT_EQ(fired(), 0) << quick;
   }
 }
 

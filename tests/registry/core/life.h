@@ -29,6 +29,11 @@ class Life : public Operations {
     EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
     return request.id;
   }
+  // Without waiting for its answer.
+  void post(const SalvoRequest& request, std::optional<ProcessId> via = {}) {
+    const ProcessId replica = via ? *via : leader();
+    on(replica, [=, this](LocalTime now) { registry(replica).submit(now, request, [](const Answer&) {}); });
+  }
   TakeState state(const std::string& id, std::size_t route = 0) { return lookup(id)->routes.at(route).state; }
 
   // Such as "cam1>cam2" for each level, in brackets unless it aired.

@@ -1,0 +1,17 @@
+# A request that had to wait cut over a later one
+
+Found by a model that tested the core and had written none of the code.
+
+**How it showed.** A salvo came while an unlock of one of its destinations was being stored. A take 40 ms later cut first, and the salvo then cut over
+it. A cancel sent instead got 404, and the salvo aired.
+
+**Cause.** The leader dropped whatever it could not yet judge, and left it to its replica to forward again after 100 ms. Reading on, the same held for
+an undo that waits for a report, which then undid its user's next salvo instead. And a replica forwarded what it held to a new leader in the order of
+the ids' digests.
+
+**Fix.** The leader keeps such requests in a line. A later one that shares a destination, setting, id or saved salvo with one in the line joins it, as
+does an undo of the same user. Replicas forward in the order of arrival.
+
+**Cost.** A take can wait behind another for as long as that waits: one commit for a lock, and up to 1 s for a node that a new leader has not heard.
+
+**Tests.** `registry.Order.*`.

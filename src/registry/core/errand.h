@@ -1,0 +1,18 @@
+// A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
+// it.
+#pragma once
+
+#include "registry/planning/plan.h"
+
+namespace fabric::registry {
+
+struct Errand {
+  std::shared_ptr<const SalvoRequest> request;
+  bool cancel = false;
+  std::uint64_t call = 0;
+  std::optional<PlantTime> asked;
+  std::optional<Hinted> hinted;
+  SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
+};
+
+}  // namespace fabric::registry

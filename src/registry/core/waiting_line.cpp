@@ -1,0 +1,46 @@
+#include "registry/core/waiting_line.h"
+
+#include "control/digest.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kMostWaiting = 16'384;  // a replica forwards any other again
+
+// All third parties count as one, since a name may be a label or an id.
+std::vector<std::uint64_t> concerns_of(const SalvoRequest& request) {
+  std::vector<std::uint64_t> concerns{digest(request.id)};
+  for (const RouteRequest& route : request.routes) concerns.push_back(route.destination);
+  for (const SettingChange& change : request.settings)
+    concerns.push_back(digest("setting " + change.node + " " + change.key));
+  if (const std::string_view subject = subject_of(request.intent); !subject.empty())
+    concerns.push_back(digest("subject " + std::string(subject)));
+  return concerns;
+}
+
+bool is_undo(const SalvoRequest& request) { return verb_of(request.intent) == Verb::undo; }
+
+}  // namespace
+
+bool WaitingLine::has(const Errand& errand) const { return calls_.contains(errand.call); }
+
+bool WaitingLine::blocks(const SalvoRequest& request) const {
+  if (empty()) return false;
+  return (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who))) ||
+         std::ranges::any_of(concerns_of(request),
+                             [&](std::uint64_t each) { return concerns_.contains(each); });
+}
+
+void WaitingLine::add(const Errand& errand, const SalvoRequest& resolved) {
+  if (errands_.size() == kMostWaiting) return;
+  errands_.push_back(errand);
+  calls_.insert(errand.call);
+  for (const std::uint64_t each : concerns_of(resolved)) concerns_.insert(each);
+  users_.insert(digest(user_of(resolved.who)));
+  if (is_undo(resolved)) undoing_.insert(digest(user_of(resolved.who)));
+  routes_ += 1 + resolved.routes.size();
+}
+
+std::vector<Errand> WaitingLine::take_all() { return std::exchange(*this, {}).errands_; }
+
+}  // namespace fabric::registry

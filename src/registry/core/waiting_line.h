@@ -1,0 +1,34 @@
+// Requests that the leader cannot judge yet, with the later ones that must not overtake them.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "registry/core/errand.h"
+
+namespace fabric::registry {
+
+class WaitingLine {
+ public:
+  bool empty() const { return errands_.empty(); }
+  bool has(const Errand& errand) const;
+  bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
+
+  // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
+  // concerns all of its user's salvos.
+  bool blocks(const SalvoRequest& request) const;
+
+  // `resolved` is its request with an undo's routes.
+  void add(const Errand& errand, const SalvoRequest& resolved);
+  std::vector<Errand> take_all();
+  std::size_t routes() const { return routes_; }
+
+ private:
+  std::vector<Errand> errands_;
+  boost::unordered_flat_set<std::uint64_t> calls_;
+  boost::unordered_flat_set<std::uint64_t> concerns_;
+  boost::unordered_flat_set<std::uint64_t> users_;
+  boost::unordered_flat_set<std::uint64_t> undoing_;  // users
+  std::size_t routes_ = 0;
+};
+
+}  // namespace fabric::registry

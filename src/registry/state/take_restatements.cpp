@@ -1,0 +1,97 @@
+// A saved salvo's take passes a lock because it would change nothing. What comes before it may end that.
+#include "control/digest.h"
+#include "registry/state/locks.h"
+#include "registry/state/take_changes.h"
+
+namespace fabric::registry {
+
+Changed TakeChanges::follow_takes(std::span<const DestinationId> locked, SalvoResult& added) {
+  changed_.assign(locked.begin(), locked.end());
+  stop_false_restatements();
+  name_spoilt(added);
+  std::ranges::stable_sort(added.stopped, {}, &Stoppage::route);
+  return commit();
+}
+
+void TakeChanges::name_spoilt(SalvoResult& cause) {
+  if (spoilt_.empty()) return;
+  std::map<DestinationId, std::uint32_t> places;
+  for (std::uint32_t place = 0; place < cause.routes.size(); ++place) {
+    if (cause.routes[place].state == TakeState::accepted) places[cause.routes[place].destination] = place;
+  }
+  for (auto [destination, stoppage] : spoilt_) {
+    const auto place = places.find(destination);
+    if (place == places.end()) continue;
+    stoppage.route = place->second;
+    drafts_.record(digest(stoppage.salvo))->locks.push_back(digest(cause.id));
+    cause.stopped.push_back(std::move(stoppage));
+  }
+}
+
+// A salvo that is stopped whole may spoil others in turn. Leaves `changed_` sorted, with no repeats.
+void TakeChanges::stop_false_restatements() {
+  for (std::size_t done = 0; done < changed_.size();) {
+    Changed round(changed_.begin() + static_cast<std::ptrdiff_t>(done), changed_.end());
+    std::ranges::sort(round);
+    round.erase(std::unique(round.begin(), round.end()), round.end());
+    done = changed_.size();
+    for (const DestinationId destination : round) stop_false_restatements(destination);
+  }
+  std::ranges::sort(changed_);
+  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
+}
+
+void TakeChanges::stop_false_restatements(DestinationId destination) {
+  if (!schedule_[destination].lock) return;
+  Flows flows = schedule_[destination].base;
+  bool may_change = false;  // a take so far can yet be cancelled
+  for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
+    const Take& take = schedule_[destination].takes[at];
+    const bool is_false = (take.restates || take.barred) && !changes_nothing(flows, take.flows);
+    RouteResult* route = is_false ? drafts_.take(take.key, destination, take.route) : nullptr;
+    if (route == nullptr || !is_pending(route->state)) {
+      overlay(flows, take.flows);
+      may_change = may_change || !(take.immediate || take.closing || take.restates || keeps_all(take.flows));
+      set_barred(destination, at, false);
+    } else if (rules_ > 1 && may_change && !take.closing) {
+      set_barred(destination, at, true);
+    } else {
+      spoil(*drafts_.record(take.key), *route);
+    }
+  }
+}
+
+void TakeChanges::spoil(Record& record, RouteResult& route) {
+  SalvoResult& salvo = record.result;
+  const std::string cause = describe(*schedule_[route.destination].lock) + ", and it has other sources now";
+  withdraw(record, route, cause);
+  if (rules_ < 2) return;
+  const bool whole = follows_lock_ && salvo.require_all && !has_partly_aired(salvo);
+  const auto place = static_cast<std::uint32_t>(&route - salvo.routes.data());
+  spoilt_.push_back({route.destination, {0, salvo.id, salvo.who, place, whole}});
+  if (!whole) return;
+  const std::string for_all = cause_for_all(route, cause);
+  for (RouteResult& other : salvo.routes) stop(record, other, for_all, false);
+}
+
+// Its node's word from before this says nothing of it.
+void TakeChanges::set_barred(DestinationId destination, std::size_t take, bool barred) {
+  if (schedule_[destination].takes[take].barred == barred || schedule_[destination].takes[take].entry == kGap)
+    return;
+  schedule_.edit(destination, [&](Timeline& timeline) {
+    timeline.takes[take].barred = barred;
+    timeline.takes[take].named_by = timeline.revision = revision_;
+  });
+  changed_.push_back(destination);
+}
+
+Changed TakeChanges::unbar(const SalvoResult& unlock) {
+  for (const RouteResult& route : unlock.routes) {
+    if (route.destination == kNoDestination || schedule_[route.destination].lock) continue;
+    for (std::size_t at = 0; at < schedule_[route.destination].takes.size(); ++at)
+      set_barred(route.destination, at, false);
+  }
+  return commit();
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,73 @@
+// A request that has to wait keeps its place.
+#include "tests/registry/core/life.h"
+
+namespace fabric::test {
+namespace {
+
+class Order : public Life {
+ protected:
+  // Returns a salvo that waits for an unlock of one of its destinations.
+  SalvoRequest post_behind_unlock(std::optional<Nanos> in = {}) {
+    submit(lock("bob", "mon1"));
+    sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
+    SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("mon2", "cam2")});
+    if (in) salvo.frame = frame_in(*in);
+    post(lock("bob", "mon1", Verb::unlock));
+    run(2ms);
+    post(salvo);
+    run(2ms);
+    return salvo;
+  }
+};
+
+TEST_F(Order, ALaterTakeDoesNotOvertakeASalvoThatWaitsForAnUnlock) {
+  post_behind_unlock();
+  submit(by("eve", {route("mon2", "cam3")}));
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+}
+
+TEST_F(Order, NorDoesItsCancel) {
+  EXPECT_EQ(cancel(post_behind_unlock(1s).id)->outcome, Outcome::accepted);
+  run(2s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(Order, NorDoesItsUndo) {
+  submit(by("ada", {route("far1", "cam3")}));
+  run(500ms);
+  post_behind_unlock();
+  undo("ada");
+  run(1s);
+  EXPECT_EQ(playing("far1"), "cam3 cam3");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(Order, AnUndoThatWaitsIsNotOvertakenByItsUsersNextTake) {
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
+  post(by("ada", {route("mon1", "cam2")}));
+  post(by("ada", {}, ask::Undo{}));
+  post(by("ada", {route("mon2", "cam3")}));
+  run(2s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+}
+
+TEST_F(Order, TakesThatAReplicaHoldsThroughAFailoverKeepTheirs) {
+  for (int round = 0; round < 4; ++round) {
+    const ProcessId lost = leader();
+    const ProcessId via = follower();
+    sim.kill(lost, false);
+    const std::string last = round % 2 == 0 ? "cam4" : "cam1";
+    for (int i = 0; i < 8; ++i) post(by("ada", {route("mon1", i % 2 == 0 ? "cam2" : "cam3")}), via);
+    post(by("ada", {route("mon1", last)}), via);
+    run(2s);
+    EXPECT_EQ(playing("mon1"), last + " " + last);
+    sim.start(lost);
+    run(4s);
+  }
+}
+
+}  // namespace
+}  // namespace fabric::test
