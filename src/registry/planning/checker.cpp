@@ -92,6 +92,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     const pb::Lock* lock = refusal.empty() ? context_.state.timeline(route.destination).lock.get() : nullptr;
     if (lock != nullptr && passes_lock(request, route)) {
       if (!request.frame) {
+        plan.undecided = plan.undecided || hangs_on_closing_take(route);
         result.state = TakeState::kept;
         result.reason = "unchanged: it has these sources already, and is " + describe(*lock);
         continue;
@@ -215,7 +216,19 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
   const bool overrides = request.override_locks && is_seen(request.seen_locks, timeline.lock->since());
   return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
          !under_way_.is_changing(id) &&
-         changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows);
+         changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows) &&
+         (request.frame || !hangs_on_closing_take(route) ||
+          !context_.evidence.silent_for(plant_.destinations[id].node, timing::kContact));
+}
+
+// A take that a lock has met may yet be withdrawn, and leave other sources on air.
+bool Checker::hangs_on_closing_take(const RouteRequest& route) const {
+  return std::ranges::any_of(context_.state.timeline(route.destination).takes, [&](const Take& take) {
+    Flows others = take.flows;
+    strike_out(others, Flows(route.flows.begin(), route.flows.end()));
+    return take.closing && others != take.flows &&
+           !changes_nothing(context_.state.timeline(route.destination).base, route.flows);
+  });
 }
 
 // A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.

@@ -314,6 +314,20 @@ TEST_F(SavedSalvo, StandsUnderALockJustAfterItHasCutThoughItOncePassedAnother) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
+TEST_F(SavedSalvo, DoesNotPassALockOnTheStrengthOfATakeThatTheLockThenWithdraws) {
+  for (const bool heard : {false, true}) {
+    const SalvoRequest salvo = fire("cam3");
+    take("cam3");
+    if (!heard) cut_off("out1");
+    post(lock("bob", "mon1"));
+    run(10ms);
+    EXPECT_EQ(submit(salvo)->outcome, heard ? Outcome::accepted : Outcome::rejected);
+    heal();
+    EXPECT_EQ(playing("mon1"), heard ? "cam3 cam3" : "cam1 cam1");
+    submit(lock("bob", "mon1", Verb::unlock));
+  }
+}
+
 TEST_F(SavedSalvo, PassesAHarmlessLockThatItsOverrideDoesNotName) {
   submit(lock("bob", "mon1"));
   const PlantTime since = submit(lock("bob", "mon2"))->asked;
