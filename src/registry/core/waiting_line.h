@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "control/timeline.h"
 #include "registry/core/errand.h"
 
 namespace fabric::registry {
