@@ -16,8 +16,7 @@ Drains and plant changes now also judge all routes together with every fault men
 
 **Cost.** While a plane is down, a take that fits the other plane alone is refused, as it would be with both up.
 
-**What is left.** Of several routers or links that are down together, one may come back first and draw the others' flows. That is a detour, and flows on
-a detour are not checked for capacity.
+Two more followed: [a swap](swap-at-a-dead-node-overbooks.md), and [the first router back](first-router-back-is-overloaded.md).
 
 **Tests.** `registry.FullLinks.ADeadNodesRoutesKeepTheirCapacity`, `AForcedTakeOfADeadNodesSourceMustFit`, `AnOutputCanLeaveItsDeadSource`,
 `AFirstRouteMustFitBesideADeadNodes` and `ATakeMustFitTheRouterThatIsDrainedOrDead`.

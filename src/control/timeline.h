@@ -56,6 +56,7 @@ struct Withdrawal {
   SalvoKey key = 0;
   PlantTime due;
   Revision entry = 0;  // that withdrew it
+  Flows flows;         // which its node may still fetch
 };
 
 struct Timeline {

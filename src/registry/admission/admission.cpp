@@ -73,7 +73,7 @@ std::string Admission::check_formats(const Destination& destination, const Route
 std::string Admission::check_capacity(const Destination& destination, const FlowTrees& trees,
                                       std::span<const FlowTrees::Demand> demands) const {
   std::int64_t all = 0;
-  for (const FlowTrees::Demand& demand : demands) all += std::max<std::int64_t>(added_load(demand), 0);
+  for (const FlowTrees::Demand& demand : demands) all += added_load(demand);
   for (const FlowTrees::Demand& demand : demands) {
     const Link& link = plant_.links[demand.way / 2];
     const std::int64_t spare = link.capacity - trees.load(demand.way);
@@ -175,7 +175,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   return result;
 }
 
-std::string Admission::check_prospects(DestinationId id, const Route& route, const Route& replaced) {
+std::string Admission::check_prospects(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
   for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
     std::vector<FlowTrees::Demand> demands;
@@ -183,11 +183,6 @@ std::string Admission::check_prospects(DestinationId id, const Route& route, con
       for (const Plane plane : kPlanes) {
         if (flow != kNoFlow && destination.planes.has(plane))
           prospect.trees.survey(destination.node, flow, plane, demands);
-      }
-    }
-    for (const FlowId flow : replaced) {
-      for (const Plane plane : kPlanes) {
-        if (destination.planes.has(plane)) prospect.trees.add_reliefs(destination.node, flow, plane, demands);
       }
     }
     if (const std::string cause = check_capacity(destination, prospect.trees, demands); !cause.empty())
@@ -316,6 +311,8 @@ void Admission::post(DestinationId id, FlowId flow, Books::Kind kind, Use use) {
 void Admission::reserve(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::reserve, use); }
 void Admission::release(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::release, use); }
 void Admission::turn(DestinationId id, FlowId flow, Use to) { post(id, flow, Books::Kind::turn, to); }
+void Admission::let_go(DestinationId id, FlowId flow) { post(id, flow, Books::Kind::let_go, {}); }
+void Admission::keep(DestinationId id, FlowId flow) { post(id, flow, Books::Kind::keep, {}); }
 
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool two_clocks) {
   const Destination& destination = plant_.destinations[id];

@@ -47,9 +47,8 @@ class Admission {
   // Reserves nothing, so reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
-  // Why the route would not fit once links that are down have come back, or nothing. By then the
-  // destination has let go of `replaced`.
-  std::string check_prospects(DestinationId destination, const Route& route, const Route& replaced);
+  // Why the route would not fit once links that are down have come back, or nothing.
+  std::string check_prospects(DestinationId destination, const Route& route);
 
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
@@ -72,7 +71,11 @@ class Admission {
   void release(DestinationId destination, FlowId flow, Use use);
   void turn(DestinationId destination, FlowId flow, Use to);  // a reservation of the other use
 
-  // Those three are put off: see Books.
+  // A reservation that will have ended by the time that links come back. Keep it again before releasing it.
+  void let_go(DestinationId destination, FlowId flow);
+  void keep(DestinationId destination, FlowId flow);
+
+  // Those five are put off: see Books.
   void hand_over(Io& io) { books_.hand_over(io); }
   const FlowTrees& trees() { return books_.trees(); }
 

@@ -61,7 +61,25 @@ void Books::make(std::span<const Change> changes) {
   trees_.refresh();
   make(changes, trees_);
   if (prospects_version_ != paths_.version()) prospects_.clear();
-  for (Prospect& prospect : prospects_) make(changes, prospect.trees);
+  for (const Change& change : changes) {
+    for (Prospect& prospect : prospects_) make(change, prospect);
+    if (change.kind == Kind::let_go) let_go_.emplace(std::pair(change.flow, change.node), change);
+    if (change.kind != Kind::keep) continue;
+    const auto [first, last] = let_go_.equal_range({change.flow, change.node});
+    let_go_.erase(
+        std::find_if(first, last, [&](const auto& each) { return each.second.planes == change.planes; }));
+  }
+}
+
+void Books::make(const Change& change, Prospect& prospect) {
+  for (const Plane plane : kPlanes) {
+    if (!change.planes.has(plane) || change.kind == Kind::turn) continue;
+    if (change.kind == Kind::reserve || change.kind == Kind::keep) {
+      prospect.trees.add(change.node, change.flow, plane, Use::planned);
+    } else {
+      prospect.trees.remove(change.node, change.flow, plane, Use::planned);
+    }
+  }
 }
 
 void Books::make(std::span<const Change> changes, FlowTrees& trees) {
@@ -87,6 +105,9 @@ std::int64_t Books::room(std::int64_t needed) {
   if (prospects_version_ != paths_.version() && least_room() < needed) {
     prospects_ = prospects_of(plant_, paths_, trees_);
     prospects_version_ = paths_.version();
+    for (Prospect& prospect : prospects_) {
+      for (const auto& [which, change] : let_go_) make(change, prospect);
+    }
   }
   room_ = {least_room(), reserved_, paths_.version()};
   return room_.least;

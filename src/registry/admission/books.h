@@ -1,6 +1,8 @@
 // Changes to the flows' trees, put off until somebody reads them.
 #pragma once
 
+#include <map>
+
 #include "base/io/io.h"
 #include "registry/admission/prospect.h"
 
@@ -10,7 +12,13 @@ namespace fabric {
 // misses, and while nobody reads the trees, another thread can do them.
 class Books {
  public:
-  enum class Kind : std::uint8_t { reserve, release, turn };
+  enum class Kind : std::uint8_t {
+    reserve,
+    release,
+    turn,
+    let_go,
+    keep
+  };  // the last two, in prospects alone
   struct Change {
     FlowId flow = 0;
     ProcessId node = 0;
@@ -27,7 +35,7 @@ class Books {
 
   void post(Change change) {
     posted_.push_back(change);
-    if (change.kind == Kind::reserve) ++reserved_;
+    if (change.kind == Kind::reserve || change.kind == Kind::keep) ++reserved_;
   }
 
   // Starts on what is posted on another thread, if that is enough to be worth waking it. The plant and the
@@ -49,6 +57,7 @@ class Books {
   void wait();
   void make(std::span<const Change> changes);
   static void make(std::span<const Change> changes, FlowTrees& trees);
+  static void make(const Change& change, Prospect& prospect);
   std::int64_t least_room() const;  // or less, if no prospects are kept
 
   const Plant& plant_;
@@ -68,7 +77,8 @@ class Books {
   std::function<void()> join_;
   FlowTrees trees_;
   std::list<Prospect> prospects_;
-  std::optional<std::uint64_t> prospects_version_;  // of the paths, while they are kept
+  std::optional<std::uint64_t> prospects_version_;              // of the paths, while they are kept
+  std::multimap<std::pair<FlowId, ProcessId>, Change> let_go_;  // and not kept since
   std::vector<Change> handed_over_;
   Room room_after_;
 };

@@ -17,8 +17,8 @@ struct Prospect {
   FlowTrees trees;
 };
 
-// With every link up, and with only the nodes back, since their flows then take the others' detours. Empty if
-// no link that could carry media is down.
+// With the nodes back, and each choice of the routers and links that are down: all choices among four, and
+// past that the whole plant and the smallest choices. Empty if no link that could carry media is down.
 std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const FlowTrees& trees);
 
 }  // namespace fabric

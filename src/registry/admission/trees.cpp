@@ -114,15 +114,17 @@ void FlowTrees::recount(FlowId flow) {
 
 void FlowTrees::add_all_of(const FlowTrees& other) {
   refresh();
-  for (FlowId flow = 0; flow < trees_.size(); ++flow) add_holders(flow, other.trees_[flow].branches);
+  for (FlowId flow = 0; flow < trees_.size(); ++flow)
+    add_holders(flow, other.trees_[flow].branches, Use::planned);
 }
 
-void FlowTrees::add_holders(FlowId flow, const std::vector<Branch>& branches) {
+void FlowTrees::add_holders(FlowId flow, const std::vector<Branch>& branches, std::optional<Use> as) {
   for (const Branch& branch : branches) {
     if (plant_.processes[branch.place / 2].role != Role::node) continue;
     for (const Use use : {Use::planned, Use::playing}) {
       const std::uint32_t count = branch.holders[static_cast<int>(use)];
-      if (count > 0) add(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), use, count);
+      if (count > 0)
+        add(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), as.value_or(use), count);
     }
   }
 }
@@ -198,18 +200,6 @@ void FlowTrees::turn(ProcessId node, FlowId flow, Plane plane, Use to) {
     adding = adding && ++branch.holders[static_cast<int>(to)] == 1;
     removing = removing && --branch.holders[1 - static_cast<int>(to)] == 0;
     if (branch.way == kNoWay) return;
-    at = ways_[branch.way].from;
-  }
-}
-
-void FlowTrees::add_reliefs(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const {
-  const Tree& tree = trees_[flow];
-  for (ProcessId at = node; at != tree.node;) {
-    const std::size_t found = tree.position(place_of(at, plane));
-    if (!tree.has(found, place_of(at, plane))) return;
-    const Branch& branch = tree.branches[found];
-    if (branch.way == kNoWay || branch.holders[0] + branch.holders[1] > 1) return;
-    demands.push_back({.way = branch.way, .bit_rate = -tree.bit_rate});
     at = ways_[branch.way].from;
   }
 }

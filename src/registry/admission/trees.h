@@ -50,13 +50,10 @@ class FlowTrees {
   void turn(ProcessId node, FlowId flow, Plane plane,
             Use to);  // one reservation of the other use, in one walk
 
-  void add_all_of(const FlowTrees& other);  // whose paths may differ
+  void add_all_of(const FlowTrees& other);  // as planned; its paths may differ
 
   // Appends the links on which the flow does not play yet to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
-
-  // Appends, with the bit rate negated, the links that the flow would leave if one reservation there ended.
-  void add_reliefs(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
   // For a flow that will soon be walked. The second reads what the first fetches.
   void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
@@ -108,7 +105,7 @@ class FlowTrees {
   void grow();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
   void recount(FlowId flow);
-  void add_holders(FlowId flow, const std::vector<Branch>& branches);
+  void add_holders(FlowId flow, const std::vector<Branch>& branches, std::optional<Use> as = {});
 
   const Plant& plant_;
   const Paths& paths_;

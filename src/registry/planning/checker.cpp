@@ -63,7 +63,22 @@ Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
   return plan;
 }
 
+// It is checked again if one route took the room that another was to free, and that one was rejected.
 Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughly) {
+  for (std::vector<bool> doubted;;) {
+    Swaps swaps(context_, request, doubted);
+    Plan plan = check_once(request, check, roughly, swaps);
+    if (check == Check::shapes_and_paths || !swaps.counted_on_any_rejected(plan.result.routes)) return plan;
+    under_way_.release(request, plan);
+    context_.reservations.finish(context_.time());
+    const bool is_last_try = !doubted.empty();
+    doubted.clear();
+    for (const RouteResult& route : plan.result.routes)
+      doubted.push_back(is_last_try || route.state != TakeState::accepted);
+  }
+}
+
+Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly, Swaps& swaps) {
   const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo(context_.steady());
@@ -105,7 +120,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
     if (refusal.empty() && with_evidence) refusal = check_evidence(request, route, plan, result.reason);
     if (refusal.empty() && !(roughly && passes_roughly(route, flows, plan.fetch[place], result.reason)))
-      refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
+      refusal = check_network(request, plan, swaps, backfills[place]);
     if (!refusal.empty()) {
       result.state = TakeState::rejected;
       result.reason = std::move(refusal);
@@ -331,8 +346,13 @@ bool Checker::passes_roughly(const RouteRequest& route, std::size_t flows, Nanos
   return true;
 }
 
-std::string Checker::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
-                                   Backfill& backfill, std::string& warning) {
+// Of the plan's last route.
+std::string Checker::check_network(const SalvoRequest& request, Plan& plan, Swaps& swaps,
+                                   Backfill& backfill) {
+  const std::size_t place = plan.result.routes.size() - 1;
+  const RouteRequest& route = request.routes[place];
+  Nanos& fetch = plan.fetch[place];
+  std::string& warning = plan.result.routes[place].reason;
   const auto check = [&](bool with_kept_flows) {
     set_route(route, with_kept_flows);
     return context_.reservations.admission().check(route.destination, route_);
@@ -353,27 +373,10 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.unreachable && request.forces_all()) add_warning(warning, std::exchange(admitted.refusal, {}));
   if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
-  if (admitted.refusal.empty())
-    admitted.refusal = context_.reservations.admission().check_prospects(
-        route.destination, route_, request.frame ? Route{} : replaced_by(route));
+  if (admitted.refusal.empty()) admitted.refusal = swaps.check(place, route_, plan.result.routes);
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);
   return std::move(admitted.refusal);
-}
-
-// The flows that a take at once leaves its destination no use for.
-Route Checker::replaced_by(const RouteRequest& route) const {
-  const Timeline& timeline = context_.state.timeline(route.destination);
-  Flows after = timeline.base;
-  overlay(after, Flows(route.flows.begin(), route.flows.end()));
-  Route replaced;
-  for (const FlowId flow : timeline.base) {
-    const auto has_it = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
-    if (is_flow(flow) && !has_it(after) && !has_it(replaced) &&
-        std::ranges::none_of(timeline.takes, has_it, &Take::flows))
-      replaced.push_back(flow);
-  }
-  return replaced;
 }
 
 std::string Checker::warn_of_mute(const Route& route) const {

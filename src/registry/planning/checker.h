@@ -3,6 +3,7 @@
 
 #include "registry/admission/added_links.h"
 #include "registry/planning/context.h"
+#include "registry/planning/swaps.h"
 #include "registry/planning/under_way.h"
 
 namespace fabric::registry {
@@ -34,6 +35,7 @@ class Checker {
   std::uint32_t expected_levels(const RouteRequest& route);
 
  private:
+  Plan check_once(const SalvoRequest& request, Check check, bool roughly, Swaps& swaps);
   void expect(std::span<const RouteRequest> routes, const FlowTrees* trees) const;
   bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
@@ -46,13 +48,11 @@ class Checker {
   bool is_past_taking(DestinationId destination) const;
   std::string check_evidence(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                              std::string& warning) const;
-  std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
-                            Backfill& backfill, std::string& warning);
+  std::string check_network(const SalvoRequest& request, Plan& plan, Swaps& swaps, Backfill& backfill);
   bool passes_roughly(const RouteRequest& route, std::size_t flows, Nanos& fetch, std::string& warning);
   PlantTime instant_of(const SalvoRequest& request) const;
   FrameNumber frame_at_instant(DestinationId destination) const;
   void set_route(const RouteRequest& route, bool with_kept_flows);
-  Route replaced_by(const RouteRequest& route) const;
   std::string warn_of_mute(const Route& route) const;
   Nanos time_to_move(const Destination& destination, const Route& route) const;
 

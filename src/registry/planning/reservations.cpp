@@ -12,6 +12,18 @@ constexpr std::size_t kAtOnce = 24;  // destinations
 
 }  // namespace
 
+Route replaced_in(const Timeline& timeline, const Flows& after) {
+  Route replaced;
+  for (const FlowId flow : timeline.base) {
+    const auto has_it = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+    if (is_flow(flow) && !has_it(after) && !has_it(replaced) &&
+        std::ranges::none_of(timeline.takes, has_it, &Take::flows) &&
+        std::ranges::none_of(timeline.withdrawn, has_it, &Withdrawal::flows))
+      replaced.push_back(flow);
+  }
+  return replaced;
+}
+
 Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state,
                            const Evidence& evidence, Io& io)
     : plant_(plant),
@@ -31,6 +43,7 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
 void Reservations::release_removed(const Plant& next) {
   for (DestinationId id = 0; id < claims_.size(); ++id) {
     if (!next.destinations[id].removed) continue;
+    for (const Claim claim : claims_[id]) keep(id, claim.flow);
     for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
   }
   admission_.trees();
@@ -107,6 +120,31 @@ void Reservations::adopt(DestinationId destination, FlowId flow) {
   Claims& claims = claims_[destination];
   claims.insert(std::upper_bound(claims.begin(), claims.end(), claim), claim);
   touch_soon(destination);
+}
+
+bool Reservations::let_go(DestinationId destination, FlowId flow) {
+  const bool lets_go = std::ranges::binary_search(claims_[destination], Claim{flow}, std::less{}) &&
+                       leaving_.emplace(destination, flow).second;
+  if (lets_go) admission_.let_go(destination, flow);
+  touch(destination);
+  return lets_go;
+}
+
+void Reservations::keep(DestinationId destination, FlowId flow) {
+  if (leaving_.erase({destination, flow}) != 0) admission_.keep(destination, flow);
+}
+
+void Reservations::keep_unless_replaced(DestinationId destination) {
+  const Timeline& timeline = state_.timeline(destination);
+  for (auto next = leaving_.lower_bound({destination, 0});
+       next != leaving_.end() && next->first == destination;) {
+    const FlowId flow = next++->second;
+    Flows after = wanted_at(timeline, {});
+    for (std::size_t level = 0; level < after.size(); ++level) {
+      if ((expected_[destination] >> level & 1U) != 0) after[level] = kNoFlow;
+    }
+    if (std::ranges::count(replaced_in(timeline, after), flow) == 0) keep(destination, flow);
+  }
 }
 
 void Reservations::touch_all() {
@@ -200,8 +238,18 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   };
   claim(timeline.base);
   for (const Take& take : timeline.takes) claim(take.flows);
+  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
+  Flows astray;
+  for (const Withdrawal& each : timeline.withdrawn)
+    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
+  if (evidence_.takes().is_astray(plant_, destination) || std::ranges::any_of(timeline.takes, &Take::repair))
+    astray.insert(astray.end(), reported.begin(), reported.end());
+  for (const FlowId flow : astray) {
+    if (flow < plant_.flows.size() && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
+  }
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
+  keep_unless_replaced(destination);
   replace_claims(destination, claims);
 
   has_playing_[destination] = std::ranges::any_of(claims, [](Claim each) { return each.playing; });

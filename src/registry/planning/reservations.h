@@ -10,6 +10,9 @@
 
 namespace fabric::registry {
 
+// The flows of a timeline's base that it has no use for once it plays `after`.
+Route replaced_in(const Timeline& timeline, const Flows& after);
+
 // Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
 // playing, and so as near at hand for the next take, from its node's report of it until a take is asked to
 // replace it at once or is soon due to, and only while that node is heard: one that is cut off may never have
@@ -40,6 +43,11 @@ class Reservations {
   // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
   void adopt(DestinationId destination, FlowId flow);
 
+  // For a flow that a take at once replaces: see Admission::let_go. That lasts until keep(), or for as long
+  // as such a take is under way or on the timeline. Returns false if it changed nothing.
+  bool let_go(DestinationId destination, FlowId flow);
+  void keep(DestinationId destination, FlowId flow);
+
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
   // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
   bool catch_up(PlantTime now);
@@ -68,6 +76,7 @@ class Reservations {
   void touch_soon(DestinationId destination);  // its accounts err on the safe side meanwhile
   bool recount_some(PlantTime now);            // returns whether more are due
   void recount(DestinationId destination, PlantTime now);
+  void keep_unless_replaced(DestinationId destination);
   void replace_claims(DestinationId destination, const Claims& wanted);
 
   const Plant& plant_;
@@ -82,6 +91,7 @@ class Reservations {
   std::vector<PlantTime> next_cut_;
   std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
+  std::set<std::pair<DestinationId, FlowId>> leaving_;
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
   std::vector<bool> has_playing_;

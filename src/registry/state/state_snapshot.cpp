@@ -154,7 +154,9 @@ bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) 
            std::ranges::all_of(flows, [&](FlowId flow) { return !is_flow(flow) || flow < flow_count; });
   };
   return sound(timeline.base) && (timeline.last_salvo == 0 || sound(timeline.before_last)) &&
-         std::ranges::all_of(timeline.takes, sound, &Take::flows);
+         std::ranges::all_of(timeline.takes, sound, &Take::flows) &&
+         std::ranges::all_of(timeline.withdrawn,
+                             [&](const Withdrawal& each) { return each.flows.empty() || sound(each.flows); });
 }
 
 }  // namespace

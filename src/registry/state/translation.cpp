@@ -113,6 +113,9 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
     take.place = convert(take.place, from, to);
     take.frame = convert(take.frame, from, to);
   }
+  for (Withdrawal& each : out.withdrawn) {
+    if (!each.flows.empty()) each.flows = translate(each.flows, from, to, kKeepFlow);
+  }
   return out;
 }
 

@@ -80,6 +80,93 @@ TEST(FullLinks, AnOutputCanLeaveItsDeadSource) {
   EXPECT_EQ(rig.submit(rig.cameras(3, 3))->outcome, Outcome::rejected);
 }
 
+// The link carries "first" to pgm and `second` to aux1, and has room for no more.
+class FullWithADeadSource : public Narrow {
+ public:
+  explicit FullWithADeadSource(const std::string& second) : Narrow(kRoomForTwo) {
+    submit({.id = "fill", .routes = {route("aux1", second), route("mon1", "cam1")}});
+    run(1s);
+    sim.kill(process("in1"), true);
+    run(2s);
+  }
+};
+
+TEST(FullLinks, ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother) {
+  for (const bool together : {true, false}) {
+    FullWithADeadSource rig("cam1");
+    SalvoRequest request{.id = "swap", .force = true, .routes = {rig.route("pgm", "cam2")}};
+    if (!together) {
+      ASSERT_EQ(rig.submit(std::exchange(request, {.id = "park", .force = true}))->outcome,
+                Outcome::accepted);
+    }
+    request.routes.push_back(rig.route("aux2", "first"));
+    EXPECT_THAT(rig.submit(request)->routes.back().reason, HasSubstr("lacks capacity")) << together;
+    rig.run(1s);
+    EXPECT_EQ(rig.playing("pgm"), "cam2");
+  }
+}
+
+TEST(FullLinks, OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll) {
+  FullWithADeadSource rig("first");
+  SalvoRequest request{.id = "one", .routes = {rig.route("pgm", "cam2")}};
+  EXPECT_EQ(rig.submit(request)->outcome, Outcome::rejected);
+
+  request.id = "both, but one is refused";
+  request.routes.push_back(rig.route("aux1", "cam2"));
+  request.routes.back().refusal = "no";
+  EXPECT_EQ(rig.submit(request)->outcome, Outcome::rejected);
+
+  request.id = "both";
+  request.routes.back().refusal.clear();
+  request.require_all = request.dry_run = true;
+  EXPECT_EQ(rig.submit(rig.leader(), request)->outcome, Outcome::accepted);
+  EXPECT_EQ(rig.submit(rig.cameras(3, 3))->outcome, Outcome::rejected) << "a dry run frees nothing";
+  request.dry_run = false;
+  EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted);
+}
+
+TEST(FullLinks, SeveralOutputsLeaveTheirOwnDeadSources) {
+  for (const bool together : {true, false}) {
+    Narrow rig(kRoomForTwo);
+    rig.submit({.id = "clear", .routes = {{rig.plant.destination_ids.at("pgm"), {kNoFlow}}}});
+    rig.run(1s);
+    ASSERT_EQ(rig.submit(rig.cameras(1, 2))->outcome, Outcome::accepted);
+    rig.run(1s);
+    rig.sim.kill(rig.process("in2"), true);
+    rig.run(2s);
+    SalvoRequest request{
+        .id = "rescue", .require_all = true, .force = true, .routes = {rig.route("mon1", "first")}};
+    if (!together) {
+      EXPECT_EQ(rig.submit(std::exchange(request, {.id = "next", .force = true}))->outcome,
+                Outcome::accepted);
+    }
+    request.routes.push_back(rig.route("mon2", "cam3"));
+    EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted) << together;
+  }
+}
+
+TEST(FullLinks, ACancelledTakeKeepsItsCapacityUntilItsNodeHasLetGo) {
+  Narrow rig(kRoomForTwo);
+  ASSERT_EQ(
+      rig.submit({.id = "cue", .frame = rig.frame_in(3s), .routes = {rig.route("mon1", "cam1")}})->outcome,
+      Outcome::accepted);
+  rig.run(100ms);
+  rig.tap = [node = rig.process("out2")](ProcessId from, ProcessId to, std::string_view) {
+    return from != node && to != node;
+  };
+  rig.run(1500ms);
+  rig.cancel("cue");
+  int accepted = 0;
+  for (int tries = 0; accepted == 0 && tries < 400; ++tries) {
+    if (tries == 150) rig.tap = {};
+    const SalvoRequest other{.id = fmt::format("other{}", tries), .routes = {rig.route("aux1", "cam2")}};
+    accepted = rig.submit(other)->outcome == Outcome::accepted ? tries + 1 : 0;
+    rig.run(10ms);
+  }
+  EXPECT_GT(accepted, 150);
+  EXPECT_EQ(rig.playing("mon1"), "-");
+}
+
 TEST(FullLinks, AFirstRouteMustFitBesideADeadNodes) {
   Narrow rig(kRoomForTwo);
   ASSERT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
@@ -180,7 +267,7 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
 }
 
 // The narrow way is longer than the best, and shorter than the last.
-TEST(FullLinks, KnownIssueRoutesFitWhicheverDeadRouterComesBackFirst) {
+TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) {
   constexpr std::string_view kThreeWays = R"(
     house_rate = 25
     formats.picture = { width = 64, height = 40 }
