@@ -43,7 +43,8 @@ SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client) 
   const auto is_destination = [&](std::string_view name) {
     if (!listed) listed = Replicas(client).read("/api/v1/destinations").body;
     return std::ranges::any_of(listed->as_array(), [folded = fold_name(name)](const auto& row) {
-      return fold_name(text_of(row, "name")) == folded;
+      return fold_name(text_of(row, "name")) == folded ||
+             (text_of(row, "status") == "unverified" && text_of(row, "label") == folded);
     });
   };
   SalvoFile given;

@@ -41,6 +41,8 @@ struct Collector {
   static void on_cell(void* bytes, std::size_t size, void* pointer) {
     auto& self = *static_cast<Collector*>(pointer);
     const std::string whole = std::exchange(self.beginning, {}).append(static_cast<const char*>(bytes), size);
+    if (whole.find_first_of("\r\n") != std::string::npos)
+      self.table.tall[{self.table.rows.size(), self.row.size()}] = whole;
     std::string_view cell = trimmed(whole);
     if (is_wrapped(cell) && needs_wrapping(cell)) {
       cell = cell.substr(1, cell.size() - 2);

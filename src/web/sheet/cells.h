@@ -1,6 +1,7 @@
 // Delimited text as rows of cells.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -14,6 +15,9 @@ struct Table {
   std::vector<Row> rows;             // blank ones too, so that positions match the spreadsheet's
   bool open_quote = false;           // the text ended inside a quoted cell, on the row after these
   std::set<std::size_t> ill_closed;  // rows with a cell of several lines that goes on after its closing mark
+
+  // By row and column: the cells that have several lines, untrimmed.
+  std::map<std::pair<std::size_t, std::size_t>, std::string> tall;
 };
 
 // Cells are trimmed, and lose the apostrophes that write_cell gave them.

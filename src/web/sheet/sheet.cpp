@@ -77,12 +77,14 @@ json::object read_route(const Row& keys, const Row& row, std::size_t index) {
 
 // A stray quotation mark opens a cell that runs on to the next one, some rows below. `is_row` is given each
 // line of a cell that has several, in the columns that it would otherwise have had.
-void check_for_swallowed_rows(const Table& table, std::size_t index, char separator, const auto& is_row) {
-  const Row& row = table.rows[index];
-  for (std::size_t column = 0; column < row.size(); ++column) {
+void check_for_swallowed_rows(const Table& table, char separator, const auto& is_row) {
+  for (const auto& [place, text] : table.tall) {
+    const auto [index, column] = place;
+    const bool is_one_word =
+        table.rows[index][column].find_first_of(std::string{separator, '\r', '\n'}) == std::string::npos;
+    if (is_one_word && !text.starts_with('\r') && !text.starts_with('\n')) continue;
     std::vector<std::string> lines;
-    boost::split(lines, row[column], boost::is_any_of("\r\n"));
-    if (lines.size() == 1) continue;
+    boost::split(lines, text, boost::is_any_of("\r\n"));
     lines.front().insert(0, column, separator);
     const auto swallowed = [&](const std::string& line) {
       return std::ranges::any_of(split_cells(line, separator).rows, is_row);
@@ -106,8 +108,7 @@ Sheet read_table(const Table& table, std::size_t header, char separator,
     return is_header(cells) || (cells.size() > std::max<std::size_t>(named_in, 1) &&
                                 !cells[named_in].empty() && is_destination(cells[named_in]));
   };
-  for (std::size_t index = 0; index < table.rows.size(); ++index)
-    check_for_swallowed_rows(table, index, separator, is_row);
+  check_for_swallowed_rows(table, separator, is_row);
   Sheet sheet;
   for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
     if (table.rows[index] == table.rows[header]) continue;

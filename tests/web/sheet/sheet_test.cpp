@@ -92,10 +92,16 @@ TEST(Sheet, RefusesANoteThatHasSwallowedRows) {
         "notes, destination, source, audio\n\"wide, mon1, cam2\non the 55\", mon3, cam4\n",
         "destination, source, audio, notes\nmon1, cam2, , \"wide\nmon2, cam3\nmon3, cam4, \"\n",
         "Act 1\n\"Wall\ndestination,source\nmon1,cam1\n55\"\ndestination,source\nmon2,cam2\n",
+        "destination,source,notes\nmon2,cam2,\"\nmon3,cam2,\"\nmon4,cam2\n",
+        "notes,destination,source\r\n\",mon2,cam2\r\n\",mon3,cam2\r\n",
         "notes,destination,source\n\"A camera,mon1,cam1\n55\",mon2,cam2\n"}) {
     EXPECT_THAT([&] { read_sheet(text); },
                 testing::ThrowsMessage<SheetError>(HasSubstr("row 2: a quotation")));
   }
+}
+
+TEST(Sheet, ReadsANameThatHasALineBreakAtEitherEnd) {
+  EXPECT_EQ(read_sheet("source,destination\na,\"mon1\n\"\nb,\"\nmon2\"\n").routes.size(), 2);
 }
 
 TEST(Sheet, ReadsANoteOfSeveralLinesOfProse) {
