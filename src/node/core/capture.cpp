@@ -120,9 +120,13 @@ void Capture::poll(LocalTime now) {
 }
 
 void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
-  const ClockStamp own = sender.input->assumed()      ? stamp.as_assumed()
-                         : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
-                                                      : stamp;
+  const auto stamp_of = [&](bool assumed) {
+    return assumed                      ? stamp.as_assumed()
+           : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
+                                        : stamp;
+  };
+  sender.assumed = sender.input->assumed();
+  ClockStamp own = stamp_of(sender.assumed);
   const Packing& packing = sender.cadence.packing();
   const bool big = packing.format().big();
   const PacketNumber end = sender.cadence.next_after(polled_);
@@ -142,7 +146,9 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
       big_shots_.push_back(aim(sender, packing.unit_of(sender.next)));
       break;
     }
+    const bool was_assumed = sender.assumed;
     Run run = capture_run(now, sender, std::min<std::size_t>(end - sender.next, wire::kLongestRun));
+    if (sender.assumed != was_assumed) own = stamp_of(true);
     run.stamp = own.bytes;
     run.big = big;
     if (run.data != nullptr) send(sender, run);
@@ -267,6 +273,7 @@ bool Capture::write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out
     const std::size_t count = std::min(kPiece, format.samples_per_packet - done);
     whole &= sender.input->samples(first + done, shutter_.sample(first + done),
                                    {out + done * format.instant_bytes(), count * format.instant_bytes()});
+    sender.assumed = sender.assumed || sender.input->assumed();  // a delay may begin with any piece
   }
   return whole;
 }

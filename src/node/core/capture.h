@@ -72,6 +72,7 @@ class Capture {
     Input* input;
     FlowId flow;
     bool present = true;
+    bool assumed = false;  // any of what it has read in this turn
     PlantTime last_sent;
     PlantTime vouched;
     Nanos foreign_bound{0};
