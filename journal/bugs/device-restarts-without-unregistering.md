@@ -6,7 +6,7 @@ Suspected by a model that read the code, and shown by another in a unit test.
 handed over again, and no alarm rose. Nor did one rise for a restart that lasted past the frame, which is the likelier case, since a take is handed over only 1 s ahead.
 
 **Cause.** Only the removal of a receiver recalled its take, and nobody looked at what the device said afterwards. The leader also remembered
-that it had handed the take over, so a recalled one was not sent again if another waited behind it.
+that it had handed the take over, so a recalled one was not sent again if another waited behind it. A model that tested the connectors found that too.
 
 **Fix.** A node that is registered again recalls its receivers' takes, as one that leaves does. Until a device has said that it plays its last take, any
 other word from it, a new registration of its node or its leaving raises an alarm, from 2 s after the cut. Only orders made since this change are watched,

@@ -216,11 +216,12 @@ const ThirdParty* find_third_party(std::span<const ThirdParty> rows, const std::
   const auto exact =
       std::ranges::find_if(rows, [&](const ThirdParty& row) { return row.name == name || row.id == name; });
   if (exact != rows.end()) return &*exact;
-  if (rows.empty() || (rows[0].is_label && (*rows[0].is_label)(name))) return nullptr;
   const auto alike = [folded = fold_name(name)](const ThirdParty& row) {
     return fold_name(row.name) == folded;
   };
-  return std::ranges::count_if(rows, alike) == 1 ? &*std::ranges::find_if(rows, alike) : nullptr;
+  if (std::ranges::count_if(rows, alike) != 1) return nullptr;
+  const ThirdParty& row = *std::ranges::find_if(rows, alike);
+  return row.is_anothers && (*row.is_anothers)(name, row.id) ? nullptr : &row;
 }
 
 std::vector<ThirdParty> StatusSnapshot::third_parties() const {

@@ -57,7 +57,7 @@ struct ProcessStatus {
 
 // A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
 struct ThirdParty {
-  using IsLabel = std::function<bool(const std::string&)>;
+  using IsAnothers = std::function<bool(const std::string& label, const std::string& id)>;
 
   std::string name;
   std::string id;
@@ -70,8 +70,7 @@ struct ThirdParty {
   bool failed = false;          // the alarm is for its last take, and not only for its absence
   std::vector<FlowId> awaited;  // by its takes that have yet to cut; kNoFlow if not the plant's
   const pb::Lock* lock = nullptr;
-  std::shared_ptr<const IsLabel>
-      is_label;  // of a receiver that has left, or of several; the same in all rows
+  std::shared_ptr<const IsAnothers> is_anothers;  // it is the label of several, or was of another receiver
 };
 
 // By id or name, or else the only one whose name differs in case or accents, unless the name is or was

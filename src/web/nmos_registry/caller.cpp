@@ -62,6 +62,17 @@ bool is_sdp(const std::string& text) try {
   return false;
 }
 
+// Of a sender of the plant. Returns whether they were.
+bool enable_if_all_are_off(json::value& legs) {
+  const auto is_off = [](const json::value& leg) {
+    const json::value* enabled = leg.is_object() ? leg.get_object().if_contains("rtp_enabled") : nullptr;
+    return enabled != nullptr && *enabled == false;
+  };
+  if (!legs.is_array() || !std::ranges::all_of(legs.get_array(), is_off)) return false;
+  for (json::value& leg : legs.get_array()) leg.get_object()["rtp_enabled"] = true;
+  return true;
+}
+
 web::Request patch(const json::object& body) {
   return {
       .method = "PATCH", .body = json::serialize(body), .headers = {{"content-type", "application/json"}}};
@@ -87,11 +98,14 @@ void Caller::start_sender(const Errand& errand) {
   };
   send(errand, sender + "/active", {.method = "GET"}, true,
        [this, errand, sender, go_on](const http::Result& result) {
-         if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
+         json::value legs = member(result, "transport_params");
+         const bool had_a_leg = !enable_if_all_are_off(legs);
+         if (!succeeded(result) || (member(result, "master_enable") == true && had_a_leg))
+           return go_on(result);
          send(errand, sender + "/staged",
               patch({{"master_enable", true},
                      {"receiver_id", member(result, "receiver_id")},
-                     {"transport_params", member(result, "transport_params")},
+                     {"transport_params", legs},
                      {"activation", json::object{{"mode", "activate_immediate"}}}}),
               true, go_on);
        });

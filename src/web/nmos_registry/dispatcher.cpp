@@ -86,7 +86,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
 void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const {
   const stored::Order& order = receiver.routing().waiting(0);
   const stored::Order& last = receiver.routing().delivered();
-  attempt = {.salvo = order.salvo(), .followed = last.salvo() != 0 && last.sender() == receiver.peer()};
+  attempt = {.salvo = order.salvo(), .followed = last.salvo() != 0 && plays(receiver, last)};
   const RouteResult* route = route_of(context_.state, order);
   if (route == nullptr || route->state == TakeState::relayed) return;
   attempt.outcome.emplace().set_failure(route->reason);
@@ -104,7 +104,7 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   attempt.busy = true;
   const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
   const stored::Order& last = receiver.routing().delivered();
-  const bool is_over = has_spoken_since(receiver, last) && receiver.peer() == last.sender();
+  const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
   const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
   caller_->call(api, order, earlier, patience, [this, order, last, servers](Called called) {
     on_machine_([this, order, last, servers, called = std::move(called)] {

@@ -17,8 +17,12 @@ Verdict other_version(const Record& held) {
 
 }  // namespace
 
-std::uint64_t label_key(Kind kind, const std::string& label) {
-  return digest(fmt::format("{} {}", singular(kind), label));
+std::uint64_t label_key(Kind kind, const std::string& label, const std::string& bearer) {
+  return digest(fmt::format("{}{} {}", singular(kind), bearer, label));
+}
+
+bool is_anothers(const FormerLabels& former, Kind kind, const std::string& label, const std::string& id) {
+  return former.contains(label_key(kind, label)) && !former.contains(label_key(kind, label, id));
 }
 
 bool is_sound(const stored::Change& change) {
@@ -331,14 +335,18 @@ bool Ledger::trespasses(const stored::Change& change) const {
 Record Ledger::named(Kind kind, const std::string& name) const {
   if (Record record = find(name); record && kind_of(*record) == kind) return record;
   if (name.empty()) return nullptr;
-  return knows_label(kind, name) ? only_with(labels_, kind, name)
-                                 : only_with(folded_labels_, kind, fold_name(name));
+  if (is_borne(kind, name)) return only_with(labels_, kind, name);
+  const Record alike = only_with(folded_labels_, kind, fold_name(name));
+  return alike && !is_anothers(contents_.former_labels, kind, name, alike->id()) ? alike : nullptr;
 }
 
 bool Ledger::knows_label(Kind kind, const std::string& label) const {
+  return is_borne(kind, label) || contents_.former_labels.contains(label_key(kind, label));
+}
+
+bool Ledger::is_borne(Kind kind, const std::string& label) const {
   const auto first = labels_.lower_bound({kind, label, ""});
-  return (first != labels_.end() && get<0>(*first) == kind && get<1>(*first) == label) ||
-         contents_.former_labels.contains(label_key(kind, label));
+  return first != labels_.end() && get<0>(*first) == kind && get<1>(*first) == label;
 }
 
 Record Ledger::only_with(const Labels& labels, Kind kind, const std::string& label) const {
@@ -398,11 +406,11 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
   };
   note(labels_, kind, resource.label(), resource.id());
   note(folded_labels_, kind, fold_name(resource.label()), resource.id());
-  if (held) {
-    contents_.former_labels.erase(label_key(kind, resource.label()));
-  } else {
-    if (contents_.former_labels.size() >= limits_.resources) contents_.former_labels.erase_least();
-    contents_.former_labels.insert(label_key(kind, resource.label()));
+  FormerLabels& former = contents_.former_labels;
+  for (const std::uint64_t key :
+       {label_key(kind, resource.label()), label_key(kind, resource.label(), resource.id())}) {
+    if (!held && former.size() >= 2 * limits_.resources) former.erase_least();
+    held ? former.erase(key) : former.insert(key);
   }
   if (kind != Kind::receiver) return;
   const stored::Routing& routing = resource.routing();

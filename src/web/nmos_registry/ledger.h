@@ -37,7 +37,11 @@ inline Verdict not_its_own() { return {403, "it was registered from another devi
 bool is_sound(const stored::Change& change);
 bool is_sound(const stored::Batch& batch);
 
-std::uint64_t label_key(Kind kind, const std::string& label);
+// With `bearer`, an id, it stands for that one having had the label.
+std::uint64_t label_key(Kind kind, const std::string& label, const std::string& bearer = "");
+
+// Whether it is a former label, and not of the one with that id.
+bool is_anothers(const FormerLabels& former, Kind kind, const std::string& label, const std::string& id);
 
 // Null for a node of the plant that has been there ever since the plant was described.
 const stored::Absence* find_absence(const stored::Head& head, const std::string& node);
@@ -92,7 +96,7 @@ class Ledger {
   bool trespasses(const stored::Change& change) const;
 
   // By id, or by a label that no other of that kind has, or else by the only one that differs from it in case
-  // or accents, unless the name is or was another's label. Senders and receivers only.
+  // or accents, unless the name is or was only another's label. Senders and receivers only.
   Record named(Kind kind, const std::string& name) const;
   bool knows_label(Kind kind, const std::string& label) const;  // exactly, now or formerly
 
@@ -128,6 +132,7 @@ class Ledger {
   void change_receiver(const std::string& id, const std::function<void(stored::Resource&)>& change);
   void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);
 
+  bool is_borne(Kind kind, const std::string& label) const;
   Record only_with(const Labels& labels, Kind kind, const std::string& label) const;
   Stamp take_stamps(Stamp time, Stamp count);
   void store(const Record& record);

@@ -39,20 +39,21 @@ class Listing {
     for (const stored::Resource* receiver : receivers_) all.push_back(registered_row(*receiver));
     for (const Record& receiver : departed) ++labels_[{Kind::receiver, receiver->label()}];
     for (const Record& receiver : departed) all.push_back(departed_row(*receiver));
-    const auto is_label = label_test();
-    for (ThirdParty& row : all) row.is_label = is_label;
+    const auto test = label_test();
+    for (ThirdParty& row : all) row.is_anothers = test;
     return all;
   }
 
  private:
-  std::shared_ptr<const ThirdParty::IsLabel> label_test() const {
+  std::shared_ptr<const ThirdParty::IsAnothers> label_test() const {
     std::set<std::string> shared;
     for (const auto& [label, bearers] : labels_) {
       if (label.first == Kind::receiver && bearers > 1) shared.emplace(label.second);
     }
-    return std::make_shared<const ThirdParty::IsLabel>(
-        [former = former_labels_, shared = std::move(shared)](const std::string& name) {
-          return shared.contains(name) || former.contains(label_key(Kind::receiver, name));
+    return std::make_shared<const ThirdParty::IsAnothers>(
+        [former = former_labels_, shared = std::move(shared)](const std::string& name,
+                                                              const std::string& id) {
+          return shared.contains(name) || is_anothers(former, Kind::receiver, name, id);
         });
   }
 

@@ -14,6 +14,11 @@ inline bool has_spoken_since(const stored::Resource& receiver, const stored::Ord
 // As after an activation with an SDP file alone.
 bool plays_an_unnamed_sender(const stored::Resource& receiver);
 
+// By what its device has registered.
+inline bool plays(const stored::Resource& receiver, const stored::Order& order) {
+  return receiver.peer() == order.sender() && !plays_an_unnamed_sender(receiver);
+}
+
 // Such an order may be scheduled, or take a spare input, without saying so.
 inline bool is_of_an_earlier_release(const stored::Order& order) { return !order.outlasts(); }
 

@@ -209,7 +209,7 @@ std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey sal
     return "skipped: its take has not fired yet";
   if (last.salvo() != salvo || (!waiting.empty() && time_of(waiting[0]) < now + 2 * kDeliveryTime))
     return "skipped: changed since";
-  if (receiver->peer() != last.sender()) return "skipped: its device does not say that it plays that take";
+  if (!plays(*receiver, last)) return "skipped: its device does not say that it plays that take";
   if (!routing.followed())
     return "skipped: nobody can say what it played before; take the source that you want";
   const std::string& source = routing.before().source();

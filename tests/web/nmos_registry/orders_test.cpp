@@ -269,6 +269,31 @@ TEST_F(Orders, AreNotShownForALabelInAnotherCaseIfSeveralHaveTheExactOne) {
   EXPECT_EQ(find_third_party(rows, "PGM"), nullptr);
 }
 
+TEST_F(Orders, GoToAReceiverByItsOwnFormerSpelling) {
+  add_receiver("booth", "Booth");
+  stored::Change change;
+  *change.mutable_put() = *ledger.find("booth");
+  change.mutable_put()->set_label("BOOTH");
+  change.mutable_put()->set_json("{}");
+  commit(change);
+  pass_through_a_snapshot();
+  EXPECT_EQ(ledger.named(Kind::receiver, "Booth"), ledger.find("booth"));
+  const auto rows = list_receivers(names, ledger.freeze(), ledger.departed(), now);
+  EXPECT_NE(find_third_party(rows, "Booth"), nullptr);
+}
+
+TEST_F(Orders, AreNotUndoneOverAStreamThatTheDeviceCannotName) {
+  const stored::Order disconnect = order_in(-5s);
+  hand_over(disconnect, "");
+  stored::Change change;
+  *change.mutable_put() = *ledger.find("speaker");
+  change.mutable_put()->set_json(R"({"subscription": {"sender_id": null, "active": true}})");
+  commit(change, epoch_ns(now));
+  RouteRequest route{.name = "speaker"};
+  EXPECT_THAT(undo_order(ledger, names, disconnect.salvo(), route, now),
+              HasSubstr("does not say that it plays"));
+}
+
 TEST_F(Orders, LeaveAnAlarmThatOutlastsTheRegistrationUntilItIsAcknowledged) {
   hand_over(order_in(-5s), "mic", "refused");
   leave(true);

@@ -210,6 +210,16 @@ class Rules(Takes):
         self.handed_over(self.take("cam1", frame=self.frame_in(4)))
         self.assertIn("m=audio 5004 ", self.box.patches(self.speaker)[0]["transport_file"]["data"])
 
+    def test_a_sender_whose_legs_are_all_off_is_given_them(self) -> None:
+        node = self.plant.processes["in"]["url"]
+        senders = call("GET", f"{node}/x-nmos/node/v1.3/senders")[1]
+        sender = next(each["id"] for each in senders if each["label"] == "cam1 audio")
+        end = f"{node}/x-nmos/connection/v1.1/single/senders/{sender}"
+        off = {"transport_params": [{"rtp_enabled": False}] * 2, "activation": {"mode": "activate_immediate"}}
+        wait_until(lambda: call("PATCH", f"{end}/staged", off)[0] == 200, "they are off")
+        self.handed_over(self.take("cam1", frame=self.frame_in(4)))
+        self.assertTrue(call("GET", f"{end}/active")[1]["transport_params"][0]["rtp_enabled"])
+
     def test_a_sender_that_a_restore_stops_gets_a_later_version_and_can_be_taken_again(self) -> None:
         def sender() -> Any:
             return self.ask("GET", f"{QUERY}/senders?label=cam1%20audio")[1][0]
