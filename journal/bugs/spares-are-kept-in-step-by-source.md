@@ -17,6 +17,9 @@ is connected, or for lack of a free spare, moves for all who play it.
 
 **Tests.** `Pairs` in `tests/web/nmos_node/pairs.py`.
 
-**Still open.** If that picture is too late for the buffer, the shared sound is muted for all. `Pairs.test_known_issue_*` shows it. Moving the sound to
-another spare in the picture's salvo would refuse a controller's PATCH of the sound at that moment with 423, and a spare for every receiver would
-run nodes out of them. Neither was built.
+**Shared sound and a late picture.** If that picture was too late for the buffer, the shared sound was muted for all. Now the sound stays where it is, and the picture
+is held back, so only the destination that has both is marked. `SharedSound.*` in `edge_test` and `Pairs.test_a_late_picture_leaves_*` show it.
+
+**Still open.** If others play the picture without that sound too, the sound is still muted. `Pairs.test_known_issue_*` shows it. Moving the sound to
+another spare in the picture's salvo would refuse a controller's PATCH of the sound at that moment with 423, or cut over it. A second spare for the picture
+would be taken at most changes of picture under a shared commentary, and run nodes out of them. Neither was built.

@@ -4,10 +4,16 @@ Found by a model that tested the connectors and had written none of them. No rel
 
 **How it showed.** An input played on its second leg. Another sender reached the first for 0.2 s: four of its frames played, and then nothing.
 
-**Cause.** [The first leg's precedence](second-leg-airs-another-sender.md) needed only two packets.
+Another model then saw that a stray whose timestamps fit the stream's, as any two from the epoch do, needed only 0.1 s. It could join a dead first leg too.
 
-**Fix.** It needs half a second of steady sending.
+**Cause.** [The first leg's precedence](second-leg-airs-another-sender.md) needed only two packets, or three that differed.
 
-**Cost.** A wrong sender that came first on the second leg plays that much longer. A stray that lasts longer is believed, since it cannot be told from a true first leg.
+**Fix.** It needs half a second of steady sending. A new sender that joins a dead first leg is on trial for that long, and loses if the legs differ. It stays on trial while they
+differ, if that leg has had another sender, or if it does not come from the leg's `source_ip`.
 
-**Tests.** `Legs.AStrayOnAnIdleFirstLegCostsNothing`.
+**Cost.** A wrong sender that came first on the second leg plays that much longer. A first leg with its own SSRC protects half a second later.
+
+**Tests.** `Legs.AStrayOnAnIdleFirstLegCostsNothing`, `AStrayThatFitsTheTimelineNeverDisplacesTheSecond` and `ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne`.
+
+**Still open.** With no stated address, a longer stray on a first leg that has never delivered is believed. Its packets are those of a true first leg beside a wrongly patched second, so no
+rule gets both right. `Legs.KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated` is expected to fail.

@@ -33,7 +33,9 @@
 #include "host/runtime/priority.h"
 #include "host/runtime/resident.h"
 #include "host/runtime/true_clock.h"
+#include "host/security/durable_file.h"
 #include "host/store/store.h"
+#include "plant/load.h"
 #include "plant/names.h"
 #include "plant/prune.h"
 #include "plant/record.h"
@@ -111,6 +113,20 @@ std::shared_ptr<Plant> packed(const Plant& plant) {
   auto copy = std::async(std::launch::async, [&] { return std::make_shared<Plant>(plant); }).get();
   if (keep_alive(plant)) copy->edition.owner = copy;
   return copy;
+}
+
+nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::string& node) {
+  const std::filesystem::path file = dir / "delays" / node;
+  nmos_node::DelayFile kept{.write = [dir, file](const std::string& text) {
+    std::filesystem::create_directories(file.parent_path());
+    security::write_durably(file, text, std::filesystem::perms{0644}, dir);
+  }};
+  try {
+    if (std::filesystem::exists(file)) kept.text = read_text_file(file);
+  } catch (const std::exception& error) {
+    spdlog::error("cannot read the copy of the audio delays: {}", error.what());
+  }
+  return kept;
 }
 
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
@@ -244,6 +260,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                                        .web_context = &worker.context(),
                                        .hooks = hooks});
   running = &role;
+  if (auto* node = dynamic_cast<NodeRole*>(role.machine.get()))
+    node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));
 
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};

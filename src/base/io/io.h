@@ -35,6 +35,9 @@ using BufferHold = std::shared_ptr<const void>;
 using EdgeSocket = std::uint32_t;
 using EdgePeer = std::uint64_t;  // stands for the address and port that a packet came from
 
+// In the network's byte order.
+constexpr std::uint32_t host_of(EdgePeer peer) { return static_cast<std::uint32_t>(peer >> 16U); }
+
 struct EdgeBatch {
   const EdgeAddress* to = nullptr;
   Datagrams datagrams;

@@ -185,10 +185,14 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   contacts_.on_grant(now, from, grant);
   if (grant.lease()) registry_founded_ = decode_time(grant.founded());
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
-  if (!grant.lease() || std::ranges::equal(lent_, grant.lent())) return;
+  std::vector<std::vector<FlowId>> together;
+  for (const auto& each : grant.lent_together())
+    together.emplace_back(each.flows().begin(), each.flows().end());
+  if (!grant.lease() || (std::ranges::equal(lent_, grant.lent()) && together == lent_together_)) return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;
   lent_.assign(grant.lent().begin(), grant.lent().end());
+  lent_together_ = std::move(together);
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 

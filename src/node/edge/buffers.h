@@ -17,6 +17,10 @@ class Buffer {
   // `ticks` counts from the stream's first timestamp.
   virtual Stored store(std::int64_t ticks, const wire::RtpPacket& packet) = 0;
 
+  virtual Stored store_from(std::size_t /*leg*/, std::int64_t ticks, const wire::RtpPacket& packet) {
+    return store(ticks, packet);
+  }
+
   // `index` counts frames, or for audio samples, from there too. Returns 0 unless all of the piece is here.
   virtual std::size_t fetch(std::int64_t index, MutableBytes out) const = 0;
 

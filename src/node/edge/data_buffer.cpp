@@ -42,15 +42,19 @@ class DataFrames {
   // A frame's packets are joined into one payload.
   std::size_t fetch(std::int64_t index, MutableBytes out) const {
     const auto found = frames_.find(index);
-    if (found == frames_.end()) return 0;
+    if (!is_whole(found)) return 0;
     const Frame& frame = found->second;
     const std::size_t size = wire::kAncHeaderBytes + frame.bytes.size();
-    if (size > out.size() || frame.overfull || !frame.parts.back().marker) return 0;
-    if (gap(frame.parts.front(), frame.parts.back()) + 2 != std::ssize(frame.parts)) return 0;
-    if (may_lack_start(found) || may_lack_second_field(found) || may_hold_next(found)) return 0;
+    if (size > out.size()) return 0;
     wire::write_anc_header(out.data(), frame.count, frame.bytes.size());
     std::ranges::copy(frame.bytes, out.begin() + wire::kAncHeaderBytes);
     return size;
+  }
+
+  // The sequence number that a frame began with, if it is whole.
+  std::optional<std::uint16_t> first_number(std::int64_t index) const {
+    const auto found = frames_.find(index);
+    return is_whole(found) ? std::optional(found->second.parts.front().sequence) : std::nullopt;
   }
 
  private:
@@ -72,6 +76,14 @@ class DataFrames {
 
   static int gap(const Part& before, const Part& after) {
     return wrapped_lead(after.sequence, before.sequence) - 1;
+  }
+
+  bool is_whole(Frames::const_iterator found) const {
+    if (found == frames_.end()) return false;
+    const Frame& frame = found->second;
+    return !frame.overfull && frame.parts.back().marker &&
+           gap(frame.parts.front(), frame.parts.back()) + 2 == std::ssize(frame.parts) &&
+           !may_lack_start(found) && !may_lack_second_field(found) && !may_hold_next(found);
   }
 
   // A sender may have nothing for a frame or a field, so only a marker is sure to be owed before it. One
@@ -111,27 +123,49 @@ class DataFrames {
   bool two_fields_ = false;
 };
 
-// Legs with unlike SSRCs may number their packets differently, so each has its own frames.
+// Legs may number their packets differently, so each has its own frames. They also mend each other's, unless
+// their SSRCs or numbers have been seen to differ.
 class DataBuffer final : public Buffer {
  public:
   DataBuffer(const Format& format, Nanos span)
       : format_(format), frames_kept_(span / frame_period(format.rate) + 2) {}
 
   Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
+    return store_from(0, ticks, packet);
+  }
+
+  Stored store_from(std::size_t leg, std::int64_t ticks, const wire::RtpPacket& packet) override {
     const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
     if (!anc) return Stored::malformed;
-    if (senders_[0].ssrc != packet.header.ssrc) std::swap(senders_[0], senders_[1]);
-    if (senders_[0].ssrc != packet.header.ssrc) senders_[0] = {packet.header.ssrc};
-    return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_,
-                                    format_.data_bytes);
+    Sender& own = senders_[leg];
+    const Sender& other = senders_[1 - leg];
+    if (own.ssrc != packet.header.ssrc) {
+      own = {packet.header.ssrc};
+      joined_ = own.ssrc == other.ssrc ? std::optional(other.frames) : std::nullopt;
+    }
+    const std::int64_t index = frame_index(format_, ticks);
+    const auto store_in = [&](DataFrames& frames) {
+      return frames.store(index, packet.header, *anc, frames_kept_, format_.data_bytes);
+    };
+    const Stored alone = store_in(own.frames);
+    if (joined_ && packet.header.marker) {
+      const auto number = own.frames.first_number(index);
+      if (number && other.frames.first_number(index).value_or(*number) != *number) joined_.reset();
+    }
+    return joined_ ? store_in(*joined_) : alone;
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
-    const std::size_t size = senders_[0].frames.fetch(index, out);
-    return size > 0 ? size : senders_[1].frames.fetch(index, out);
+    for (const Sender& sender : senders_) {
+      if (const std::size_t size = sender.frames.fetch(index, out); size > 0) return size;
+    }
+    return joined_ ? joined_->fetch(index, out) : 0;
   }
 
-  void clear() override { senders_ = {}; }
+  void clear() override {
+    senders_ = {};
+    joined_.reset();
+  }
 
  private:
   struct Sender {
@@ -141,7 +175,8 @@ class DataBuffer final : public Buffer {
 
   Format format_;
   std::int64_t frames_kept_;
-  std::array<Sender, 2> senders_;  // the one heard last is first
+  std::array<Sender, 2> senders_;  // by leg
+  std::optional<DataFrames> joined_;
 };
 
 }  // namespace

@@ -17,7 +17,7 @@ Identity decode(const pb::InputLegacy::Sender& sender) { return {sender.ssrc(), 
 
 // In frames or samples from the epoch.
 std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
-  const PlantTime start = origin() + phase() + wait();
+  const PlantTime start = origin() + phase() + placement_.hold() + wait();
   if (!framed()) return sample_at(start).value + ticks;
   return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - phase_ticks_);
 }
@@ -26,6 +26,7 @@ void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
   if (const std::optional<Identity> sender = impostor()) encode(*sender, *out.mutable_impostor());
   if (!active(now)) return;
   out.set_unlike_legs(likeness_.differ());
+  if (trial_) out.set_first_leg_is_suspect(trial_->suspect);
   out.set_timestamp(first_timestamp_ + static_cast<std::uint32_t>(last_ticks_));
   out.set_place(place_of(last_ticks_));
   pb::InputLegacy::Numbering& numbering = *out.mutable_numbering();
@@ -99,6 +100,8 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputLegacy& old) {
   }
   if (!old.has_place()) return true;
   take_numbering(now, old);
+  if (old.has_first_leg_is_suspect() && legs_.size() > 1 && !trial_)
+    trial_ = {now, old.first_leg_is_suspect()};
   if (old.unlike_legs()) likeness_.take_as_differing();
   if (!active(now)) return false;
   const std::int64_t ticks = unwrap(old.timestamp() - first_timestamp_, RtpTicks{last_ticks_}).value;

@@ -59,6 +59,8 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
     return Event::none;
   }
   const Identity sender = piece->sender;
+  if (rival_ && !legs_[1].sender && (leg_index == 0 ? leg.sender : rival_->sender) == sender)
+    kinship_.note(arrived, patience(), leg_index, flow_.format, piece->packet.payload);
   const bool stranger = active(arrived) && leg.sender.value_or(sender) != sender;
   if (!stranger && !has_right_format(leg_index, *piece)) {
     ++counts_.malformed;
@@ -176,6 +178,7 @@ void ForeignStream::forget_content() {
   last_ticks_ = surveyed_to_ = bridged_ = last_step_ = bridged_at_ = 0;
   excused_ = 0ns;
   withheld_.reset();
+  trial_.reset();
   drifted_ = {};
   window_ = {};
   reported_ = {};
@@ -230,7 +233,8 @@ bool ForeignStream::take(Leg& leg, const Piece& piece) {
                                                : *withheld_ >= place.ticks && *withheld_ < place.next);
   const bool early = lateness < -headroom();
   const Buffer::Stored stored =
-      early || withheld ? Buffer::Stored::yes : buffer_->store(place.ticks - phase_ticks_, piece.packet);
+      early || withheld ? Buffer::Stored::yes
+                        : buffer_->store_from(&leg - legs_.data(), place.ticks - phase_ticks_, piece.packet);
   if (stored == Buffer::Stored::malformed) {
     ++counts_.malformed;
     if (!running_) troubles_.note(piece.arrived, InputFault::unreadable);

@@ -28,7 +28,13 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
 }
 
 void ForeignStream::join(Leg& leg, const Identity& sender) {
-  if (std::exchange(leg.sender, sender) != sender) {
+  if (const auto former = std::exchange(leg.sender, sender); former != sender) {
+    if (&leg != legs_.data()) {
+      trial_.reset();
+    } else if (leg.dead && (trial_ || !likeness_.differ())) {
+      trial_ = {.suspect =
+                    leg.address.belies(sender.peer) || (trial_ ? trial_->suspect : former.has_value())};
+    }
     likeness_ = {};
     leg.origin.reset();
   }
@@ -38,7 +44,8 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
 
 // The first leg is believed, even if another sender came on the second before it, once it has kept sending.
 bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
-  if (&leg != legs_.data() || leg.sender || flow_.locked_within) return false;
+  if (&leg != legs_.data() || leg.sender || flow_.locked_within || leg.address.belies(piece.sender.peer))
+    return false;
   if (!claimant_ || claimant_->sender != piece.sender ||
       abs(piece.arrived - claimant_->last) > patience() + frame())
     claimant_ = {piece.sender, piece.arrived};
@@ -52,25 +59,45 @@ void ForeignStream::note_rival(const Leg& leg, const Piece& piece) {
   Piece joined = piece;
   locate(joined, {.first_timestamp = first_timestamp_});
   if (is_plausible(joined)) return;
-  if (!rival_ || rival_->sender != piece.sender) rival_ = {piece.sender, piece.arrived};
+  if (!rival_ || rival_->sender != piece.sender) {
+    rival_ = {piece.sender, piece.arrived};
+    kinship_ = {};
+  }
   rival_->last = legs_[0].heard;
 }
 
 // It does not play even once the first leg has stopped.
 std::optional<Identity> ForeignStream::impostor() const {
-  return rival_ && rival_->last - rival_->first > patience() ? std::optional(rival_->sender) : std::nullopt;
+  return has_rival() && !kinship_.is_shown() ? std::optional(rival_->sender) : std::nullopt;
 }
 
-// Of two legs that differ, the first is believed. What the second has lately put in the buffer must not play.
+void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
+  if (!trial_) return;
+  if (&leg != legs_.data()) {
+    if (legs_[0].dead) likeness_ = {};
+    return;
+  }
+  if (now - leg.heard > patience()) trial_->since = now;
+  if (legs_[1].dead || (now - trial_->since > kLongestStray && !(trial_->suspect && likeness_.differ())))
+    trial_.reset();
+}
+
+// Of two legs that differ, the first is believed, unless it is on trial. What the other has lately put in the
+// buffer must not play.
 bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
   if (legs_.size() == 1) return false;
   const std::size_t index = &leg - legs_.data();
+  review_trial(leg, piece.arrived);
   likeness_.compare(piece.arrived, patience(), index, flow_.format, piece.place.ticks, piece.packet.payload);
   if (index == 1) rival_.reset();
-  if (!likeness_.differ()) return false;
-  if (legs_[1].sender) rival_ = {*legs_[1].sender, {}, piece.arrived};
-  if (abs(piece.arrived - std::exchange(legs_[1].used, {})) < patience()) buffer_->clear();
-  return index == 1;
+  if (!likeness_.differ()) return trial_ && index == 0 && !legs_[1].has_ssrc(piece.sender.ssrc);
+  if (legs_[1].sender && !trial_) {
+    rival_ = {*legs_[1].sender, {}, piece.arrived};
+    if (kinship_.is_shown()) kinship_ = {};
+  }
+  const std::size_t loser = trial_ ? 0 : 1;
+  if (abs(piece.arrived - std::exchange(legs_[loser].used, {})) < patience()) buffer_->clear();
+  return index == loser;
 }
 
 // A leg's losses show in its sequence numbers, or while it is dead, in what the other leg brings.

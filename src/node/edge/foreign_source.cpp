@@ -1,6 +1,7 @@
 #include "node/edge/foreign_source.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 namespace fabric::edge {
 namespace {
@@ -25,6 +26,11 @@ void ForeignSource::add(ForeignStream& stream, bool leads) {
 
 void ForeignSource::remove(const ForeignStream& stream) {
   std::erase_if(members_, [&](const Member& each) { return each.stream == &stream; });
+  if (!members_.empty() && std::ranges::none_of(members_, &Member::apart)) members_.front().stream->release();
+}
+
+void ForeignSource::shield(const ForeignStream& stream, bool shielded) {
+  std::ranges::find(members_, &stream, &Member::stream)->shielded = shielded;
 }
 
 void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
@@ -45,15 +51,20 @@ void ForeignSource::on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_
   align(arrived, nullptr);
 }
 
-const ForeignStream* ForeignSource::leader(PlantTime now) const {
+ForeignStream* ForeignSource::leader(PlantTime now) const {
   const auto first =
       std::ranges::find_if(members_, [&](const Member& each) { return each.stream->active(now); });
   return first == members_.end() ? nullptr : first->stream;
 }
 
 void ForeignSource::align(PlantTime now, const ForeignStream* started) {
-  const ForeignStream* leader = this->leader(now);
-  for (auto& [stream, sync, placed] : members_) {
+  ForeignStream* leader = this->leader(now);
+  for (Member& member : members_) {
+    member.apart = false;
+    member.stream->release();
+  }
+  for (Member& member : members_) {
+    auto& [stream, sync, placed, shielded, apart] = member;
     if (stream == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
@@ -61,6 +72,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
     const PlantTime target =
         flow.locked_within ? locked_place(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
+    if (shielded && stays_apart(now, member, *leader, target)) continue;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
         abs(target - stream->origin()) < frame_period(flow.format.rate))
@@ -73,23 +85,45 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
   }
 }
 
+bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {
+  const ForeignStream& stream = *member.stream;
+  const Flow& flow = stream.flow();
+  const Nanos later = parted(stream, leader, target);
+  const bool holds = later <= std::max(holdable(flow), flow.input_buffer) &&
+                     -later <= holdable(flow) + flow.input_buffer / 2;
+  if (holds || flow.locked_within || &leader != members_.front().stream) return false;
+  member.apart = true;
+  member.placed = false;
+  leader.hold_back(now, -later);
+  return true;
+}
+
 void ForeignSource::follow_drift(PlantTime now) {
   const ForeignStream* leader = this->leader(now);
   if (leader == nullptr) return;
+  boost::container::small_vector<ForeignStream*, 8> together;
+  for (const Member& each : members_) {
+    each.apart ? follow_drift(now, *each.stream, {&each.stream, 1}) : together.push_back(each.stream);
+  }
+  follow_drift(now, *leader, {together.data(), together.size()});
+}
+
+void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
+                                 std::span<ForeignStream* const> streams) {
   Nanos latest = Nanos::min();
-  for (const auto& [stream, sync, placed] : members_) {
+  for (const ForeignStream* stream : streams) {
     // The picture is not given up for a stream that comes far behind it.
-    if (!stream->active(now) || stream->lateness() - leader->lateness() > holdable(stream->flow())) continue;
+    if (!stream->active(now) || stream->lateness() - leader.lateness() > holdable(stream->flow())) continue;
     latest = std::max(latest, stream->buffer_used());
   }
-  const Nanos margin = leader->flow().input_buffer / 2;
-  const Rate rate = leader->flow().format.rate;
+  const Nanos margin = leader.flow().input_buffer / 2;
+  const Rate rate = leader.flow().format.rate;
   const Nanos frame = frame_period(rate);
   if (latest <= margin && latest >= -margin - frame) return;
   const std::int64_t frames =
       latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
   const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
-  for (const auto& [stream, sync, placed] : members_) stream->move_to(now, stream->origin() + move);
+  for (ForeignStream* stream : streams) stream->move_to(now, stream->origin() + move);
   ++counts_.slips;
 }
 

@@ -15,6 +15,11 @@ class ForeignSource {
 
   void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
   void remove(const ForeignStream& stream);
+
+  // Others play the stream without its leader. If the two are too far apart, it is the leader that is given
+  // up.
+  void shield(const ForeignStream& stream, bool shielded);
+
   bool empty() const { return members_.empty(); }
 
   void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
@@ -27,11 +32,15 @@ class ForeignSource {
     ForeignStream* stream = nullptr;
     LipSync sync;
     bool placed = false;  // against a leader
+    bool shielded = false;
+    bool apart = false;  // it is left where it was, and keeps time by itself
   };
 
-  const ForeignStream* leader(PlantTime now) const;
+  ForeignStream* leader(PlantTime now) const;
   void align(PlantTime now, const ForeignStream* started);
+  bool stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target);
   void follow_drift(PlantTime now);
+  void follow_drift(PlantTime now, const ForeignStream& leader, std::span<ForeignStream* const> streams);
 
   Counts& counts_;
   std::vector<Member> members_;

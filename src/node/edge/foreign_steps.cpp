@@ -47,7 +47,9 @@ bool ForeignStream::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return true;
   if (piece.jump == 0 || !may_bridge(piece.jump)) return false;
   const Nanos jump = time_of(piece.jump);
-  if (abs(jump) <= (framed() ? frame() / 2 + kLeastStep : kLeastStep)) return false;
+  // From half a frame on, a picture would be filed with its neighbour. A field may rightly be that far out.
+  const bool whole_picture = flow_.format.essence == Essence::video && !piece.second_field;
+  if (abs(jump) <= (framed() ? frame() / 2 : 0ns) + (whole_picture ? -kRounding : kLeastStep)) return false;
   if (jump > 0ns) return piece.earliness > jump / 2;
   // A picture that follows the last too soon, and comes as early as it says, is captured at another phase.
   return !framed() || -jump > frame() - kRounding || piece.earliness < jump / 2;
@@ -123,8 +125,10 @@ void ForeignStream::note_step(PlantTime now) {
 ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
   leg.stray.bytes.clear();
   leg.stranger.bytes.clear();
-  // Some senders round each timestamp of sound by itself.
-  if (!framed() && !flow_.locked_within && std::abs(piece.jump) == 1) {
+  // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
+  if (!framed() && piece.jump != 0 && piece.jump == -leg.sequence.odd_excess()) {
+    buffer_->drop_from(piece.place.ticks);
+  } else if (!framed() && !flow_.locked_within && std::abs(piece.jump) == 1) {
     piece.place.next -= piece.jump;
     piece.place.ticks -= std::exchange(piece.jump, 0);
   }

@@ -35,6 +35,9 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   likeness_ = {};
   rival_.reset();
   claimant_.reset();
+  trial_.reset();
+  kinship_ = {};
+  held_back_ = false;
   troubles_ = {};
   last_heard_.reset();
 }
@@ -55,7 +58,7 @@ bool ForeignStream::unprotected(PlantTime now) const {
 InputTrouble ForeignStream::trouble(PlantTime now) const {
   const InputTrouble noted = troubles_.gravest(now);
   if (noted.fault != InputFault::none) return noted;
-  if (likeness_.differ() || (impostor() && abs(now - rival_->last) < kTroubleLasts))
+  if (likeness_.differ() || (has_rival() && abs(now - rival_->last) < kTroubleLasts))
     return {InputFault::unlike_legs};
   if (!active(now)) return noted;
   if (unprotected(now)) return {InputFault::weak_leg, legs_[0].weak(now) ? 1 : 2};
@@ -107,12 +110,25 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   return playing;
 }
 
+void ForeignStream::wait_as_long_as(const Flow& leader) {
+  const Nanos hold = framed() || flow_.locked_within ? 0ns : leader.input_buffer - flow_.input_buffer;
+  if (hold == placement_.hold()) return;
+  const PlantTime before = origin();
+  placement_.set_hold(hold);
+  move_to(last_arrival_, before);
+}
+
+void ForeignStream::hold_back(PlantTime now, Nanos apart) {
+  held_back_ = true;
+  troubles_.note(now, apart > 0ns ? InputFault::late : InputFault::early, abs(apart));
+}
+
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.
 void ForeignStream::plan_read(PlantTime now, Nanos longest) {
   read_by_ = now;
   const SampleNumber next = sample_at(now - flow_.lag) - flow_.format.samples_per_packet - 1;
   if (framed() || !running_ || !placement_.settled(sample_time(next))) return;
-  const SampleNumber start = sample_at(origin() + wait());
+  const SampleNumber start = sample_at(origin() + placement_.hold() + wait());
   read_by_ =
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }
@@ -132,13 +148,13 @@ void ForeignStream::close_window(PlantTime now) {
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {
   const std::optional<PlantTime> start = placement_.start_at(sample_time(first));
-  return start && buffer_->fetch(first - sample_at(*start + wait()), out) > 0;
+  return start && !held_back_ && buffer_->fetch(first - sample_at(*start + wait()), out) > 0;
 }
 
 std::optional<std::int64_t> ForeignStream::index_of(FrameNumber frame) const {
   const Rate rate = flow_.format.rate;
   const std::optional<PlantTime> start = placement_.start_at(frame_start(frame, rate));
-  return start ? std::optional(frame - frame_at(*start + wait(), rate)) : std::nullopt;
+  return start && !held_back_ ? std::optional(frame - frame_at(*start + wait(), rate)) : std::nullopt;
 }
 
 std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {

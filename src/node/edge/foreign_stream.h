@@ -6,6 +6,7 @@
 #include "base/media/input.h"
 #include "node/edge/buffers.h"
 #include "node/edge/counts.h"
+#include "node/edge/kinship.h"
 #include "node/edge/leg.h"
 #include "node/edge/likeness.h"
 #include "node/edge/placement.h"
@@ -61,6 +62,13 @@ class ForeignStream final : public Input {
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
 
+  void wait_as_long_as(const Flow& leader);  // for sound: as that flow's input buffer
+
+  // It does not play while a stream that must not move is too far from it: so much earlier, or later if
+  // negative.
+  void hold_back(PlantTime now, Nanos apart);
+  void release() { held_back_ = false; }
+
   // How long after its place on the timeline content came, at best, in the last window.
   Nanos lateness() const { return arrival_origin_ - origin(); }
   Nanos buffer_used() const;  // likewise, as it counts toward a slip
@@ -106,6 +114,8 @@ class ForeignStream final : public Input {
   void note_rival(const Leg& leg, const Piece& piece);
   std::optional<Identity> impostor() const;
   void close_leg_windows(PlantTime now);
+  bool has_rival() const { return rival_ && rival_->last - rival_->first > patience(); }
+  void review_trial(const Leg& leg, PlantTime now);
   bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
   void account(Leg& leg, const Piece& piece);
@@ -135,6 +145,7 @@ class ForeignStream final : public Input {
   PlantTime read_by_;
 
   bool running_ = false;
+  bool held_back_ = false;
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
   std::int64_t surveyed_to_ = 0;  // the sound before this has been seen to be of the right width
@@ -184,6 +195,15 @@ class ForeignStream final : public Input {
   };
   std::optional<Rival> rival_;
   std::optional<Rival> claimant_;  // likewise on an idle first leg
+  Kinship kinship_;                // of the rival
+
+  // A new sender on the first leg, which fits the timeline that the second has been playing alone.
+  struct Trial {
+    PlantTime since;  // it has kept sending
+    bool suspect =
+        false;  // it must also be like the second: that leg had another, or its address is not as stated
+  };
+  std::optional<Trial> trial_;
 
   std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;

@@ -27,6 +27,15 @@ Binding stated_binding(const Plant& plant, const Flow& flow) {
   return binding;
 }
 
+// Sound has no frames, though its input buffer is rounded to those of its source.
+bool can_follow(const Flow& flow, const Flow& leader) {
+  if (flow.locked_within.has_value() != leader.locked_within.has_value()) return false;
+  if (flow.format.essence != Essence::audio)
+    return flow.format.rate == leader.format.rate && flow.input_buffer == leader.input_buffer;
+  return abs(flow.input_buffer - leader.input_buffer) <
+         std::max(frame_period(flow.format.rate), frame_period(leader.format.rate));
+}
+
 }  // namespace
 
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
@@ -101,17 +110,16 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   if (foreign.binding != binding) open(foreign, foreign.stream->flow(), binding);
 }
 
-void Inputs::pair(FlowId flow, FlowId leader) {
-  const auto timing = [&](FlowId id) {
-    const Flow& spec = flows_.at(id).stream->flow();
-    return std::tuple(spec.format.rate, spec.input_buffer, spec.locked_within.has_value());
-  };
-  if (timing(flow) != timing(leader)) leader = flow;
+void Inputs::pair(FlowId flow, FlowId leader, bool shielded) {
   Foreign& foreign = flows_.at(flow);
+  if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
+  foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
   ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
-  if (foreign.source == &next) return;
-  std::exchange(foreign.source, &next)->remove(*foreign.stream);
-  next.add(*foreign.stream, flow == leader);
+  if (foreign.source != &next) {
+    std::exchange(foreign.source, &next)->remove(*foreign.stream);
+    next.add(*foreign.stream, flow == leader);
+  }
+  next.shield(*foreign.stream, shielded);
 }
 
 void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {

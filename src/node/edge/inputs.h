@@ -32,7 +32,8 @@ class Inputs {
 
   // Keeps a spare in step with `leader`, which follows no other, instead of with the rest of its source. It
   // is alone if that is itself, or is timed differently.
-  void pair(FlowId flow, FlowId leader);
+  // For `shielded`, see ForeignSource::shield.
+  void pair(FlowId flow, FlowId leader, bool shielded);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);

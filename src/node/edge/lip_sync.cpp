@@ -21,16 +21,15 @@ constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 
 constexpr Nanos kTogether = 1s;  // steps this close in two streams are one step of their sender's clock
 constexpr Nanos kSudden = 5ms;   // in a window, no clock drifts so far
 
-// How much later than its leader a stream would come, with this origin.
-Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime origin) {
-  return stream.lateness() + (stream.origin() - origin) - leader.lateness();
-}
-
 Nanos from_plant_time(const ForeignStream& stream) {
   return abs(stream.origin() + stream.lateness() - stream.stamped_origin());
 }
 
 }  // namespace
+
+Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime origin) {
+  return stream.lateness() + (stream.origin() - origin) - leader.lateness();
+}
 
 Nanos holdable(const Flow& flow) { return flow.input_buffer / 2 + frame_period(flow.format.rate) + 200ms; }
 
@@ -88,7 +87,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     basis_ = best.basis;
     proposal_.reset();
     usual_ = parted(stream, leader, best.origin);
-    parted_ = sudden_ = 0ns;
+    parted_ = sudden_ = overruled_ = 0ns;
     return best.origin;
   };
   const Nanos change = best.origin - here;
@@ -110,6 +109,15 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
       const bool fits_better =
           abs(parted(stream, leader, best.origin)) + frame < abs(parted(stream, leader, here));
       const bool refines = together && !calm && abs(change) < frame * 3 / 2;
+      if (calm) std::tie(overruled_, calmly_parted_) = std::pair(change, parted(stream, leader, here));
+      // A step of both does not undo an earlier one of either, unless their arrival says so.
+      const PlantTime as_before = best.origin - overruled_;
+      const auto misfit = [&](PlantTime origin) {
+        return abs(parted(stream, leader, origin) - calmly_parted_);
+      };
+      if (refines && best.basis >= basis_ && abs(overruled_) > 1s / double{kSampleRate} &&
+          misfit(as_before) < misfit(best.origin))
+        return as_before;
       return best.basis >= basis_ && (refines || (fits_better && (together || calm))) ? adopt() : here;
     }
   }

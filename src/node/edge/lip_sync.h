@@ -5,6 +5,9 @@
 
 namespace fabric::edge {
 
+// How much later than its leader a stream would come, with this origin.
+Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime origin);
+
 // How much later than its leader a stream may come, with both still in their buffers.
 Nanos holdable(const Flow& flow);
 
@@ -49,6 +52,12 @@ class LipSync {
   Nanos leader_phase_{0};
   Nanos bridged_{0};  // how much more of it had been bridged than of its leader
   std::optional<Proposal> proposal_;
+
+  // When both were last calm: how far its timestamps would have moved it, and how much later than its leader
+  // it came.
+  Nanos overruled_{0};
+  Nanos calmly_parted_{0};
+
   Nanos usual_{0};           // how much later than its leader it came, when it was placed
   Nanos parted_{0};          // and how much more than that since
   Nanos sudden_{0};          // of which so much came suddenly

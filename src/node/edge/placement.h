@@ -15,11 +15,15 @@ class Placement {
       : rate_(flow.format.rate), framed_(flow.format.essence != Essence::audio), lag_(flow.lag) {}
 
   // The instant given to the first timestamp, before the input buffer.
-  PlantTime origin() const { return start_ - phase_; }
+  PlantTime origin() const { return start_ - phase_ - hold_; }
 
   // Video and data keep to the frame grid. This is how long after it their timestamps fall.
   Nanos phase() const { return phase_; }
   void set_phase(Nanos phase) { phase_ = phase; }
+
+  // Sound waits this much longer than its input buffer, to match its picture's. It counts from the next move.
+  Nanos hold() const { return hold_; }
+  void set_hold(Nanos hold) { hold_ = hold; }
 
   // For a stream that has not played yet.
   void put(PlantTime origin) {
@@ -52,7 +56,8 @@ class Placement {
   };
 
   PlantTime start_for(PlantTime origin) const {
-    return framed_ ? frame_start(frame_at(origin + phase_ + frame_period(rate_) / 2, rate_), rate_) : origin;
+    return framed_ ? frame_start(frame_at(origin + phase_ + frame_period(rate_) / 2, rate_), rate_)
+                   : origin + hold_;
   }
 
   Rate rate_;
@@ -60,6 +65,7 @@ class Placement {
   Nanos lag_;
   PlantTime start_;
   Nanos phase_{0};
+  Nanos hold_{0};
   std::optional<Splice> splice_;
 };
 

@@ -5,6 +5,8 @@
 
 namespace fabric::edge {
 
+constexpr int kSureOfSize = 32;  // packets
+
 // The packets of a frame share a timestamp, and some senders' packets of sound differ in size.
 bool Sequence::accounts_for(const Place& place) const {
   const double expected =
@@ -81,7 +83,12 @@ void Sequence::add(const Place& place) {
   if (advances && place.ticks - first_ticks_ > 2 * frame_ticks_)
     packets_per_tick_ =
         static_cast<double>(number - first_number_) / static_cast<double>(place.ticks - first_ticks_);
-  if (frame_ticks_ == 0 && newest_) uneven_ |= place.next - place.ticks != newest_->next - newest_->ticks;
+  if (frame_ticks_ == 0 && newest_) {
+    const std::int64_t excess = (place.next - place.ticks) - (newest_->next - newest_->ticks);
+    uneven_ |= excess != 0;
+    odd_excess_ = of_one_size_ == kSureOfSize ? excess : 0;
+    of_one_size_ = excess == 0 ? std::min(of_one_size_ + 1, kSureOfSize) : 0;
+  }
   const bool leaps =
       frame_ticks_ != 0 && uneven_ && newest_ && place.ticks - newest_->next > frame_ticks_ / 2;
   before_leap_ = leaps ? newest_ : std::nullopt;

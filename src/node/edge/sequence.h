@@ -40,6 +40,9 @@ class Sequence {
 
   std::int64_t reached() const { return newest_ ? newest_->next : 0; }
 
+  // How many samples more than usual the newest packet had, if it was the first for long to differ.
+  std::int64_t odd_excess() const { return odd_excess_; }
+
   void add(const Place& place);
 
   // How many packets have newly been given up. Each has from one call to the next to turn up.
@@ -64,6 +67,10 @@ class Sequence {
   std::int64_t first_ticks_ = 0;
   double packets_per_tick_ = 0;
   bool uneven_ = false;
+
+  // Of sound.
+  int of_one_size_ = 0;  // packets in a row
+  std::int64_t odd_excess_ = 0;
 
   // Of pictures.
   struct Beginning {

@@ -74,9 +74,22 @@ void Survey::time_picture(std::uint32_t timestamp) {
   const std::int64_t mean = (wrapped_lead(timestamp, timed_from_) + count / 2) / count;
   const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
   if (std::abs(mean - usual) <= 2 + 2 * unevenness_ / count) {
-    wrong_rate_ = 0;
+    tell_from_sibling(wrapped_lead(timestamp, timed_from_) / static_cast<double>(count), count);
   } else if (count >= kSureOfRate && mean > 0 && std::abs(mean - wrong_rate_) > unevenness_) {
     wrong_rate_ = mean;
+  }
+}
+
+// Such as 60 from 59.94, whose periods differ by less than two ticks.
+void Survey::tell_from_sibling(double period, int count) {
+  const double usual = static_cast<double>(kVideoClockRate * expected_.rate.den) / expected_.rate.num;
+  const double sibling = expected_.rate.den == 1001 ? usual / 1.001 : usual * 1.001;
+  const double doubt = 2.0 * static_cast<double>(unevenness_) / count;
+  const double off = std::abs(period - sibling);
+  if (count >= kSureOfRate && off + doubt < std::abs(usual - sibling) / 3) {
+    wrong_rate_ = std::llround(sibling);
+  } else if (wrong_rate_ != std::llround(sibling) || off > std::abs(period - usual)) {
+    wrong_rate_ = 0;
   }
 }
 

@@ -46,6 +46,7 @@ class Survey {
   void check_sound(const wire::RtpPacket& packet);
   void time_sound(PlantTime now, std::uint32_t timestamp);
   void time_picture(std::uint32_t timestamp);
+  void tell_from_sibling(double period, int count);
   void measure_rows(Bytes payload);
   void end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles);
   SentPicture picture() const;

@@ -70,8 +70,11 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
                           static_cast<double>(detail) / 1000),
               "set the sender to 48 kHz; it then plays by itself"};
     case InputFault::wrong_rate:
+      // No whole number of ticks gives 59.94.
       return wrong_format(
-          flow, fmt::format("{:.4g} frames/s", double{kVideoClockRate} / static_cast<double>(detail)));
+          flow, fmt::format("{:.4g} frames/s",
+                            double{kVideoClockRate} /
+                                (detail == 1501 || detail == 1502 ? 1501.5 : static_cast<double>(detail))));
     case InputFault::unreadable:
       return wrong_format(flow, "packets of another size, format or encoding");
     case InputFault::wrong_type:

@@ -38,6 +38,31 @@ std::set<FlowId> lent_to_nodes(const Plant& plant, const State& state) {
   return lent;
 }
 
+// By the node that lends them: the spares of each route that plays, and then of each that is to come.
+Loans::Together lent_together(const Plant& plant, const State& state) {
+  Loans::Together together;
+  std::set<std::vector<FlowId>> known;
+  const auto note = [&](DestinationId id, const Flows& flows) {
+    std::map<ProcessId, std::vector<FlowId>> by_node;
+    for (const FlowId flow : flows) {
+      if (is_loan(plant, id, flow)) by_node[plant.flows[flow].node].push_back(flow);
+    }
+    for (auto& [node, spares] : by_node) {
+      if (known.insert(spares).second) together.emplace(node, std::move(spares));
+    }
+  };
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id) note(id, state.timeline(id).base);
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+    if (state.timeline(id).takes.empty()) continue;
+    Flows route = state.timeline(id).base;
+    for (const Take& take : state.timeline(id).takes) {
+      overlay(route, take.flows);
+      note(id, route);
+    }
+  }
+  return together;
+}
+
 bool has_third_party(const Context& context, FlowId spare) {
   return context.annex != nullptr && context.annex->borrows(spare);
 }
@@ -73,13 +98,25 @@ void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
   for (; looked_at_ < flows.size(); ++looked_at_) {
     if (flows[looked_at_].spare) spares_.emplace(flows[looked_at_].node, looked_at_);
   }
+  std::map<SourceId, std::vector<FlowId>> of_third_parties;  // whose receivers each have one level
   for (auto [spare, end] = spares_.equal_range(node); spare != end; ++spare) {
     const FlowId flow = spare->second;
     if (flows[flow].removed) continue;
     const std::pair now(context.era(), context.state.revision());
-    if (std::exchange(as_of_, now) != now) lent_ = lent_to_nodes(context.plant, context.state);
-    if (lent_.contains(flow) || has_third_party(context, flow)) grant.add_lent(flow);
+    if (std::exchange(as_of_, now) != now) {
+      lent_ = lent_to_nodes(context.plant, context.state);
+      together_ = lent_.empty() ? Together() : lent_together(context.plant, context.state);
+    }
+    const bool borrowed = has_third_party(context, flow);
+    if (borrowed) of_third_parties[context.plant.flow_sources[flow]].push_back(flow);
+    if (borrowed || lent_.contains(flow)) grant.add_lent(flow);
   }
+  if (grant.lent().empty()) return;
+  const auto add = [&](const std::vector<FlowId>& together) {
+    grant.add_lent_together()->mutable_flows()->Add(together.begin(), together.end());
+  };
+  for (auto [each, end] = together_.equal_range(node); each != end; ++each) add(each->second);
+  for (const auto& [source, together] : of_third_parties) add(together);
 }
 
 }  // namespace fabric::registry

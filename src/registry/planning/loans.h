@@ -19,6 +19,8 @@ std::string check_adoptions(const Context& context, const SalvoRequest& request)
 
 class Loans {
  public:
+  using Together = std::multimap<ProcessId, std::vector<FlowId>>;
+
   // The state's ids must be the plant's.
   void tell(const Context& context, ProcessId node, pb::Grant& grant);
 
@@ -26,6 +28,7 @@ class Loans {
   std::multimap<ProcessId, FlowId> spares_;  // by node
   FlowId looked_at_ = 0;  // the flows before this one are in `spares_` if they belong there
   std::set<FlowId> lent_;
+  Together together_;
   std::pair<Era, Revision> as_of_;
 };
 

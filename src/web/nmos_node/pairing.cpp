@@ -1,5 +1,7 @@
 #include "web/nmos_node/pairing.h"
 
+#include <algorithm>
+
 namespace fabric::nmos_node {
 
 Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before) {
@@ -20,6 +22,15 @@ Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& 
     }
   }
   return leaders;
+}
+
+bool is_shielded(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId leader) {
+  const auto plays_without = [&](FlowId one, FlowId other) {
+    return std::ranges::any_of(routes, [&](const std::vector<FlowId>& route) {
+      return std::ranges::count(route, one) != 0 && std::ranges::count(route, other) == 0;
+    });
+  };
+  return plays_without(spare, leader) && !plays_without(leader, spare);
 }
 
 }  // namespace fabric::nmos_node

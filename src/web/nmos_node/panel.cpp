@@ -49,6 +49,26 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
   if (on_sender_added && std::ranges::any_of(node_->flows, adopts)) on_sender_added();
 }
 
+void Panel::keep_delays_in(DelayFile file) {
+  delay_copy_.emplace(io_, std::move(file));
+  stand_ins_ = delay_copy_->read();
+  for (const auto& [key, value] : stand_ins_) changed_settings_.insert(key);
+}
+
+SettingPtr Panel::setting(const std::string& key) const {
+  const SettingPtr stored = find_setting(agent_.settings(), key);
+  return stored ? stored : find_setting(stand_ins_, key);
+}
+
+void Panel::copy_delays() {
+  std::vector<SettingPtr> delays;
+  for (const auto& [key, value] : agent_.settings()) {
+    const auto use = uses_.find(key);
+    if (use != uses_.end() && use->second.first == Use::delay) delays.push_back(value);
+  }
+  if (delay_copy_) delay_copy_->keep(delays);
+}
+
 void Panel::on_takes(DestinationId destination) {
   if (publish_) changed_destinations_.insert(destination);
   if (!spares_.empty()) next_binding_ = {};
@@ -62,7 +82,12 @@ void Panel::on_loans() {
 void Panel::poll(LocalTime now) {
   if (!publish_ && uses_.empty() && changed_settings_.empty()) return;
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{};
+  if (!stand_ins_.empty() && agent_.is_informed()) {
+    for (const auto& [key, value] : std::exchange(stand_ins_, {})) changed_settings_.insert(key);
+    copy_due_ = true;
+  }
   for (const std::string& key : changed_settings_) apply(key, time);
+  if (agent_.is_informed() && std::exchange(copy_due_, false)) copy_delays();
   if (time >= next_binding_) bind_spares(time);
   for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
     changed_settings_.insert(coming_.begin()->second);
@@ -122,6 +147,7 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
 }
 
 void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
+  copy_due_ = true;
   edge::Schedule<std::int64_t> schedule;
   for (const pb::Setting::Value& value : setting.values())
     schedule[decode_time(value.time())] = delay_of(value);
@@ -146,7 +172,7 @@ void Panel::bind_spares(PlantTime now) {
   if (!spares_.empty()) keep_spares_in_step();
 }
 
-// What plays comes before what is to come. Other nodes say only which spares they use, so those go by source.
+// What plays comes before what is to come.
 void Panel::keep_spares_in_step() {
   const auto is_open = [&](FlowId flow) { return spares_.contains(flow) && plant_->is_open_spare(flow); };
   std::vector<std::vector<FlowId>> routes;
@@ -154,7 +180,7 @@ void Panel::keep_spares_in_step() {
   const auto note = [&](const auto& flows, auto& list) {
     std::vector<FlowId> open;
     std::ranges::copy_if(flows, std::back_inserter(open), is_open);
-    if (open.size() > 1) list.push_back(std::move(open));
+    if (!open.empty()) list.push_back(std::move(open));
   };
   for (const DestinationId destination : node_->destinations) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
@@ -170,15 +196,13 @@ void Panel::keep_spares_in_step() {
       note(route, coming);
     }
   }
-  std::map<SourceId, std::set<FlowId>> lent;
-  for (const FlowId flow : agent_.lent()) {
-    if (is_open(flow)) lent[plant_->flow_sources[flow]].insert(flow);
-  }
-  for (const auto& [source, flows] : lent) note(flows, routes);
+  for (const std::vector<FlowId>& flows : agent_.lent_together()) note(flows, routes);
   std::ranges::move(coming, std::back_inserter(routes));
   leaders_ = pair_spares(routes, leaders_);
   for (const auto& [flow, binding] : spares_) {
-    if (is_open(flow)) edges_.inputs().pair(flow, leaders_.contains(flow) ? leaders_.at(flow) : flow);
+    if (!is_open(flow)) continue;
+    const FlowId leader = leaders_.contains(flow) ? leaders_.at(flow) : flow;
+    edges_.inputs().pair(flow, leader, leader != flow && is_shielded(routes, flow, leader));
   }
 }
 

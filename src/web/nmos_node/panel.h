@@ -8,6 +8,7 @@
 #include "node/core/capture.h"
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
+#include "web/nmos_node/delay_copy.h"
 #include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
@@ -57,6 +58,8 @@ class Panel final : private AgentWatcher {
 
   void take_edition(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
 
+  void keep_delays_in(DelayFile file);  // before the first poll
+
   void poll(LocalTime now);
   void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }
 
@@ -79,7 +82,8 @@ class Panel final : private AgentWatcher {
   void bind_spares(PlantTime now);
   void keep_spares_in_step();
   bool is_routed(FlowId flow) const;
-  SettingPtr setting(const std::string& key) const { return find_setting(agent_.settings(), key); }
+  SettingPtr setting(const std::string& key) const;
+  void copy_delays();
   void publish(PlantTime now);
 
   const Plant* plant_;
@@ -92,6 +96,9 @@ class Panel final : private AgentWatcher {
 
   std::multimap<std::string, std::pair<Use, FlowId>> uses_;  // by key
   std::map<FlowId, edge::AudioDelay> delays_;
+  std::optional<DelayCopy> delay_copy_;
+  SettingsByKey stand_ins_;  // from that, until the node is informed
+  bool copy_due_ = false;
   std::map<FlowId, edge::Binding> spares_;
   PlantTime next_binding_ = PlantTime::max();
   std::uint64_t binds_failed_ = 0;

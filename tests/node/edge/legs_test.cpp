@@ -125,8 +125,13 @@ TEST(Legs, TheSecondNeverPlaysAnotherSenderWhicheverCameFirst) {
     Studio studio;
     bind_two_legs(studio);
     studio.both({.from = begins, .until = 3s});
-    send_second(studio,
-                {.from = 250ms, .until = 7s, .offset = 0x4000'0000, .delay = 5ms, .phase = 7ms, .ssrc = 9});
+    send_second(studio, {.from = 250ms,
+                         .until = 7s,
+                         .offset = 0x4000'0000,
+                         .delay = 5ms,
+                         .phase = 7ms,
+                         .ssrc = 9,
+                         .other_sound = 7});
     studio.play(1500ms);
     const std::vector<Played> frames = studio.play(2900ms);
     EXPECT_EQ(marked(frames), 0);
@@ -152,6 +157,111 @@ TEST(Legs, AStrayOnAnIdleFirstLegCostsNothing) {
     studio.play(1s);
     EXPECT_EQ(marked(studio.play(5s)), 0);
   }
+}
+
+// Only the true sender's pictures are on the frame grid, and only its sound is in step with them.
+void expect_only_the_true_sender(const std::vector<Played>& frames) {
+  expect_nothing_wrong(frames);
+  for (const Played& frame : frames) {
+    const auto grid = static_cast<std::uint32_t>(sample_at(kBegin - 13ms).value);
+    EXPECT_EQ(wrapped_lead(frame.picture.value_or(grid), grid) % 1920, 0);
+  }
+}
+
+TEST(Legs, AStrayThatFitsTheTimelineNeverDisplacesTheSecond) {
+  for (int variant = 0; variant < 16; ++variant) {
+    SCOPED_TRACE(variant);
+    const bool had_sender = variant % 2 == 1;
+    const bool same_ssrc = variant / 2 % 2 == 1;
+    Studio studio(variant / 4 % 2 == 0 ? "" : kLocked);
+    bind_two_legs(studio);
+    if (had_sender) studio.both({.until = 1s});
+    send_second(studio, {.until = 8s, .delay = 5ms});
+    const Nanos lasts = variant / 8 == 0 ? 100ms : had_sender ? 1500ms : 400ms;
+    for (const Nanos from : {2s, 4s}) {
+      studio.both({.from = from,
+                   .until = from + lasts,
+                   .clock = -1ms,
+                   .phase = 1ms,
+                   .ssrc = same_ssrc ? 1U : 9U,
+                   .peer = 2,
+                   .other_sound = 7});
+    }
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(7s);
+    expect_only_the_true_sender(frames);
+    EXPECT_LE(marked(frames), same_ssrc ? 12 : 0);
+    EXPECT_EQ(studio.trouble(1).fault, InputFault::weak_leg);
+  }
+}
+
+TEST(Legs, AFirstThatComesLateProtectsAndIsThenBelieved) {
+  Studio studio;
+  bind_two_legs(studio);
+  send_second(studio, {.until = 3s, .ssrc = 9});
+  send_second(studio, {.from = 3s, .ssrc = 9, .other_sound = 7});
+  studio.both({.from = 1s});
+  studio.play(3500ms);
+  const std::vector<Played> frames = studio.play(5s);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+// The second leg plays alone, and a stray from host 2 reaches the first for a second.
+void expect_a_long_stray_costs_nothing(std::optional<std::uint32_t> stated_host, std::uint32_t offset) {
+  Studio studio;
+  bind_two_legs(studio, 0, kSecond, stated_host);
+  send_second(studio, {});
+  studio.both({.from = 2s,
+               .until = 3s,
+               .clock = -1ms,
+               .offset = offset,
+               .phase = 1ms,
+               .ssrc = 9,
+               .peer = 2 << 16,
+               .other_sound = 7});
+  studio.play(1s);
+  const std::vector<Played> frames = studio.play(5s);
+  expect_only_the_true_sender(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(Legs, ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne) {
+  for (const std::uint32_t offset : {0, 0x4000'0000}) expect_a_long_stray_costs_nothing(1, offset);
+}
+
+// These packets are also those of a true first leg beside a second that is wrongly patched.
+TEST(Legs, KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated) {
+  expect_a_long_stray_costs_nothing(std::nullopt, 0x4000'0000);
+}
+
+TEST(Legs, TheSecondTakesOverIfOnlyItsTimestampsDiffer) {
+  for (const Nanos skew : {-40ms, 0ms, 60ms}) {
+    SCOPED_TRACE(skew / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 3s, .delay = 40ms});
+    send_second(studio, {.until = 8s, .clock = 5s, .delay = 40ms + skew, .ssrc = 9});
+    studio.play(2900ms);
+    EXPECT_EQ(studio.trouble(0).fault, InputFault::unlike_legs);
+    studio.play(4s);
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, ASecondWithOtherTimestampsIsNotKnownByContentThatNeverChanges) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 3s});
+  send_second(studio, {.clock = 5s, .ssrc = 9});
+  for (auto& [time, sent] : studio.arrivals) {
+    const bool is_sound = sent.first % kSecond == Studio::kAudio;
+    std::fill(sent.second.begin() + (is_sound ? 12 : std::ssize(sent.second) - 64), sent.second.end(), 0);
+  }
+  for (const auto& [time, sent] : studio.arrivals) studio.edges.on_packet(time, sent.first, sent.second, 0);
+  for (const FlowId flow : {0, 1}) EXPECT_FALSE(studio.edges.inputs().find(flow)->active(kBegin + 6s));
 }
 
 TEST(Legs, TheSlowerPlaysInTheEndAtAnySkew) {

@@ -58,6 +58,38 @@ TEST(OddPacket, OfSoundLeavesLipSyncAlone) {
   }
 }
 
+TEST(OddPacket, OfSoundThatIsTooLongOrShortShiftsNothing) {
+  for (const int samples : {-2, -1, 1, 2}) {
+    for (int skipped = 0; skipped < 6; ++skipped) {
+      SCOPED_TRACE(testing::Message() << samples << " samples, packet " << skipped);
+      Studio studio;
+      studio.both({.until = 4s});
+      Packet& packet = packet_after(studio, Studio::kAudio, 2023ms, skipped)->second.second;
+      packet.resize(std::ssize(packet) + 4 * samples, 0xEE);
+      studio.play(1s);
+      const std::vector<Played> played = studio.play(4s);
+      expect_nothing_wrong(played, {25, 1}, 0);
+      EXPECT_LE(marked(played), 2);
+    }
+  }
+}
+
+TEST(Step, OfAboutHalfAPictureIsTakenOff) {
+  for (Nanos step = -23ms; step <= 23ms; step += step == -17ms ? 34ms : 500us) {
+    for (const char* picture : {"", ", interlaced = true"}) {
+      SCOPED_TRACE(testing::Message() << step / 1us << " us" << picture);
+      Studio studio("", "25", picture);
+      studio.video({.until = 2s});
+      studio.video({.from = 2s, .clock = step});
+      studio.audio({});
+      studio.play(4s);
+      const std::vector<Played> played = studio.play(5500ms);
+      expect_nothing_wrong(played);
+      EXPECT_EQ(marked(played), 0);
+    }
+  }
+}
+
 TEST(Marker, InsideAPictureCostsNothing) {
   for (const char* picture : {"", ", interlaced = true"}) {
     for (int part = 0; part <= 4; ++part) {
@@ -125,7 +157,7 @@ class DataSender : public EdgeBench {
     payload.back() = frame;
     play_until(frame);
     edges.on_packet(
-        kBegin + frame * 40ms, kData,
+        kBegin + frame * 40ms, socket,
         rtp_packet({last, 98, ++sequence, static_cast<std::uint32_t>(frame * 3600 + wrong_ticks)}, payload));
   }
 
@@ -141,6 +173,7 @@ class DataSender : public EdgeBench {
     }
   }
 
+  EdgeSocket socket = kData;
   std::size_t parts = 3;
   std::uint16_t sequence = 0;
   int played = 0;
@@ -171,6 +204,28 @@ TEST(Data, ThatLacksItsFirstPacketAfterAFrameWithNoneIsNotPlayed) {
     packet == 30 ? void(++sender.sequence) : sender.send(packet / 3 * 2, packet % 3 == 2);
   sender.play_until(43);
   EXPECT_EQ(sender.played, 19);
+}
+
+TEST(Data, OnTwoLegsWithOneSsrcPlaysWhateverTheirNumbers) {
+  for (const std::size_t parts : {1, 3}) {
+    for (const int apart : {0, 1, 3, 5000}) {
+      SCOPED_TRACE(testing::Message() << parts << " parts, " << apart << " apart");
+      DataSender sender;
+      sender.parts = parts;
+      sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+      for (std::size_t packet = 0; packet < parts * 40; ++packet) {
+        for (const int leg : {0, 1}) {
+          // Only legs that are numbered alike can mend one frame together.
+          if (packet == (apart == 0 && parts > 1 ? 20 * parts + leg : (20 + 5 * leg) * parts)) continue;
+          sender.socket = DataSender::kData + leg * kSecond;
+          sender.sequence = packet + leg * apart;
+          sender.send(packet / parts, packet % parts == parts - 1);
+        }
+      }
+      sender.play_until(43);
+      EXPECT_EQ(sender.played, 40);
+    }
+  }
 }
 
 TEST(OddPacket, OfDataPlaysInNoOtherFrame) {

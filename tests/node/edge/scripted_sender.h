@@ -40,7 +40,8 @@ struct Stretch {
   EdgeSocket socket = 0;         // if not the essence's own
   int payload_type = 0;          // likewise
   EdgePeer peer = 0;
-  bool paced = true;  // or else a picture's packets all leave at once
+  bool paced = true;             // or else a picture's packets all leave at once
+  std::int64_t other_sound = 0;  // added to what its samples hold
 };
 
 struct Played {
@@ -83,7 +84,7 @@ class Studio : public EdgeBench {
       send(stretch, Essence::audio, time + 1ms,
            {.sequence = static_cast<std::uint16_t>(time.time_since_epoch() / 1ms),
             .timestamp = stamp(stretch, Essence::audio, time)},
-           words(words_in_a_packet, sample_at(time).value, 1));
+           words(words_in_a_packet, sample_at(time).value + stretch.other_sound, 1));
     }
   }
 
@@ -177,12 +178,14 @@ class Studio : public EdgeBench {
 
 inline constexpr EdgeSocket kSecond = 100;  // added to a stream's port
 
-inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond) {
+inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond,
+                          std::optional<std::uint32_t> first_host = {}) {
   for (const FlowId flow : {0, 1}) {
     const auto port = static_cast<std::uint16_t>(10 + 10 * flow);
-    studio.edges.inputs().bind(flow, {{{"127.0.0.1", port}, static_cast<std::uint8_t>(96 + flow)},
-                                      {{"127.0.0.1", static_cast<std::uint16_t>(port + second)},
-                                       static_cast<std::uint8_t>(other_type != 0 ? other_type : 96 + flow)}});
+    studio.edges.inputs().bind(flow,
+                               {{{"127.0.0.1", port}, static_cast<std::uint8_t>(96 + flow), 0, first_host},
+                                {{"127.0.0.1", static_cast<std::uint16_t>(port + second)},
+                                 static_cast<std::uint8_t>(other_type != 0 ? other_type : 96 + flow)}});
   }
 }
 

@@ -109,6 +109,28 @@ TEST(OddPacket, ThatIsAWholePictureLeavesLipSyncAlone) {
   }
 }
 
+TEST(Step, OfBothStreamsBringsBackNoEarlierStepOfOne) {
+  for (const Nanos own : {-45ms, -20ms, -5ms, 10ms, 45ms}) {
+    for (int variant = 0; variant < 12; ++variant) {
+      SCOPED_TRACE(testing::Message() << own / 1ms << " ms, variant " << variant);
+      const Nanos common = std::array<Nanos, 3>{60s, -500ms, 130ms}[variant % 3];
+      const bool of_sound = variant / 3 % 2 == 0;
+      const Nanos still = variant / 6 == 0 ? own : 0ns;  // or else the second step puts the first right
+      Studio studio;
+      for (const auto& [from, until, both, one] : {std::tuple<Nanos, Nanos, Nanos, Nanos>(0s, 2s, 0s, 0s),
+                                                   {2s, 5s, 0s, own},
+                                                   {5s, 9s, common, still}}) {
+        studio.video({.from = from, .until = until, .clock = 777s + both + (of_sound ? 0ns : one)});
+        studio.audio({.from = from, .until = until, .clock = 777s + both + (of_sound ? one : 0ns)});
+      }
+      studio.play(7s);
+      const std::vector<Played> frames = studio.play(8500ms);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
 TEST(Step, ReachesALegThatIsSlowerOrDown) {
   const Way down{.gap_from = 1500ms, .gap_until = 3s};
   const Way ends{.gap_from = 1900ms, .gap_until = 7s};

@@ -118,6 +118,62 @@ TEST(WrongRate, OfPicturesIsMarkedAndNamedUntilItIsPutRight) {
   }
 }
 
+TEST(WrongRate, OfOneInAThousandIsMarkedAtAnyRate) {
+  const std::tuple<const char*, Rate, Rate> rates[] = {{"60", {60, 1}, {60'000, 1001}},
+                                                       {"59.94", {60'000, 1001}, {60, 1}},
+                                                       {"29.97", {30'000, 1001}, {30, 1}}};
+  for (const auto& [name, right, wrong] : rates) {
+    SCOPED_TRACE(name);
+    Studio studio("", name);
+    studio.sent_format.rate = wrong;
+    studio.video({.until = 3s});
+    studio.sent_format.rate = right;
+    studio.video({.from = 3s, .ssrc = 2});
+    studio.play(700ms);
+    for (const Played& frame : studio.play(3s)) EXPECT_FALSE(frame.picture);
+    EXPECT_EQ(studio.trouble(0).fault, InputFault::wrong_rate);
+    studio.play(4s);
+    for (const Played& frame : studio.play(6s)) EXPECT_TRUE(frame.picture);
+  }
+}
+
+TEST(SharedSound, StaysWhereItIsIfItsPictureIsTooFarFromIt) {
+  for (const Nanos late : {-700ms, -400ms, -200ms, 100ms, 280ms, 400ms, 700ms}) {
+    SCOPED_TRACE(late / 1ms);
+    Studio studio;
+    studio.edges.inputs().pair(0, 0, false);
+    studio.edges.inputs().pair(1, 0, true);
+    studio.audio({.until = 9s, .delay = std::max(-late, 0ns)});
+    studio.video({.from = 2s, .until = 9s, .delay = std::max(late, 0ns)});
+    studio.play(1500ms);
+    const std::vector<Played> frames = studio.play(8s);
+    expect_nothing_wrong(frames);
+    EXPECT_TRUE(frames.back().sound);
+    if (abs(late) < 300ms) {
+      EXPECT_TRUE(frames.back().picture);
+      continue;
+    }
+    for (const Played& frame : frames) EXPECT_TRUE(frame.sound && !frame.picture);
+    EXPECT_EQ(studio.trouble(0).fault, late > 0ns ? InputFault::late : InputFault::early);
+  }
+}
+
+TEST(Spare, OfSoundIsKeptInStepWithAPictureOfAnotherRate) {
+  for (const Nanos buffer : {100ms, 120ms, 140ms}) {
+    SCOPED_TRACE(buffer / 1ms);
+    Studio studio;
+    Flow& sound = studio.plant.flows.edit()[1];
+    sound.format.rate = {50, 1};
+    sound.input_buffer = buffer;
+    studio.edges.inputs().find(1)->reset(sound, {{{"127.0.0.1", Studio::kAudio}, 97}});
+    studio.edges.inputs().pair(0, 0, false);
+    studio.edges.inputs().pair(1, 0, false);
+    studio.video({});
+    studio.audio({.delay = 90ms});
+    expect_recovers(studio, 3s);
+  }
+}
+
 TEST(LentPicture, NeverChangesWhileItIsHeld) {
   Studio studio(kLocked);
   studio.both({});

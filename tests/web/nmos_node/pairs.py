@@ -1,5 +1,6 @@
 """Foreign streams are kept in step with what they are played with, whichever spares they have."""
 import itertools
+import socket
 import struct
 import time
 import unittest
@@ -12,6 +13,7 @@ from nmos_plant import (
     PlantTest,
     audio_sdp,
     free_port,
+    listener,
     packets,
     port_of,
     request,
@@ -49,8 +51,13 @@ def counting(leg: tuple[str, int]) -> Any:
 
 
 class Pairs(PlantTest):
+    away: dict[str, socket.socket]
+
     @classmethod
     def edited(cls, plant: str) -> str:
+        cls.away = {level: cls.enterClassContext(listener()) for level in ("video", "audio")}
+        ports = ", ".join(f"{level}.output = {port_of(udp)}" for level, udp in cls.away.items())
+        plant = plant.replace("\ndestination = [", f'\ndestination = [{{ name = "away", node = "in", {ports} }},')
         plant = plant.replace('"spare{1..2}", spare = true, video = false', '"spare{1..2}", spare = true')
         plant = "\n".join(line for line in plant.splitlines() if '"locked"' not in line)
         output = f"video.output = {port_of(cls.outputs['video'])},"
@@ -63,10 +70,11 @@ class Pairs(PlantTest):
     def connect(self, label: str, sdp: str) -> None:
         self.patch(self.receiver(label), with_file(sdp, activation=NOW))
 
-    def is_in_step(self) -> bool:
+    def is_in_step(self, outputs: dict[str, socket.socket] | None = None) -> bool:
         """Whether picture and sound leave equally long after the instants that they state."""
-        picture = next(each for each in packets(self.outputs["video"]) if each[16] >> 7 == 0)
-        sound = next(packets(self.outputs["audio"]))
+        outputs = outputs or self.outputs
+        picture = next(each for each in packets(outputs["video"]) if each[16] >> 7 == 0)
+        sound = next(packets(outputs["audio"]))
         frames = (timestamp(picture) - 3600 * self.number_in(picture)) % 2**32 / 3600
         return (timestamp(sound) - int.from_bytes(sound[12:18], "big")) % 2**32 == 1920 * frames
 
@@ -99,15 +107,36 @@ class Pairs(PlantTest):
             self.plant.wait_for("mon2", video=self.plant.wanted()["show"]["audio"])
             self.hear(0x44)
 
-    @unittest.expectedFailure
-    def test_known_issue_a_late_picture_mutes_sound_that_was_shared_before_it_came(self) -> None:
+    def assert_shared_sound_outlasts_a_late_picture(self, *with_it_too: str) -> None:
         port, leg = free_port(), ("127.0.0.1", free_port())
         with pictures(port, 15), tone(0x55, leg):
+            for label in with_it_too:
+                self.connect(label, VIDEO_SDP.format(port))
             self.connect("show audio", audio_sdp(leg))
             self.connect("mon1 audio", audio_sdp(leg))
             self.connect("mon1 video", VIDEO_SDP.format(port))
             heard = itertools.islice(packets(self.outputs["audio"]), 3000, 3500)
             self.assertIn(0x55, {each[-1] for each in heard})
+
+    def test_a_late_picture_leaves_sound_that_was_shared_before_it_came(self) -> None:
+        self.assert_shared_sound_outlasts_a_late_picture()
+
+    @unittest.expectedFailure
+    def test_known_issue_a_late_picture_that_is_shared_too_mutes_shared_sound(self) -> None:
+        self.assert_shared_sound_outlasts_a_late_picture("mon2 video")
+
+    def test_they_play_in_step_at_a_destination_on_another_node(self) -> None:
+        port, leg = free_port(), ("127.0.0.1", free_port())
+        with pictures(port, 2), counting(leg):
+            self.connect("mon1 audio", audio_sdp(leg))
+            self.connect("mon2 video", VIDEO_SDP.format(port))
+            wait_until(lambda: "spare" in str(self.plant.wanted()["mon2"]["video"]), "the replica shows it")
+            wanted = self.plant.wanted()
+            route = {"audio": wanted["mon1"]["audio"], "video": wanted["mon2"]["video"]}
+            self.assertNotEqual(route["audio"], route["video"])
+            self.addCleanup(self.plant.post, {"id": "back", "routes": [{"destination": "away", "source": None}]})
+            self.plant.post({"id": "away", "force": True, "routes": [{"destination": "away", **route}]})
+            wait_until(lambda: self.is_in_step(self.away), "they are in step")
 
 
 if __name__ == "__main__":

@@ -7,11 +7,22 @@ import unittest
 import uuid
 from typing import Any, Iterator
 
-from nmos_plant import NODE, NOW, TAI_LEAD_S, PlantTest, free_port, request
-from running_plant import PATIENCE_S
+from nmos_plant import NODE, NOW, TAI_LEAD_S, PlantTest, free_port, packets, request
+from pairs import counting
+from running_plant import PATIENCE_S, wait_until
+from streams import timestamp
 
 
 class Restarts(PlantTest):
+    feed = 0
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        cls.feed = free_port()
+        audio = f'{{ format = "sound", input = {cls.feed}, payload_type = 101 }}'
+        feed = f'{{ name = "feed", node = "in", video = false, audio = {audio}, locked_within = "1us" }},'
+        return plant.replace("\nsource = [", "\nsource = [" + feed)
+
     @contextlib.contextmanager
     def without_registry(self) -> Iterator[None]:
         replicas = [self.plant.processes[f"reg{number}"]["pid"] for number in (1, 2, 3)]
@@ -44,6 +55,23 @@ class Restarts(PlantTest):
         after = self.first_answer("PATCH", sender + "/staged", patch)[1]
         self.assertEqual([{key: leg[key] for key in legs[0]} for leg in after["transport_params"]], legs)
         self.assertTrue(after["master_enable"])
+
+    def test_an_audio_delay_holds_without_the_registry(self) -> None:
+        def delay_of(packet: bytes) -> int | None:
+            first = int.from_bytes(packet[12:18], "big")
+            return (timestamp(packet) - first) % 2**32 if first else None
+
+        route = {"destination": "speaker", "source": "feed"}
+        with counting(("127.0.0.1", self.feed)):
+            self.plant.post({"id": "feed", "force": True, "routes": [route]})
+            self.plant.call("PUT", "/api/v1/sources/feed/audio-delay", {"delay": "12.5ms"})
+            next(each for each in packets(self.outputs["audio"]) if delay_of(each) == 600)
+            wait_until((self.plant.dir / "delays/in").exists, "the node has its copy")
+            with self.without_registry():
+                delays = map(delay_of, packets(self.outputs["audio"]))
+                self.start_again("in")
+                next(each for each in delays if each is None)
+                self.assertEqual(next(each for each in delays if each is not None), 600)
 
     def test_a_relative_time_is_kept(self) -> None:
         receiver = self.receiver("mon2 video")

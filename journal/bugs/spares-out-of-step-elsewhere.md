@@ -1,0 +1,13 @@
+# Spares were not kept in step for another node, or across frame rates
+
+Found by a model that tested the clients and connectors and had written none of them.
+
+**How it showed.** A destination on another node played picture and sound from two spare sources 95 ms apart, unmarked. So did one on their own node, when the
+sound's source had another frame rate than the picture's.
+
+**Cause.** A node knew only which of its spares were lent, and paired those by source. And pairing needed equal rates and input buffers, though sound has no frames,
+and a buffer is rounded to its source's.
+
+**Fix.** A grant lists the spares that each other destination plays together. Sound follows a picture of any rate, and waits as long as that does.
+
+**Tests.** `Pairs.test_they_play_in_step_at_a_destination_on_another_node` in `tests/web/nmos_node/pairs.py`, and `edge.Spare.OfSoundIsKeptInStepWithAPictureOfAnotherRate`.
