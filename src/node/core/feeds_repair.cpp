@@ -144,11 +144,12 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const bool queued = is_overloaded() || (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
-  // The plane that it kept is losing packets. But lateness alone, on a host that is full, is no reason to add
-  // to its load.
+  // The plane that it kept is losing packets, or has stopped with half of the slack left for the other. But
+  // lateness alone, on a host that is full, is no reason to add to its load.
   if (held.shed && !is_overloaded() && !congestion_.is_late(now, held.flow) &&
-      (held.whole_to < passed || (congestion_.has(held.flow) && paths_.crowded().empty() &&
-                                  now - cadence.send_time(held.whole_to) > held.link_offset))) {
+      (held.whole_to < passed ||
+       (congestion_.has(held.flow) && paths_.crowded().empty() &&
+        now - cadence.send_time(held.whole_to) > (held.link_offset + held.transit) / 2))) {
     restore(held);
     measure_paths(index);
   }
