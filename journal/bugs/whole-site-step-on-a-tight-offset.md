@@ -1,6 +1,6 @@
 # A whole site stepped, and one frame played misaligned
 
-Known from the project's own records. It is fixed while the site's links to the plant work, and the rest is **open**.
+Known from the project's own records. It is fixed, except in a site that plays on alone, where no fix is possible.
 
 **How it showed.** A room held both sources and the destination, and stepped as one. Of 144 steps, 41 played a misaligned frame at a link offset of 10 ms, and 1 at 30 ms. A step forward of 30 ms did so
 about half the time at 15 ms.
@@ -18,9 +18,25 @@ At link offsets from 5.5 to 33 ms, 1 of about 1,800 steps now played misaligned,
 **Cost.** Such a link has about 800 more datagrams a second each way; Larkspur has none. Those routes cannot write as far ahead of a stall: with stalls of up to 24 ms for 5% of the time, 0.2% to 0.6% more of their frames
 were late in simulation. Under 8 ms of link offset they appear up to 2.5 ms after they are due.
 
-**What is left.** Silence is still taken for consent. If the links to the middle lose or hold their messages just then, the site sees exactly what it sees when it is cut off and has not stepped, and a site that is cut off
-must play on. A plain RTP output cannot wait past its due time, so it needs a link offset of 8 ms.
+## When the links to the plant are silent
 
-**Not done.** To mark every frame that is due before testimony could come would mute such routes for good, at link offsets that play today.
+**How it showed.** With the uplinks cut, stalled or queued at about the time of the step, 395 of 1,200 drawn steps played a misaligned frame.
 
-**Tests.** `drills.room-steps-whole` had 6 misaligned frames, and has none. `drills.KnownIssue.room-steps-unheard` is expected to fail.
+**Causes.** Silence was taken for consent. And a router whose own uplink was dead held no word back after a gap, so a step forward got through by that plane even while the other uplink worked.
+
+**Fix.** A `Lookout` testifies that such a link is silent, as soon as a step would have been testified. The destination marks the frames of two clocks that silent links cut off from the middle, until a message
+comes on time or the root would be given up. A router with dead uplinks holds word for 50 ms after a gap. None of 3,200 drawn steps is now misaligned, at link offsets from 7 to 100 ms and uplinks of 0 to 80 ms.
+
+**Cost.** A site that loses both planes mutes its own two-clock routes for 0.44 s. A dead uplink is testified four times a second. Signaling messages are 6 bytes longer.
+
+**Not built.** To hold word at the site's routers until an uplink has agreed would delay every route that leaves the site. A chain of positive word from the middle lags by an exchange at each hop, and would mute
+tight routes two routers out for good.
+
+## What is left
+
+A site that is cut off must play on, and so must one that has lost its only uplink. Add the same amount to every oscillator in it at one instant: each difference between two stamps is as it was, and so is every
+message. No rule can mark that frame without marking those of a site that has not stepped. The sound moves against the picture just as it does when one clock steps.
+
+A plain RTP output cannot wait past its due time, so it needs a link offset of 8 ms.
+
+**Tests.** `drills.room-steps-whole`, `room-steps-unheard`, `room-leaps-on-one-plane` and `room-loses-its-uplinks`. `drills.KnownIssue.room-steps-alone` is expected to fail.

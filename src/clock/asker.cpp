@@ -77,7 +77,8 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     } else if ((tight_ >> port & 1) != 0) {
       // Twice after a frame's end, and again after its middle, in case noise spoils one.
       const Nanos period = since_end < 2 * kToRead ? kToRead * 3 / 4 : kTightPeriod;
-      if (!neighbour.followed_up() || since >= period || is_before_end(now, since_end, neighbour))
+      const bool brisk = (brisk_ >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
+      if (!neighbour.followed_up() || since >= period || brisk || is_before_end(now, since_end, neighbour))
         neighbour.send_sync(now, Neighbour::Haste::follow_up);
     } else if (watched && duty_ == Duty::router && is_before_end(now, since_end, neighbour)) {
       // Word of the frame goes no further until this has agreed.

@@ -49,6 +49,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       follower_(plant, self, assumed_, io),
       asker_(plant, self, follower_.ranking(), assumed_),
       witness_(self, assumed_, io),
+      lookout_(self, io),
       rifts_(plant, self, follower_.ranking()),
       pass_(static_cast<unsigned>(io.random())),
       custody_(static_cast<std::uint8_t>(pass_)),
@@ -65,6 +66,7 @@ void Clock::look_around(const Plant& plant) {
   beside_ = outputs_ ? sources_beside(plant, follower_.ranking(), self_)
                      : std::vector<bool>(plant.processes.size());
   showing_around_ = showing_around(plant, assumed_, self_);
+  lookout_.take_edition(plant, follower_.ranking());
 }
 
 // No later edition may have worse oscillators, which the links' measurements so far would not allow for.
@@ -162,7 +164,12 @@ void Clock::note_slip(LocalTime now, PortId port, Nanos size, bool plain) {
 
 // Nodes that only listen pass nothing on: each is a neighbour of a router in every plane that it uses.
 void Clock::testify(LocalTime now) {
-  if (asker_.duty() == Duty::listener || (rifts_.empty() && !witness_.busy())) return;
+  if (asker_.duty() == Duty::listener) return;
+  if (locked() && !gates_nothing()) {
+    for (const Testimony& silence : lookout_.review(now, dial_, neighbours_, gap_))
+      rifts_.hear(now, plant_time(now), silence, std::nullopt);
+  }
+  if (rifts_.empty() && !witness_.busy()) return;
   const PlantTime time = plant_time(now);
   const Witness::Charge charge{
       .watched = asker_.watched(), .asked = rifts_.any_open(now), .gross_only = on_hosts()};

@@ -12,6 +12,7 @@
 #include "clock/follower.h"
 #include "clock/leaps.h"
 #include "clock/legacy.h"
+#include "clock/lookout.h"
 #include "clock/peak_hold.h"
 #include "clock/rifts.h"
 #include "clock/stamp.h"
@@ -98,6 +99,11 @@ class Clock {
   // Whether some link's testimony shows that two source nodes' clocks may have been out of step in that time.
   bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
     return rifts_.astray(a, start, end) || rifts_.astray(b, start, end);
+  }
+
+  // Whether both are in this node's site, and no link could have shown that it stepped whole in that frame.
+  bool unguarded(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
+    return beside_[a] && beside_[b] && rifts_.fell_silent_around(a, start - assumed_.root_timeout(), end);
   }
 
   // Whether word has come, since that frame began, that a link on the way from either had slipped by its end.
@@ -187,6 +193,7 @@ class Clock {
   clock::Follower follower_;
   clock::Asker asker_;
   clock::Witness witness_;
+  clock::Lookout lookout_;
   clock::Rifts rifts_;
   std::vector<bool> beside_;  // by process: see outskirts.h
   Nanos showing_around_{0};

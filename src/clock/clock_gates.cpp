@@ -61,6 +61,9 @@ unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
 std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
   if (abs(now - gap_.second) > kDeadLink) return std::nullopt;
   std::optional<LocalTime> on_time;
+  // If its own links to the middle are dead, the other plane's testimony needs the time.
+  if (lookout_.has_posts() && follower_.ranking().is_central(follower_.timescale().era.root))
+    on_time = gap_.first;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const Neighbour& neighbour = neighbours_[port];
     if ((asker_.watched() >> port & 1) == 0 || neighbour.heard() < gap_.first - kDeadLink ||

@@ -10,9 +10,32 @@ namespace {
 constexpr int kMessagesToShow = 4;
 constexpr Nanos kUsualShowing = kMessagesToShow * kShortestBlip;
 
-bool cannot_wait(const Plant& plant, ProcessId node) {
+bool has_offset_under(const Plant& plant, ProcessId node, Nanos offset) {
   return std::ranges::any_of(plant.processes[node].destinations, [&](DestinationId id) {
-    return plant.destinations[id].link_offset < kUsualShowing && plant.destinations[id].levels.size() > 1;
+    return plant.destinations[id].link_offset < offset && plant.destinations[id].levels.size() > 1;
+  });
+}
+
+// Whether it leads out to two source nodes, and to a destination of several levels with a link offset under
+// that.
+bool leads_to_a_site(const Plant& plant, const Ranking& ranking, const Link& link, Nanos offset) {
+  const auto is_router = [&](ProcessId id) { return plant.processes[id].role == Role::router; };
+  if (!is_router(link.a) || !is_router(link.b) || ranking.reach(link.a) == ranking.reach(link.b))
+    return false;
+  const ProcessId inner = ranking.reach(link.a) < ranking.reach(link.b) ? link.a : link.b;
+  const ProcessId outer = inner == link.a ? link.b : link.a;
+  return std::ranges::any_of(kPlanes, [&](Plane plane) {
+    if (!link.planes.has(plane)) return false;
+    const std::vector<int> from_inner = media_hops(plant, inner, plane);
+    const std::vector<int> from_outer = media_hops(plant, outer, plane);
+    int sources = 0;
+    bool plays = false;
+    for (ProcessId id = 0; id < from_inner.size(); ++id) {
+      if (from_outer[id] >= from_inner[id]) continue;
+      sources += plant.processes[id].flows.empty() ? 0 : 1;
+      plays = plays || has_offset_under(plant, id, offset);
+    }
+    return sources > 1 && plays;
   });
 }
 
@@ -36,28 +59,22 @@ std::vector<bool> sources_beside(const Plant& plant, const Ranking& ranking, Pro
 }
 
 bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link) {
-  const auto is_router = [&](ProcessId id) { return plant.processes[id].role == Role::router; };
-  if (!is_router(link.a) || !is_router(link.b) || ranking.reach(link.a) == ranking.reach(link.b))
-    return false;
-  const ProcessId inner = ranking.reach(link.a) < ranking.reach(link.b) ? link.a : link.b;
-  const ProcessId outer = inner == link.a ? link.b : link.a;
-  return std::ranges::any_of(kPlanes, [&](Plane plane) {
-    if (!link.planes.has(plane)) return false;
-    const std::vector<int> from_inner = media_hops(plant, inner, plane);
-    const std::vector<int> from_outer = media_hops(plant, outer, plane);
-    int sources = 0;
-    bool tight = false;
-    for (ProcessId id = 0; id < from_inner.size(); ++id) {
-      if (from_outer[id] >= from_inner[id]) continue;
-      sources += plant.processes[id].flows.empty() ? 0 : 1;
-      tight = tight || cannot_wait(plant, id);
-    }
-    return sources > 1 && tight;
+  return leads_to_a_site(plant, ranking, link, kUsualShowing);
+}
+
+bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process, const Port& port) {
+  if (ranking.reach(port.peer) >= ranking.reach(process)) return false;
+  if (plant.processes[process].role == Role::router)
+    return leads_to_a_site(plant, ranking, plant.links[port.link], Nanos::max());
+  return std::ranges::any_of(plant.processes[port.peer].ports, [&](const Port& onward) {
+    return ranking.reach(onward.peer) < ranking.reach(port.peer) &&
+           leads_to_a_site(plant, ranking, plant.links[onward.link], Nanos::max());
   });
 }
 
 Nanos showing_around(const Plant& plant, const Assumptions& assumed, ProcessId node) {
-  return cannot_wait(plant, node) ? kMessagesToShow * assumed.tick : kUsualShowing;
+  if (!has_offset_under(plant, node, kUsualShowing)) return kUsualShowing;
+  return std::max(kMessagesToShow * assumed.tick, kShortestBlip);
 }
 
 }  // namespace fabric::clock

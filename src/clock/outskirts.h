@@ -15,7 +15,16 @@ std::vector<bool> sources_beside(const Plant& plant, const Ranking& ranking, Pro
 // Whether it leads out to two source nodes, and to a destination that cannot wait for the usual exchanges.
 bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link);
 
-// After a frame's end, until the links around `node` have shown a step within it.
+// Whether that port leads toward the middle from such a side, or from one of its sources, whatever the
+// destination's link offset.
+bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process, const Port& port);
+
+// For so long such a link may bring no message on time. That allows for one late message, and leaves time to
+// testify before showing_around() is over.
+inline constexpr Nanos kBriskSilence = 5300us;
+inline constexpr Nanos kUsualSilence = 26ms;
+
+// After a frame's end, until the links around `node` have shown a step within it, or been called silent.
 Nanos showing_around(const Plant& plant, const Assumptions& assumed, ProcessId node);
 
 }  // namespace fabric::clock

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 284, 0, -6}, {0x8, 44, 2, -6}, {0xB, 232, 5, -4}, {0xC, 280, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 284, 0, -6}, {0x8, 44, 2, -6}, {0xB, 232, 5, -4}, {0xC, 286, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -274,12 +274,14 @@ void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
   codec.template informative<2>(0xFFFF);
   tlv_header(codec, kind);
   codec.count(testimonies.count, testimonies.held.size());
+  codec.template informative<1>(0);  // a TLV's length is even
   for (auto& testimony : testimonies.held) {
     codec.template number<2>(testimony.witness);
     codec.template number<4>(testimony.episode);
     codec.template number<2>(testimony.serial);
     codec.template number<1>(testimony.open);
     codec.template number<1>(testimony.stepped);
+    codec.template number<1>(testimony.silent);
     codec.template number<1>(testimony.lasted);
     codec.time(testimony.from);
     codec.span(testimony.age);

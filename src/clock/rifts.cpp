@@ -135,6 +135,38 @@ bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) c
   return false;
 }
 
+bool Rifts::fell_silent_around(ProcessId clock, PlantTime since, PlantTime end) const {
+  const auto is_silent = [end](const Record& record) {
+    return record.testimony.silent && record.until == PlantTime::max() && record.testimony.from <= end;
+  };
+  const auto is_recent = [&](const Record& record) {
+    return is_silent(record) && record.testimony.from > since;
+  };
+  if (std::ranges::none_of(records_, is_recent)) return false;
+
+  std::vector<ProcessId> site{clock};
+  std::vector<std::pair<ProcessId, const Record*>> beyond;
+  for (std::size_t next = 0; next < site.size(); ++next) {
+    const ProcessId at = site[next];
+    if (ranking_.is_central(at)) return false;
+    for (PortId id = 0; id < plant_->processes[at].ports.size(); ++id) {
+      const Port& port = plant_->processes[at].ports[id];
+      if (!joins_sources(*plant_, ranking_, plant_->links[port.link])) continue;
+      const auto silence = std::ranges::find_if(records_, [&](const Record& record) {
+        return is_silent(record) && (record.names(at, id) || record.names(port.peer, port.peer_port));
+      });
+      if (silence != records_.end()) {
+        beyond.emplace_back(port.peer, &*silence);
+      } else if (std::ranges::count(site, port.peer) == 0) {
+        site.push_back(port.peer);
+      }
+    }
+  }
+  std::erase_if(beyond, [&](const auto& each) { return std::ranges::count(site, each.first) != 0; });
+  return std::ranges::any_of(beyond, [&](const auto& each) { return each.first != beyond.front().first; }) &&
+         std::ranges::any_of(beyond, [&](const auto& each) { return is_recent(*each.second); });
+}
+
 // Links that would have shown a step, and did not, join the clocks into parts. The step is taken to be in
 // those that have a slipped link and do not have most of the clocks.
 void Rifts::find_strays(PlantTime start, PlantTime end) const {
@@ -150,6 +182,7 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
   std::vector<std::pair<ProcessId, ProcessId>> steps;
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
+    if (testimony.silent) continue;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
     const std::uint64_t blind =
         (start <= record.until ? testimony.blind : 0) | (start <= record.cleared ? record.once_blind : 0);

@@ -45,6 +45,10 @@ class Rifts {
   // plant's clocks.
   bool has_stepped(ProcessId clock, PlantTime since, PlantTime time) const;
 
+  // Whether silent links cut that clock off from the plant's middle, and the last of them fell silent between
+  // those times. Not if the loss of one router or link would do that.
+  bool fell_silent_around(ProcessId clock, PlantTime since, PlantTime end) const;
+
   // Whether a slip from before `end` was first heard of after `since`.
   bool heard_lately(LocalTime since, PlantTime end) const;
 
@@ -63,6 +67,9 @@ class Rifts {
 
     bool is_news(LocalTime since, PlantTime end) const {
       return testimony.slipped != 0 && heard - testimony.age > since && testimony.from <= end;
+    }
+    bool names(ProcessId witness, PortId blind) const {
+      return testimony.witness == witness && (testimony.blind >> blind & 1) != 0;
     }
     bool shows_step() const { return testimony.stepped && until == PlantTime::max(); }
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }

@@ -1,6 +1,7 @@
 // What a clock tells the whole plant when one of its links has shown a step.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "clock/assumptions.h"
@@ -15,6 +16,7 @@ struct Testimony {
   std::uint16_t serial = 0;   // within that
   bool open = true;           // false: all is well again from now on
   bool stepped = false;       // a slip has lasted, with one way longer by what the other lost
+  bool silent = false;        // it only says that the `blind` link has had no message on time since `from`
   PlantTime from;             // nothing had slipped before this
   std::uint8_t lasted = 0;    // in kLastedUnit from then, if it is over and may have been noise
   Nanos age{0};               // of the newest slip that noise could not have caused
@@ -37,5 +39,23 @@ inline constexpr Nanos kLargestSlip = 250ms;  // after a longer leap a node hold
 
 // An open testimony is repeated at least this often.
 inline constexpr Nanos kTestimonyPeriod = 256ms;
+
+// Repeats begin quickly, since a frame that is written before the word comes cannot be taken back.
+class Repeats {
+ public:
+  void begin(LocalTime now) {
+    sent_ = now;
+    pause_ = 4ms;
+  }
+  void on_sent(LocalTime now) {
+    sent_ = now;
+    pause_ = std::min(2 * pause_, kTestimonyPeriod);
+  }
+  bool is_due(LocalTime now) const { return abs(now - sent_) >= pause_; }
+
+ private:
+  LocalTime sent_;
+  Nanos pause_{0};
+};
 
 }  // namespace fabric::clock

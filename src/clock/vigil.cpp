@@ -78,6 +78,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   doubt_this_clock(link, direction, before.here, on_time || alike);
   if (direction == inward) late_ = !on_time;
   if (direction == inward && on_time) through_ = at;
+  if (direction == inward && (on_time || alike)) on_time_at_ = latest.here;
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 

@@ -46,6 +46,9 @@ class Vigil {
   bool late() const { return late_; }
   LocalTime through() const { return through_; }
 
+  // When the latest message came in that was on time, or no later than those the other way.
+  LocalTime on_time_at() const { return on_time_at_; }
+
   // How late the last two inward messages were, if by the same plain amount that the outward ones are not. A
   // step forward of this clock looks like that for a round trip. So does a path that has grown.
   std::optional<Nanos> steadily_late(const LinkFilter& link) const;
@@ -88,6 +91,7 @@ class Vigil {
   std::array<Way, 2> ways_;
   LocalTime through_;  // by inward messages
   LocalTime steady_;   // by either direction
+  LocalTime on_time_at_;
   std::optional<Doubt> doubt_;
   bool compared_ = false;
   bool blunt_ = false;

@@ -3,9 +3,6 @@
 namespace fabric::clock {
 namespace {
 
-// Repeats begin quickly, since a frame that is written before the word comes cannot be taken back.
-constexpr Nanos kFirstRepeat = 4ms;
-
 // A source asks each parent at least this often, with a wake-up to spare.
 constexpr Nanos kShortestSilence = 20ms;
 
@@ -78,10 +75,9 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
 
   const bool changed = !testimony_ || !next.open || next.slipped != testimony_->slipped ||
                        next.blind != testimony_->blind || next.stepped != testimony_->stepped;
-  if (!changed && abs(now - sent_) < pause_) return std::nullopt;
+  if (!changed && !repeats_.is_due(now)) return std::nullopt;
   const bool fresh_slip = (next.slipped & ~(testimony_ ? testimony_->slipped : 0)) != 0;
-  pause_ = !testimony_ || fresh_slip ? kFirstRepeat : std::min(2 * pause_, kTestimonyPeriod);
-  sent_ = now;
+  !testimony_ || fresh_slip ? repeats_.begin(now) : repeats_.on_sent(now);
   next.episode = testimony_ ? testimony_->episode : static_cast<std::uint32_t>(io_.random());
   next.serial = testimony_ ? testimony_->serial + 1 : 0;
   if (!next.open && slips_.size() == 1 && !slips_.front().plain_since) {

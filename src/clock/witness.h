@@ -57,8 +57,7 @@ class Witness {
   ProcessId self_;
   std::vector<Slip> slips_;
   std::optional<Testimony> testimony_;  // as last sent
-  LocalTime sent_;
-  Nanos pause_{0};  // before it is repeated
+  Repeats repeats_;
 };
 
 }  // namespace fabric::clock

@@ -1,0 +1,49 @@
+#include "clock/lookout.h"
+
+#include "clock/outskirts.h"
+
+namespace fabric::clock {
+
+// The testimony of a post that is given up lapses.
+void Lookout::take_edition(const Plant& plant, const Ranking& ranking) {
+  const std::vector<Post> before = std::exchange(posts_, {});
+  const std::vector<Port>& ports = plant.processes[self_].ports;
+  for (PortId port = 0; port < ports.size(); ++port) {
+    const Link& link = plant.links[ports[port].link];
+    if (!joins_sources(plant, ranking, link) || !guards_a_site(plant, ranking, self_, ports[port])) continue;
+    const auto known = std::ranges::find(before, port, &Post::port);
+    posts_.push_back(known != before.end() ? *known : Post{port});
+    posts_.back().patience = is_brisk(plant, ranking, link) ? kBriskSilence : kUsualSilence;
+  }
+}
+
+std::vector<Testimony> Lookout::review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
+                                       std::pair<LocalTime, LocalTime> gap) {
+  std::vector<Testimony> due;
+  for (Post& post : posts_) {
+    const Vigil& vigil = neighbours[post.port].vigil();
+    const LocalTime heard = vigil.on_time_at();
+    // The far end may have stalled too, and word is held back after a gap anyway.
+    const bool stalled = !post.testimony && heard < gap.second && gap.first - heard <= post.patience;
+    const bool silent = !vigil.blunt() && abs(now - (stalled ? gap.second : heard)) > post.patience;
+    if (!post.testimony) {
+      if (!silent) continue;
+      post.testimony = {.witness = self_,
+                        .episode = static_cast<std::uint32_t>(io_.random()),
+                        .silent = true,
+                        .from = heard == LocalTime{} ? PlantTime{} : dial.plant_time(heard),
+                        .blind = std::uint64_t{1} << post.port};
+      post.repeats.begin(now);
+    } else if (silent) {
+      if (!post.repeats.is_due(now)) continue;
+      post.repeats.on_sent(now);
+    }
+    post.testimony->open = silent;
+    ++post.testimony->serial;
+    due.push_back(*post.testimony);
+    if (!silent) post.testimony.reset();
+  }
+  return due;
+}
+
+}  // namespace fabric::clock

@@ -1,0 +1,38 @@
+// Tells the plant when a link that guards a site has fallen silent, since it could not then show that the
+// whole site had stepped.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "clock/dial.h"
+#include "clock/neighbour.h"
+
+namespace fabric::clock {
+
+class Lookout {
+ public:
+  Lookout(ProcessId self, Io& io) : io_(io), self_(self) {}
+
+  void take_edition(const Plant& plant, const Ranking& ranking);
+
+  bool has_posts() const { return !posts_.empty(); }
+
+  // The testimonies that are due. `gap` is the latest long one between this process's wake-ups.
+  std::vector<Testimony> review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
+                                std::pair<LocalTime, LocalTime> gap);
+
+ private:
+  struct Post {
+    PortId port;
+    Nanos patience;
+    std::optional<Testimony> testimony;  // as last sent, while it is open
+    Repeats repeats;
+  };
+
+  Io& io_;
+  ProcessId self_;
+  std::vector<Post> posts_;
+};
+
+}  // namespace fabric::clock
