@@ -7,15 +7,16 @@ the ring's frame numbers backwards.
 
 **Cause.** Alone, the room founded its own time and wrote blank frames by it. No frame is written twice, so playout then waited for the plant to reach them.
 
-**Fix.** A replica's grant says when its time was founded. Until a node has that time, and if its own was founded while it was down, frames in which nothing plays carry
-on from the ring's last number, unless the gap is under 2 s. When it takes up another time, playout resumes from the ring.
+**Fix.** A grant gives the replica's time, and says whether that is within 1 s of the leader's. A node takes no routes until such a grant agrees with its own. Until then, if its time was founded while it was down,
+its blank frames carry on from the ring's last number, unless the gap is under 2 s. A new ring waits 2 s, and then counts from 1. When it takes up another time, playout resumes from the ring.
 
-**Cost.** Those blank frames have a `due_ns` in the past. The output can pause for up to 2 s as the clocks meet.
+**Cost.** Those blank frames have a `due_ns` in the past. The output can pause for up to 2 s as the clocks meet. A new ring has no frames until the registry is heard, or for 2 s.
 
-**Tried.** Starting again at the plant's frame whenever the pause would be over 5 s mended the output, but the judge rightly refused the frame numbers going back. Waiting for
-routes was not enough, since the registry is heard 0.6 s before the clocks meet.
+**Tried.** Starting again at the plant's frame whenever the pause would be over 5 s mended the output, but the judge rightly refused the frame numbers going back. The first fix let a node take its routes at once, and the
+registry is heard 0.6 s before the clocks meet, so a local source played by the wrong date. It also believed any replica with a quorum, and the room's own has the room's date.
 
-**Open.** If the ring was empty, or a local source played by the wrong date, nothing says what the plant's frames are. Numbers then go back once, if they are over 5 s ahead, since
-the only other course is to stay dead for as long as the date was wrong.
+**What is left.** If the registry itself has run by the wrong date, and then meets an older part, both have played by their own frames. Whichever time is kept, one part is then ahead of it, or the whole plant
+takes the wrong date. That part's numbers go back once, since its only other course is to stay dead for as long as the date was wrong.
 
-**Tests.** `drills.site-starts-apart`. `drills.KnownIssue.plays-at-a-wrong-date` is expected to fail.
+**Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
+`WrongDate.KnownIssueOfTheRegistryItselfSendsNumbersBack` is expected to fail.

@@ -38,6 +38,14 @@ bool Contacts::shows_lost_time(LocalTime now, ProcessId from, const pb::Grant& g
   return passed > static_cast<double>((clock_.at(now) - replica->answered + kHarmlessLoss).count());
 }
 
+// The grant was made at some time since the report that it answers.
+bool Contacts::is_of_one_date(LocalTime now, const pb::Grant& grant, PlantTime own) const {
+  constexpr Nanos kNear = 1s;
+  const auto asked = clock_.redeem(grant.echo());
+  const PlantTime theirs{Nanos{grant.time()}};
+  return asked && theirs <= own + kNear && theirs >= own - (clock_.at(now) - *asked) - kNear;
+}
+
 void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   const SteadyTime steady = clock_.advance(now);
   const auto replica = std::ranges::find(replicas_, from, &Replica::id);

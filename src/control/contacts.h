@@ -36,6 +36,9 @@ class Contacts {
   // Ask before on_grant().
   bool shows_lost_time(LocalTime now, ProcessId from, const pb::Grant& grant) const;
 
+  // Whether the grant's plant time is of one date with `own`, which is this process's now.
+  bool is_of_one_date(LocalTime now, const pb::Grant& grant, PlantTime own) const;
+
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
 
   // A replica that has fallen behind gets it later, though within the period.

@@ -77,7 +77,8 @@ class Switcher {
   // come.
   virtual bool awaits_take(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
 
-  // Whether a replica with a quorum has been heard to keep the same time as this node.
+  // Whether a replica with a quorum has been heard to keep the same date as this node. Until it first has,
+  // the node has no routes.
   virtual bool shares_time() const = 0;
 
   // The frame is in the ring, with the route last chosen.

@@ -117,9 +117,9 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
     hurry_report({});
   } else if (control->has_head_start()) {
     if (on_head_start) on_head_start(now, control->head_start());
-  } else if (control->has_hint() && clock_.locked()) {
+  } else if (control->has_hint() && dated_) {
     on_hint(clock_.plant_time(now), control->hint());
-  } else if (control->has_push() && clock_.locked()) {
+  } else if (control->has_push() && dated_) {
     pushes_.add(from, control->push());
     take_in_pushes(now);
   }
@@ -183,7 +183,9 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
     }
   }
   contacts_.on_grant(now, from, grant);
-  if (grant.lease()) registry_founded_ = decode_time(grant.founded());
+  if (grant.lease() && grant.leaders_date() && clock_.locked() &&
+      contacts_.is_of_one_date(now, grant, clock_.plant_time(now)))
+    dated_ = clock_.founded();
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
   std::vector<std::vector<FlowId>> together;
   for (const auto& each : grant.lent_together())

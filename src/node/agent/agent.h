@@ -46,7 +46,7 @@ class Agent final : public Switcher {
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
-  bool shares_time() const override { return registry_founded_ == clock_.founded(); }
+  bool shares_time() const override { return dated_ == clock_.founded(); }
   void played(LocalTime now, const OutputFrame& frame) override;
 
   // An activation that arrived at this node. Without a lease it is rejected at once.
@@ -174,9 +174,9 @@ class Agent final : public Switcher {
   std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks
   std::pair<Revision, std::uint64_t> understood_;  // the revision and sitting from before the first of those
   std::uint64_t report_number_ = 0;
-  SteadyTime played_at_;        // the latest frame of any destination
-  PlantTime registry_founded_;  // its time
-  PlantTime late_before_;       // a frame that was due before this, and is written at that time, is late
+  SteadyTime played_at_;            // the latest frame of any destination
+  std::optional<PlantTime> dated_;  // when the last time was founded that had the registry's date
+  PlantTime late_before_;           // a frame that was due before this, and is written at that time, is late
   bool locked_ = false;
   bool nothing_stored_ = false;
 

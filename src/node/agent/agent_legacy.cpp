@@ -134,6 +134,7 @@ void Agent::inherit(LocalTime now, const pb::Legacy& old) {
   contacts_.carry_on(SteadyClock(old.steady(), now));
   if (decode(old.era()) != era_) begin_era(decode(old.era()));
   revision_ = old.revision();
+  if (revision_ > 0 && clock_.locked()) dated_ = clock_.founded();
   set_aside_.clear();
   pushes_.begin_again();  // what it has taken in of one is about to be overwritten
   sitting_ = old.sitting();

@@ -1,6 +1,7 @@
 #include "node/core/playout.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
@@ -27,6 +28,8 @@ constexpr Nanos kLongestPause = 5s;
 
 // A time that was founded while this node was down is believed if it leaves no longer a gap in the ring.
 constexpr Nanos kShortGap = 2s;
+
+constexpr Nanos kDateWait = 2s;
 
 constexpr std::size_t kFeedsLead = 3;  // destinations
 
@@ -143,7 +146,8 @@ FrameNumber Playout::frame_to_resume_at(const Group& group, PlantTime time) cons
 }
 
 // A site that starts while it is cut off founds its own time, perhaps at a wrong date. Until it has the
-// registry's, its blank frames carry on from the ring's last, so that the plant's frames can follow them.
+// registry's, its blank frames carry on from the ring's last, or count from 1, so that the plant's frames can
+// follow them.
 FrameNumber Playout::number_in_ring(std::size_t index, const Group& group) {
   const auto plays = [](const OutputLevel& level) { return level.mark == Mark::none; };
   if (shares_time_ || std::ranges::any_of(std::span(levels_).first(group.formats.size()), plays))
@@ -151,9 +155,18 @@ FrameNumber Playout::number_in_ring(std::size_t index, const Group& group) {
   const FrameNumber last = ring_.last_frame(index);
   std::optional<FrameNumber>& found = outputs_[index].found_in_ring;
   if (!found) found = last;
-  const bool founded_since = *found != FrameNumber{} && founded_ > frame_start(*found, group.rate);
+  const bool founded_since = founded_ > frame_start(*found, group.rate);
   const bool far_ahead = founded_since && group.start - frame_start(last, group.rate) > kShortGap;
   return far_ahead || group.frame <= last ? last + 1 : group.frame;
+}
+
+// As a rule the registry is heard in a moment, and a new ring then begins at the plant's frame.
+bool Playout::awaits_date(LocalTime now) {
+  if (shares_time_ || groups_.front().frame != FrameNumber{}) return false;
+  if (!timed_since_) timed_since_ = now;
+  const auto is_new = [&](std::size_t index) { return ring_.last_frame(index) == FrameNumber{}; };
+  return abs(now - *timed_since_) < kDateWait &&
+         std::ranges::all_of(std::views::iota(std::size_t{0}, outputs_.size()), is_new);
 }
 
 const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed& feed) {
@@ -167,6 +180,7 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
   if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
   shares_time_ = switcher.shares_time();
+  if (awaits_date(now)) return LocalTime::max();
   const bool other_time = std::exchange(founded_, clock_.founded()) != clock_.founded();
   for (Group& group : groups_) {
     if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatest)) {
@@ -376,6 +390,7 @@ Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan
     // Until the frame is due, the slip may still turn out to be a change of path.
     return last_chance ? Agreement::too_wide : Agreement::unconfirmed;
   }
+  if (clock_.unguarded(a.clock(), b.clock(), group.start, group.end)) return Agreement::unconfirmed;
   return !last_chance && clock_.awaits_testimony(a.clock(), b.clock(), group.end) ? Agreement::unconfirmed
                                                                                   : agreement;
 }

@@ -98,6 +98,7 @@ class Playout {
   Nanos time_to_share(Nanos in_hand) const;
   PlantTime worth_trying_at(const Group& group) const;
   PlantTime shared_wake(PlantTime anyway) const;
+  bool awaits_date(LocalTime now);
   FrameNumber number_in_ring(std::size_t index, const Group& group);
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
@@ -127,8 +128,9 @@ class Playout {
   std::vector<Settled> settled_;
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
-  PlantTime founded_;          // the time that the groups go by
-  bool shares_time_ = false;   // with the registry
+  PlantTime founded_;         // the time that the groups go by
+  bool shares_time_ = false;  // with the registry
+  std::optional<LocalTime> timed_since_;
   mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;

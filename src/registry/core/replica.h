@@ -111,7 +111,8 @@ class Replica final : public log::Application {
   SteadyTime next_try_;
   SteadyTime next_ask_;  // for a later edition
   std::optional<SteadyTime> gleaned_at_;
-  PlantTime dated_;  // for the chronicle: it stands still while the time is lost
+  PlantTime dated_;                       // for the chronicle: it stands still while the time is lost
+  std::optional<PlantTime> shared_time_;  // when the last time was founded that had the leader's date
   bool in_service_ = false;
   bool poll_again_ = false;
 

@@ -45,6 +45,9 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
   } else if (message->has_grant() || message->has_probe() || message->has_ask_holdings()) {
     heartbeat_.on_control(context.now, from, bytes);
+    if (message->has_grant() && context.log->leader() == from && context.clock.locked() &&
+        heartbeat_.contacts().is_of_one_date(context.now, message->grant(), context.time()))
+      shared_time_ = context.clock.founded();
   } else if (message->has_holdings()) {
     on_holdings(from, message->holdings());
   } else if (!is_understood(from, *message)) {
@@ -100,7 +103,11 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   const bool has_quorum =
       in_service_ && context.log->keeps_up() && context.log->has_quorum(context.now, timing::kQuorumAge);
   answer.mutable_grant()->set_lease(has_quorum);
-  answer.mutable_grant()->set_founded(epoch_ns(context.clock.founded()));
+  if (context.clock.locked()) {
+    if (context.log->leader() == context.self) shared_time_ = context.clock.founded();
+    answer.mutable_grant()->set_time(epoch_ns(context.time()));
+    answer.mutable_grant()->set_leaders_date(shared_time_ == context.clock.founded());
+  }
   if (context.plant.processes[from].role == Role::router) {
     answer.mutable_grant()->set_drained(context.is_drained(from));
     answer.mutable_grant()->set_epoch(context.log->epoch());
