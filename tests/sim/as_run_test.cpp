@@ -78,6 +78,26 @@ TEST_F(AsRunLog, TakesThatAreStillToComeCrowdOutNoneThatPlayed) {
               testing::ElementsAre("cue1 video waiting", "cue0 video waiting", "aired video cut"));
 }
 
+// The node starts on routes that lack the cancel, since that is still being stored.
+TEST_F(AsRunLog, ALevelIsStillUnconfirmedOnceTheTakeThatItsNodeRestartedOnIsWithdrawn) {
+  const std::int64_t now = ask("GET", "/api/v1/plant").at("frame").as_int64();
+  constexpr auto kCue = R"({{"id": "{}", "frame": {}, "routes": [{{"destination": "mon", "{}": "{}"}}]}})";
+  ask("POST", "/api/v1/salvos", fmt::format(kCue, "both", now + 50, "source", "cam1"));
+  ask("POST", "/api/v1/salvos", fmt::format(kCue, "picture", now + 65, "video", "cam2"));
+  world_.inject({.kind = FaultKind::disk_slow,
+                 .start = world_.now(),
+                 .end = world_.now() + 500ms,
+                 .targets = {id_of("reg")},
+                 .amount = 9s});
+  world_.request(id_of("reg"), {"DELETE", "/api/v1/salvos/both"}, [](const auto&) {});
+  wait(1500ms);
+  world_.kill(id_of("out"), false);
+  wait(100ms);
+  world_.start(id_of("out"));
+  wait(12s);
+  EXPECT_THAT(lines(), testing::IsSupersetOf({"both video unconfirmed", "both audio reverted"}));
+}
+
 TEST_F(AsRunLog, ALevelThatAiredUnreportedBeforeAKillIsUnconfirmedThoughALaterTakeSetIt) {
   Fault unheard{.kind = FaultKind::partition, .start = world_.now(), .targets = {id_of("out")}};
   unheard.peers = {id_of("reg")};

@@ -51,6 +51,14 @@ std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows) 
   return levels;
 }
 
+bool was_resumed(const RouteResult& route) {
+  const auto is_from_known = [](const LevelChange& change) {
+    return change.aired && change.from != kKeepFlow;
+  };
+  return route.state == TakeState::resumed ||
+         (route.state == TakeState::reverted && std::ranges::none_of(route.levels, is_from_known));
+}
+
 void conclude(RouteResult& route, NodeWord word) {
   advance(Holder::log, route.state, word.state);
   if (has_aired(word.state) && word.report != nullptr && !word.report->to().empty()) {

@@ -17,6 +17,10 @@ std::vector<LevelChange> put_back_levels(const Flows& right);
 // The same as `foresee`, each from `before`.
 std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows);
 
+// Of a route that aired: whether its node restarted on it, and so cannot speak for the levels that it did not
+// start on.
+bool was_resumed(const RouteResult& route);
+
 // Brings a route, with its levels as foreseen, to the state in which its node says that it ended.
 void conclude(RouteResult& route, NodeWord word);
 

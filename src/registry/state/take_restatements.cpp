@@ -63,7 +63,8 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
 
 void TakeChanges::spoil(Record& record, RouteResult& route) {
   SalvoResult& salvo = record.result;
-  const std::string cause = describe(*schedule_[route.destination].lock) + ", and it has other sources now";
+  const std::string cause = describe(*schedule_[route.destination].lock) +
+                            (rules_ > 1 && follows_lock_ ? "" : ", and it has other sources now");
   withdraw(record, route, cause);
   if (rules_ < 2) return;
   const bool whole = follows_lock_ && salvo.require_all && !has_partly_aired(salvo);

@@ -142,13 +142,14 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       const Take* take = schedule_.find(route, record->entry);
       return salvo.time < from || (take != nullptr && take->immediate);
     };
-    const bool spared = std::binary_search(entry.spared().begin(), entry.spared().end(), key);
+    const auto is_under_way = [&](const RouteResult& route) { return stands(route.state) && is_near(route); };
+    // One that is far enough off is judged below, once its restatements are marked.
+    const bool spared = std::binary_search(entry.spared().begin(), entry.spared().end(), key) ||
+                        (rules_ > 1 && salvo.verb == Verb::fire && salvo.time >= from &&
+                         std::ranges::none_of(salvo.routes, is_under_way));
     const bool whole = salvo.require_all && !spared && !has_partly_aired(salvo);
     // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
-    const bool under_way =
-        whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, [&](const auto& route) {
-          return stands(route.state) && is_near(route);
-        });
+    const bool under_way = whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, is_under_way);
     const RouteResult* first_stopped = nullptr;
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
       RouteResult& route = salvo.routes[place];

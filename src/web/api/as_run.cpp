@@ -1,4 +1,6 @@
 // The as-run log: a line for each level of each take, in the order of output.
+#include "registry/state/as_run.h"
+
 #include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/level_runs.h"
@@ -115,8 +117,7 @@ class AsRunLog {
       write_time(json, output_time(salvo, route, frame));
       const bool beaten = has_aired(route.state) && !run.level.empty() && !run.frame;
       // A node that restarted cannot tell whether the take had played on a level that it did not resume.
-      const Progress if_beaten =
-          route.state == TakeState::resumed ? Progress::unconfirmed : Progress::replaced;
+      const Progress if_beaten = registry::was_resumed(route) ? Progress::unconfirmed : Progress::replaced;
       json.key("result").plain(word(run.cancelled ? Progress::cancelled : beaten ? if_beaten : progress));
       if (!route.reason.empty() && !run.cancelled) json.key("reason").text(route.reason);
       json.close('}');

@@ -294,6 +294,7 @@ TEST_F(SavedSalvo, IsNamedByTheOverrideThatTakesADestinationOutOfIt) {
 TEST_F(SavedSalvo, IsStoppedWholeByALockJustBehindATakeThatSpoilsIt) {
   const SalvoRequest salvo = later(fire("cam1"));
   submit(salvo);
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
   post(by("ada", {route("mon1", "cam3")}));
   const Answer answer = submit(leader(), lock("bob", "mon1"));
   const auto named = std::ranges::find(answer->stopped, salvo.id, &Stoppage::salvo);
@@ -326,6 +327,23 @@ TEST_F(SavedSalvo, DoesNotPassALockOnTheStrengthOfATakeThatTheLockThenWithdraws)
     EXPECT_EQ(playing("mon1"), heard ? "cam3 cam3" : "cam1 cam1");
     submit(lock("bob", "mon1", Verb::unlock));
   }
+}
+
+TEST_F(SavedSalvo, PassesAHarmlessLockThatComesJustBehindIt) {
+  post(later(fire("cam1")));
+  EXPECT_TRUE(submit(leader(), lock("bob", "mon1"))->stopped.empty());
+  run(3s);
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+}
+
+TEST_F(SavedSalvo, IsNotStoppedByThePartOfALockThatIsRefused) {
+  submit(lock("ada", "mon2"));
+  submit(later(overriding(fire("cam1"))));
+  SalvoRequest both = lock("bob", "mon1");
+  both.routes.push_back(lock("bob", "mon2").routes.at(0));
+  EXPECT_TRUE(submit(both)->stopped.empty());
+  run(3s);
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
 TEST_F(SavedSalvo, PassesAHarmlessLockThatItsOverrideDoesNotName) {
