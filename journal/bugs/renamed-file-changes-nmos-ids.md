@@ -9,8 +9,7 @@ Found by a model that tested the operator's tools and had written none of them.
 **Fix.** The folder's `edition` keeps the name, which stands unless the file gives one, as it does in a change. A host that starts with another name
 than a quorum confirms starts again with that one.
 
-**Cost.** Another unnamed plant in the same folder gets the first one's name. Two hosts that each have a replica, and first start together from files
-of different names, may each keep their own.
+**Cost.** Another unnamed plant in the same folder gets the first one's name. Hosts with replicas could still [keep two names](nameless-plant-keeps-two-names.md).
 
 **Test.** `Names` in `tests/app/launch/several_hosts.py`.
 

@@ -8,6 +8,9 @@ Found by a model that tested the operator's tools and had written none of them.
 
 **Fix.** It still does. Once it has a majority, its leader unseats the newcomers that have not caught up, by an ordinary change of voters.
 
+**What went wrong on the way.** At first only the leader's memory knew who they were, so a second restore, or one after a restart, took them for old
+voters. The entry that seats them now names them.
+
 **Cost.** If that leader fails in the moment between, they keep their seats.
 
-**Test.** `Seats.ARestoreLeavesAbsentNewcomersWithoutAVote` in `log_test`.
+**Test.** `Seats.ARestoreLeavesAbsentNewcomersWithoutAVote` and `SoDoesASecondThatComesBeforeTheFirstHasAMajority` in `log_test`.

@@ -10,7 +10,7 @@ locked output lost its source.
 **Fix.** A replica refuses if its log holds a later edition than it runs, or a change that is still being committed. The command prefers the leader,
 which has every change that is under way.
 
-**What was weighed.** Without a quorum, only an edition that the replica has failed to take up counts. Otherwise a lone survivor whose log ends in a change
+**What was weighed.** Without a quorum, only an edition that the replica came to while it served counts. Otherwise a lone survivor whose log ends in a change
 that may never have been committed could not recover at all.
 
 **Test.** `Commands.test_a_restore_does_not_undo_a_change_that_a_replica_cannot_take_up` in `tests/app/launch/several_hosts.py`.

@@ -180,6 +180,12 @@ std::string name_in(std::string_view bytes) {
   return record.name().empty() ? std::filesystem::path(record.file_name()).stem().string() : record.name();
 }
 
+std::string with_name(std::string_view bytes, const std::string& name) {
+  Record record = parsed_or_empty(bytes);
+  record.set_name(name);
+  return record.SerializeAsString();
+}
+
 PlantTime made_in(std::string_view bytes) { return PlantTime{Nanos{parsed_or_empty(bytes).made()}}; }
 
 bool keeps_process(std::string_view bytes, ProcessId process) {

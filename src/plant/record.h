@@ -31,6 +31,7 @@ std::shared_ptr<Plant> read_record(std::string_view record, std::uint64_t seed);
 std::vector<std::uint64_t> digests_in(std::string_view record);
 
 std::string name_in(std::string_view bytes);  // the plant's, if its file gives none
+std::string with_name(std::string_view bytes, const std::string& name);
 
 // Of a later edition.
 PlantTime made_in(std::string_view record);

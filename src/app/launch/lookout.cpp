@@ -27,7 +27,8 @@ bool must_move(const Standing& own, const Lineage& theirs) {
   // A plant may be named after its file, which hosts may have under different names. NMOS ids come from it.
   if (is_on_course(own.edition, theirs)) return theirs.confirmed && !own.joined && theirs.name != own.name;
   const bool same_origin = theirs.digests.front() == own.edition.digests.front();
-  const bool has_run_file = std::ranges::count(theirs.digests, own.file) != 0;
+  const std::array file{own.file, own.edition.number() == 0 ? own.edition.verbatim_digest : own.file};
+  const bool has_run_file = std::ranges::find_first_of(theirs.digests, file) != theirs.digests.end();
   // It was changed while this host was away, and a quorum may need this host's replica.
   if (!theirs.confirmed)
     return !own.joined && own.edition.number() == 0 && has_run_file && theirs.made > own.last_restart;
@@ -94,7 +95,10 @@ Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing
     note_joined(own, theirs);
   if (!is_wanted(theirs)) return sighting;
   sighting.record = ask_for_record(urls[best - answers.begin()], access_, kTimeToFetch);
-  return digests_in(sighting.record) == theirs.digests ? sighting : Sighting{};
+  if (digests_in(sighting.record) != theirs.digests) return {};
+  if (theirs.digests.size() == 1)
+    sighting.record = with_name(sighting.record, theirs.name);  // it may not run under it
+  return sighting;
 }
 
 // The registry may be lost, or at other ports than the file's, while the rest of the plant plays.

@@ -31,7 +31,7 @@ class Desk {
   void on_applied(const pb::Entry& entry);
   void on_leading();
   void on_stall(Nanos length);
-  void close() { closed_ = true; }  // for good: this replica is being removed
+  void set_closed(bool closed) { closed_ = closed; }  // while this replica is being removed
   SteadyTime poll();
   Nanos open_for() const;  // see Report
 

@@ -199,6 +199,11 @@ bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
   entry.set_rules(kRules);
   if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
+  if (const auto& files = context_.plant.edition.digests;
+      files.size() == 1 && files[0] != context_.state.naming().file()) {
+    entry.mutable_naming()->set_file(files[0]);
+    entry.mutable_naming()->set_name(context_.plant.name);
+  }
   const bool holds_catalog = entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::new_edition);
   if (const std::string_view flaw = flaw_in(entry, context_.state); !flaw.empty()) {
     if (context_.counts.unsound_entries++ == 0) spdlog::error("an entry was kept out of the log: {}", flaw);

@@ -166,7 +166,7 @@ void start_epoch(Context& context, const Restored* restored) {
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
     if (!restored->overridden.empty()) record_overrides(context, state, *restored);
-    if (restored->library) state.set_library(*restored->library);
+    if (restored->library) state.restore_library(*restored->library);
     if (restored->locks) state.set_locks(restored->third_party_locks);
     if (restored->settings) replace_settings(state, *restored->settings, context.time());
     for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)

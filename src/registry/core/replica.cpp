@@ -191,7 +191,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
 // Not while it catches up, since an old entry may hold an edition that a restart has since done away with.
 // But it cannot catch up without the edition that names a voter of its log.
 void Replica::follow_edition() {
-  if (context.same_plant()) behind_ = parting_ = false;
+  if (context.same_plant()) stay();
   if (context.same_plant() || !adopt || leaving_) return;
   if (!context.log->serving() && context.log->status().voters.back() < own_plant.processes.size()) return;
   const std::uint64_t stored = context.state.catalog_digest();
@@ -211,6 +211,14 @@ void Replica::follow_edition() {
         "the log has carried on without the edition that this replica runs. If no other replica runs the "
         "right one, delete DIR/edition and start again");
   behind_ = is_behind() || lost;
+}
+
+// A new epoch may have done without the edition that this replica was parting or leaving for.
+void Replica::stay() {
+  if (dismissed_) return;
+  if (parting_ || leaving_) context.log->set_roster(own_plant.replicas, round_trip());
+  if (leaving_) desk.set_closed(false);
+  behind_ = parting_ = leaving_ = false;
 }
 
 void Replica::leave_service() {
@@ -256,7 +264,7 @@ bool Replica::begin_leaving() {
   if (kept.empty() || std::ranges::count(kept, context.self) != 0) return false;
   spdlog::info("this replica is removed, and stays until the others no longer need its vote");
   context.log->set_roster(std::move(kept), round_trip());
-  desk.close();
+  desk.set_closed(true);
   return true;
 }
 

@@ -53,6 +53,7 @@ class Replica final : public log::Application {
  private:
   SteadyTime poll_annex() const;
   void follow_edition();
+  void stay();
   void leave_service();
   void follow_service();
   void hand_over_if_unfit();

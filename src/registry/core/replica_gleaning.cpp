@@ -87,10 +87,11 @@ std::optional<ProcessId> Replica::fuller_replica() const {
   return found;
 }
 
-// Without a quorum, only one that it has failed to take up counts. Any other would forbid recovery for good.
+// Without a quorum, only one that it came to while it served counts. Any other would forbid recovery for
+// good.
 bool Replica::holds_later_edition() const {
   const bool applied = follows(digests_in(context.state.catalog().edition()), own_plant.edition);
-  if (!context.log->has_quorum(context.now, timing::kLease)) return applied && behind_ && !leaving_;
+  if (!context.log->has_quorum(context.now, timing::kLease)) return applied && behind_;
   return applied || std::ranges::any_of(context.log->unapplied(), [](const auto& bytes) {
            pb::Entry entry;
            return entry.ParseFromString(*bytes) && entry.salvo().has_intent() &&

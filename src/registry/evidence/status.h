@@ -69,6 +69,7 @@ struct ThirdParty {
   std::string alarm;
   bool failed = false;          // the alarm is for its last take, and not only for its absence
   std::vector<FlowId> awaited;  // by its takes that have yet to cut; kNoFlow if not the plant's
+  FlowId flow = kNoFlow;        // that it has now, likewise
   const pb::Lock* lock = nullptr;
   std::shared_ptr<const IsAnothers> is_anothers;  // it is the label of several, or was of another receiver
 };

@@ -24,12 +24,14 @@ void Raft::lead(Mandate mandate) {
   may_vote_ = false;
   alone_ = mandate == Mandate::forced || seats().all([&](Replica id) { return id == self_; });
   founding_ = mandate == Mandate::everyone && !alone_;
-  unearned_.clear();
+  if (mandate != Mandate::forced) unearned_.clear();
   lost_elections_ = 0;
   led_since_ = now_;
   deadline_ = now_ + timing_.resign;
   const bool names_voters = mandate == Mandate::forced || &seats() == &roster_;
-  ready_at_ = local_.append(term(), names_voters ? encode(roster_) : "");
+  Seats named = roster_;
+  named.unearned = unearned_;
+  ready_at_ = local_.append(term(), names_voters ? encode(named) : "");
   if (!founding_) prove_self();
   for (auto& [id, follower] : peers_) {
     static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};

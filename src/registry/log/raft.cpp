@@ -170,8 +170,9 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   const Roster& roster = roster_.voters;
   const Epoch place = std::ranges::find(roster, self_) - roster.begin();
   while (epoch % roster.size() != place % roster.size()) ++epoch;
-  Roster newcomers = roster;
-  std::erase_if(newcomers, [&](Replica id) { return seats().has(id); });
+  unearned_ = roster;
+  std::erase_if(unearned_,
+                [&](Replica id) { return seats().has(id) && std::ranges::count(seats().unearned, id) == 0; });
   enter_term({epoch, term() + 1});
   if (state) local_.replace_all({local_.last() + 1, term(), std::move(*state)});
   // The application starts over from the snapshot, which must not move ahead of it meanwhile.
@@ -180,7 +181,6 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   restore_due_ = true;
   for (auto& [id, other] : peers_) other.unproven = true;
   lead(Mandate::forced);
-  unearned_ = std::move(newcomers);
   return epoch;
 }
 

@@ -90,6 +90,7 @@ void Raft::reseat() {
   Seats next{.origin = roster_.origin, .committed = commit_};
   if (alone_) {
     next.voters = roster_.voters;
+    next.unearned = unearned_;
   } else if (now.changing()) {
     next.voters = now.voters;
   } else {

@@ -10,6 +10,7 @@ std::string encode(const Seats& seats) {
   out.mutable_voters()->Assign(seats.voters.begin(), seats.voters.end());
   out.mutable_before()->Assign(seats.before.begin(), seats.before.end());
   out.set_committed(seats.committed);
+  out.mutable_unearned()->Assign(seats.unearned.begin(), seats.unearned.end());
   return '\0' + out.SerializeAsString();
 }
 
@@ -21,7 +22,8 @@ std::optional<Seats> decode_seats(std::string_view data) {
   return Seats{in.origin(),
                {in.voters().begin(), in.voters().end()},
                {in.before().begin(), in.before().end()},
-               in.committed()};
+               in.committed(),
+               {in.unearned().begin(), in.unearned().end()}};
 }
 
 std::span<const std::string> state_in(const Snapshot& snapshot) {

@@ -19,6 +19,8 @@ struct Seats {
   // As they were appended. A restarted replica applies this much at once, and so learns who the voters are.
   Index committed = 0;
 
+  Roster unearned;  // voters that a forced recovery seated, though they had never caught up
+
   bool changing() const { return !before.empty(); }
   bool has(Replica id) const { return std::ranges::count(voters, id) + std::ranges::count(before, id) != 0; }
 

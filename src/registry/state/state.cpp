@@ -15,6 +15,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (entry.has_annex()) return {};
   ++revision_;
   rules_ = entry.rules();
+  if (entry.has_naming()) naming_ = entry.naming();
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
       return apply_catalog(entry.catalog(), decode_time(entry.made()));

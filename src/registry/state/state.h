@@ -49,6 +49,7 @@ class State {
     third_party_locks_ = std::make_shared<const ThirdPartyLocks>(std::move(locks));
   }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
+  void restore_library(Library library);  // from a backup, which may be of another log
   void set_settings(Settings settings) { settings_ = std::move(settings); }
 
   log::SnapshotPieces snapshot();
@@ -56,6 +57,7 @@ class State {
 
   Revision revision() const { return revision_; }
   std::uint64_t lineage() const { return lineage_; }
+  const pb::Naming& naming() const { return naming_; }
   std::uint64_t catalog_digest() const { return schedule_.catalog_digest(); }  // 0 while nothing is stored
   const pb::Catalog& catalog() const { return *schedule_.catalog(); }
 
@@ -107,6 +109,7 @@ class State {
   Revision revision_ = 0;
   std::uint32_t rules_ = 0;  // of the entry in hand
   std::uint64_t lineage_ = 0;
+  pb::Naming naming_;
   Schedule schedule_;
   std::set<SalvoKey> closing_;
   History history_;

@@ -49,6 +49,12 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
   return refusal;
 }
 
+// A revision tells what came after a save, so this log must count on from theirs.
+void State::restore_library(Library library) {
+  for (const auto& [name, saved] : library.salvos()) revision_ = std::max(revision_, saved->revision() + 1);
+  set_library(std::move(library));
+}
+
 std::string State::apply_erase(const ask::Erase& erase) {
   if (std::string refusal = library_->check(erase.name, std::nullopt); !refusal.empty()) return refusal;
   Library library = *library_;

@@ -173,6 +173,7 @@ log::SnapshotPieces State::snapshot() {
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
   writer.head.set_lineage(lineage_);
+  if (naming_.file() != 0) *writer.head.mutable_naming() = naming_;
   writer.head.set_drains_revision(drains_->revision);
   for (const std::string& name : drains_->names) writer.head.add_drained(name);
   return writer;
@@ -191,6 +192,7 @@ void State::restore(std::span<const std::string> pieces) {
       if (piece.format() != kStoredFormat) throw FormatError();
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
+      state.naming_ = piece.naming();
       state.drains_ = std::make_shared<const Drains>(
           Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
     }

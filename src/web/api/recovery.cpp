@@ -102,8 +102,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (!plan.backup && plan.status->confirmed() && !registry_.nodes_are_estranged())
       return "it has a quorum, so there is nothing to recover";
     if (registry_.holds_later_edition())
-      return "it has not taken up a change to the plant, which this would undo: ask another replica, or see "
-             "its log";
+      return "it has not taken up a change to the plant, which this would undo: ask another replica, or "
+             "start this one again";
     if (const auto fuller = registry_.fuller_replica(); fuller && !plan.status->confirmed()) {
       return fmt::format(
           "\"{}\" has a fuller log, which this would destroy: ask that replica, or stop it first",
@@ -133,7 +133,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     registry::Salvaged held = registry_.held_routes(now);
     if (plan->backup)
-      lay_backup_over(names_->plant(), held, plan->status->time(), plan->override_locks, *plan->backup);
+      lay_backup_over(names_->plant(), held, *plan->status, plan->override_locks, *plan->backup);
     plan->routes = plan->backup ? plan->backup->rest.routes : held.routes;
     plan->locks = std::move(held.locks);
     plan->settings = std::move(held.settings);

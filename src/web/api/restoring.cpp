@@ -41,11 +41,28 @@ class Restoring {
     }
   }
 
+  // A backup has no routes of theirs, so they are all left as they play.
+  void leave_third_parties(std::span<const ThirdParty> receivers) {
+    if (!backup_.rest.settings) return;
+    for (const ThirdParty& receiver : receivers) {
+      const FlowId flow = receiver.flow;
+      if (flow >= plant_.flows.size() || plant_.flows[flow].removed) continue;
+      const SettingName sender{input_of(flow).first,
+                               setting_key::sender(plant_.source_of(flow).name, plant_.flows[flow].level)};
+      if (!is_changed(sender) && !changing_.contains(flow)) continue;
+      kept_.insert(sender);
+      keep_stream(flow);
+      backup_.skipped.push_back(
+          fmt::format("{}: a third-party receiver, so the sender of \"{}\" stays as it is", receiver.name,
+                      plant_.source_of(flow).name));
+    }
+  }
+
   // A route to a spare input that must keep its present stream would play the wrong one, so it is left too.
   void leave_the_rest() {
     std::vector<DestinationId> left = present(plant_.destinations);
     std::erase_if(left, [&](DestinationId id) { return restored_.contains(id); });
-    while (!left.empty()) {
+    do {
       for (const DestinationId id : std::exchange(left, {})) leave(id);
       for (const auto& [id, route] : restored_) {
         const std::optional<FlowId> spare = first_of(pinned_, route);
@@ -56,7 +73,7 @@ class Restoring {
                         plant_.destinations[id].name, plant_.source_of(*spare).name));
       }
       for (const DestinationId id : left) restored_.erase(id);
-    }
+    } while (!left.empty());
   }
 
   void finish() {
@@ -88,15 +105,22 @@ class Restoring {
   }
 
   void find_changing_spares(const std::vector<pb::Setting>& settings) {
-    std::map<SettingName, std::string_view> backed_up;
     for (const pb::Setting& setting : settings)
-      backed_up[{setting.node(), setting.key()}] = setting.values(0).content();
+      backed_up_[{setting.node(), setting.key()}] = setting.values(0).content();
     for (const FlowId flow : present(plant_.flows)) {
-      if (!plant_.flows[flow].spare) continue;
-      const auto now = in_force_.find(input_of(flow));
-      if (backed_up[input_of(flow)] != (now == in_force_.end() ? std::string_view() : now->second->content()))
-        changing_.insert(flow);
+      if (plant_.flows[flow].spare && is_changed(input_of(flow))) changing_.insert(flow);
     }
+  }
+
+  bool is_changed(const SettingName& name) {
+    const auto now = in_force_.find(name);
+    return backed_up_[name] != (now == in_force_.end() ? std::string_view() : now->second->content());
+  }
+
+  void keep_stream(FlowId flow) {
+    if (!changing_.contains(flow)) return;
+    pinned_.insert(flow);
+    kept_.insert(input_of(flow));
   }
 
   void leave(DestinationId id) {
@@ -104,17 +128,14 @@ class Restoring {
     for (const Level& level : destination.levels)
       kept_.emplace(plant_.processes[destination.node].name,
                     setting_key::receiver(destination.name, level.name));
-    for (const FlowId flow : held_.routes[id]) {
-      if (!changing_.contains(flow)) continue;
-      pinned_.insert(flow);
-      kept_.insert(input_of(flow));
-    }
+    for (const FlowId flow : held_.routes[id]) keep_stream(flow);
   }
 
   const Plant& plant_;
   const registry::Salvaged& held_;
   Backup& backup_;
   std::map<SettingName, const pb::Setting::Value*> in_force_;
+  std::map<SettingName, std::string_view> backed_up_;
   std::map<DestinationId, Route> restored_;
   std::set<FlowId> changing_;  // spare inputs to which the backup gives another stream
   std::set<FlowId> pinned_;    // those of them that keep theirs all the same
@@ -127,9 +148,10 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
   return fmt::format("{}: {}", plant.destinations[id].name, registry::describe(lock));
 }
 
-void lay_backup_over(const Plant& plant, const registry::Salvaged& held, PlantTime now, bool override_locks,
-                     Backup& backup) {
-  Restoring restoring(plant, held, now, backup);
+void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
+                     bool override_locks, Backup& backup) {
+  Restoring restoring(plant, held, status.time(), backup);
+  restoring.leave_third_parties(status.third_parties());
   restoring.respect_locks(override_locks);
   restoring.leave_the_rest();
   restoring.finish();

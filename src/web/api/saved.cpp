@@ -166,6 +166,7 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
 }
 
 registry::Library read_library(const boost::json::value& list) {
+  constexpr std::uint64_t kLastRevision = 1ULL << 50U;  // the log counts on from it
   registry::Library library;
   for (const boost::json::value& item : Field(list, "saved").array()) {
     const Field each(item, "saved[]");
@@ -177,7 +178,7 @@ registry::Library read_library(const boost::json::value& list) {
     saved.set_require_all(text("require") != "any");
     saved.set_routes(boost::json::serialize(routes));
     saved.set_count(routes.size());
-    saved.set_revision(std::max<std::uint64_t>(each["revision"].count(), 1));
+    saved.set_revision(std::clamp<std::uint64_t>(each["revision"].count(), 1, kLastRevision));
     saved.set_who(text("who"));
     saved.set_time(read_time_ns("time", text("time")));
     if (const std::string refusal = library.put(std::move(saved)); !refusal.empty())

@@ -55,6 +55,32 @@ pb::Setting read_setting(const Field& given) try {
   throw BadRequest("a setting's \"value\" must be hexadecimal");
 }
 
+bool is_delay(const pb::Setting& setting) { return setting.key().starts_with(setting_key::delay("")); }
+
+// Whether it is of a source or a destination.
+bool has_owner(const pb::Setting& setting) {
+  return is_delay(setting) || is_input(setting) || is_sender(setting) ||
+         setting.key().starts_with("receiver ");
+}
+
+std::map<std::string, ProcessId> nodes_by_key(const Plant& plant) {
+  std::map<std::string, ProcessId> nodes;
+  for (const SourceId id : present(plant.sources)) {
+    const Source& source = plant.sources[id];
+    nodes[setting_key::delay(source.name)] = source.node;
+    for (const FlowId flow : source.flows) {
+      nodes[input_key(plant, flow)] = nodes[setting_key::sender(source.name, plant.flows[flow].level)] =
+          plant.flows[flow].node;
+    }
+  }
+  for (const DestinationId id : present(plant.destinations)) {
+    const Destination& destination = plant.destinations[id];
+    for (const Level& level : destination.levels)
+      nodes[setting_key::receiver(destination.name, level.name)] = destination.node;
+  }
+  return nodes;
+}
+
 }  // namespace
 
 JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapshot& status,
@@ -78,20 +104,21 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
 
 std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
                                        std::vector<std::string>& skipped) {
-  std::map<std::string, ProcessId> delays;  // by key: the node that its source is on now
-  for (const SourceId id : present(plant.sources))
-    delays[setting_key::delay(plant.sources[id].name)] = plant.sources[id].node;
+  const std::map<std::string, ProcessId> nodes = nodes_by_key(plant);
   std::vector<pb::Setting> settings;
   for (const boost::json::value& each : Field(list, "settings").array()) {
     pb::Setting setting = read_setting(Field(each, "settings[]"));
-    if (const auto delay = delays.find(setting.key()); delay != delays.end())
-      setting.set_node(plant.processes[delay->second].name);
-    if (plant.process_ids.contains(setting.node())) {
-      settings.push_back(std::move(setting));
-    } else {
-      skipped.push_back(
-          fmt::format("the setting {}: there is no node {}", quote(setting.key()), quote(setting.node())));
+    const auto node = nodes.find(setting.key());
+    if (node != nodes.end() && is_delay(setting)) setting.set_node(plant.processes[node->second].name);
+    std::string misfit;
+    if (!plant.process_ids.contains(setting.node())) {
+      misfit = "there is no node " + quote(setting.node());
+    } else if (has_owner(setting) &&
+               (node == nodes.end() || plant.processes[node->second].name != setting.node())) {
+      misfit = fmt::format("{} no longer has what it is for", quote(setting.node()));
     }
+    misfit.empty() ? settings.push_back(std::move(setting))
+                   : skipped.push_back(fmt::format("the setting {}: {}", quote(setting.key()), misfit));
   }
   return settings;
 }

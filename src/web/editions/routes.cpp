@@ -147,10 +147,11 @@ web::Response write_file(const Plant& plant) {
 }
 
 // `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
-web::Response write_lineage(const Plant& plant, PlantTime recovered, std::optional<PlantTime> confirmed_at) {
+web::Response write_lineage(const Plant& plant, const std::string& name, PlantTime recovered,
+                            std::optional<PlantTime> confirmed_at) {
   const Edition& edition = plant.edition;
   JsonText json;
-  json.open('{').key("name").text(plant.name).key("digests").open('[');
+  json.open('{').key("name").text(name).key("digests").open('[');
   for (const std::uint64_t digest : edition.digests) json.plain(fmt::format("{:016x}", digest));
   json.close(']').key("made_ns").number(epoch_ns(edition.made));
   json.key("recovered_ns").number(epoch_ns(recovered)).key("confirmed_ns");
@@ -158,13 +159,23 @@ web::Response write_lineage(const Plant& plant, PlantTime recovered, std::option
   return json.close('}').finish();
 }
 
+// Nothing until the log has one for this file.
+std::optional<std::string> agreed_name(const registry::Context& context) {
+  const Edition& edition = context.plant.edition;
+  if (edition.number() > 0 || edition.settings.contains("name")) return context.plant.name;
+  const pb::Naming& naming = context.state.naming();
+  return naming.file() == edition.digests.front() ? std::optional(naming.name()) : std::nullopt;
+}
+
 // A process that starts waits for this, so a replica that has no quorum answers at once.
 void show_lineage(const Front& front, const Call& /*call*/, const web::Reply& reply) {
   front.io.post([front, reply](LocalTime now) {
     const registry::Context& context = front.registry.wake(now);
     const auto answer = [&context, reply](bool confirmed) {
-      confirmed = confirmed && !registry::nodes_are_estranged(context);
-      reply(web::Ready{write_lineage(context.plant, registry::start_of_epoch(context.log->epoch()),
+      const std::optional<std::string> name = agreed_name(context);
+      confirmed = confirmed && name && !registry::nodes_are_estranged(context);
+      reply(web::Ready{write_lineage(context.plant, confirmed ? *name : context.plant.name,
+                                     registry::start_of_epoch(context.log->epoch()),
                                      confirmed ? std::optional(context.time()) : std::nullopt)});
     };
     context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)
@@ -209,7 +220,7 @@ void add_file_route(api::Router& router, const Plant& plant) {
 api::Router with_own_edition(api::Router router, const Plant& plant) {
   add_file_route(router, plant);
   router.add({"GET", api::kLineagePath}, [&plant](const Call&, const web::Reply& reply) {
-    reply(web::Ready{write_lineage(plant, {}, std::nullopt)});
+    reply(web::Ready{write_lineage(plant, plant.name, {}, std::nullopt)});
   });
   return router;
 }

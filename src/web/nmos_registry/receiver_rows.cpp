@@ -114,6 +114,7 @@ class Listing {
 
     const bool by_its_word = wanted.salvo() == 0 || has_spoken_since(receiver, wanted);
     const std::string& sender = by_its_word ? receiver.peer() : wanted.sender();
+    row.flow = names_.flow_of_sender(sender);
     if (!(by_its_word && unnamed) &&
         can_take(names_, std::bind_front(&Listing::find, this), receiver, sender))
       row.put_back = source_name(sender, row.level);
@@ -123,6 +124,7 @@ class Listing {
   ThirdParty departed_row(const stored::Resource& receiver) const {
     ThirdParty row = row_of(receiver);
     const stored::Routing& routing = receiver.routing();
+    row.flow = flow_of(names_, wanted_order(routing, now_), receiver.essence());
     row.alarm.append(row.failed ? "; " : "").append("it is no longer registered");
     if (routing.alarm() == kDeparted) row.alarm = kDeparted;
     if (!routing.waiting().empty()) row.alarm += ", and has a take waiting";

@@ -15,6 +15,12 @@ TEST(Lookout, AHostThatHasJustStartedFollowsAQuorumThatKnowsItsFile) {
   EXPECT_FALSE(must_move(own, {.digests = {2, 3}, .confirmed = at(9)}));
 }
 
+TEST(Lookout, KnowsItsFileByTheDigestThatFormat2Stored) {
+  const Edition guessed{.digests = {2}, .verbatim_digest = 7};
+  EXPECT_TRUE(must_move({guessed, 2}, {.digests = {1, 7}, .confirmed = at(9)}));
+  EXPECT_TRUE(must_move({guessed, 2}, {.digests = {7, 3}, .confirmed = at(9)}));
+}
+
 TEST(Lookout, ALoneReplicaCannotReviveAnEditionFromBeforeARestart) {
   const Edition restarted{.digests = {2}};
   const Standing own{restarted, 2, at(5)};

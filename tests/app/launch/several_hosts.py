@@ -391,6 +391,21 @@ class Names(Hosts):
         self.await_live("mon1", "cam1")
         wait_until(lambda: self.senders() == ids, "it has the ids that it had")
 
+    def test_hosts_that_have_the_file_under_different_names_settle_on_one(self) -> None:
+        text = on_host("a", "r1", text=on_host("b", "r2")).replace('name = "show"', "")
+        for host in ("a", "b", "main"):
+            self.file = self.folder / f"{host}.toml"
+            self.file.write_text(text)
+            self.up(host)
+
+        def agree() -> bool:
+            lineages = [self.get("/api/v1/admin/plant/lineage", name) for name in ROLES]
+            kept = {(self.folder / host / "edition.name").read_text() for host in ("a", "b", "main")}
+            return len(kept | {each.get("name") for each in lineages}) == 1
+
+        self.await_live("mon1", "cam1")
+        wait_until(agree, "every process has one name")
+
     def test_an_edition_that_an_earlier_release_left_behind_does_not_name_the_plant(self) -> None:
         text = PLANT.replace('name = "show"', "")
         self.start(text, "main")

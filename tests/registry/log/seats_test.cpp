@@ -83,6 +83,26 @@ TEST(Seats, ARestoreLeavesAbsentNewcomersWithoutAVote) {
   EXPECT_THAT(voters(cluster), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST(Seats, SoDoesASecondThatComesBeforeTheFirstHasAMajority) {
+  for (const bool restarts : {false, true}) {
+    Cluster cluster(1);
+    cluster.commit(cluster.await_leader(), 10);
+    change(cluster, {0, 1, 2, 3, 4});
+    cluster.stop(2);
+    cluster.start_epoch(0, {{"one\n"}});
+    cluster.run(1s);
+    if (restarts) {
+      cluster.stop(0);
+      cluster.start(0);
+      cluster.run(1s);
+    }
+    cluster.start_epoch(0, {{"two\n"}});
+    cluster.start(2);
+    cluster.run(2s);
+    EXPECT_THAT(voters(cluster), ElementsAre(0, 1, 2)) << restarts;
+  }
+}
+
 TEST(Seats, ALeaderThatLeavesHandsOverFirst) {
   Cluster cluster(1, {.roster = {0, 1, 2, 3, 4}});
   const Replica leader = cluster.await_leader();

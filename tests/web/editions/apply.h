@@ -17,7 +17,9 @@ class Apply : public testing::Test, public Rig {
   using Edits = std::vector<std::pair<std::string_view, std::string_view>>;
   using Reply = std::shared_ptr<json::value>;
 
-  explicit Apply(std::string_view ends = kCameras) : Rig(ends) { start(); }
+  explicit Apply(std::string_view ends = kCameras, std::string_view hall = kHall) : Rig(ends, hall) {
+    start();
+  }
 
   Reply send(ProcessId via, const std::string& method, const std::string& target,
              const json::value& body = {}) {

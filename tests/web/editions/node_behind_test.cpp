@@ -1,4 +1,5 @@
-// A node that cannot take an edition up, while the rest of the plant has.
+// A node or router that cannot take an edition up, while the rest of the plant has.
+#include "tests/registry/diagnosis/two_planes.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -69,6 +70,28 @@ TEST_F(NodeBehind, ATakeCutsIfTheNodeCatchesUpSoon) {
   tap = {};
   run(3s);
   EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+class RouterBehind : public Apply {
+ protected:
+  RouterBehind() : Apply("", kTwoPlanes) {}
+};
+
+TEST_F(RouterBehind, ADrainDoesNotLeaveAnAddedSourceToRoutersThatLackIt) {
+  tap = [this](ProcessId, ProcessId to, std::string_view bytes) {
+    pb::Control message;
+    return !plant.processes[to].name.starts_with("red") || !message.ParseFromString(std::string(bytes)) ||
+           !message.has_edition();
+  };
+  ASSERT_EQ(apply({kMoreCameras}), "\"accepted\"");
+  run(3s);
+  const auto drain = [&](const std::string& name) {
+    return serialize(get("/api/v1/nodes/" + name + "/drain"));
+  };
+  EXPECT_THAT(drain("blue"), HasSubstr("\"possible\":true"));
+  ASSERT_EQ(verdict(await(take(leader(), "mon1", "cam0"))), "\"accepted\"");
+  EXPECT_THAT(drain("blue"), HasSubstr("has not taken up the change"));
+  EXPECT_THAT(drain("red1"), HasSubstr("\"possible\":true"));
 }
 
 }  // namespace

@@ -122,6 +122,32 @@ TEST_F(NodeSettings, AnOverridingRestoreReplacesTheStreamAndRecordsThat) {
   EXPECT_EQ(status(leader())->contents().overrides.size(), 1);
 }
 
+TEST_F(NodeSettings, ARestoreNamesTheSenderOfASourceThatHasMovedAndAddsNone) {
+  set("out2", setting_key::sender("guest", "audio"), connection(true));
+  const json::value backup = get("/api/v1/admin/backup");
+  ASSERT_EQ(apply({{R"("guest", node = "out2")", R"("guest")"}}, {{"force", true}}), "\"accepted\"");
+  run(1s);
+  const json::value plan = restore(backup);
+  EXPECT_EQ(plan.at("settings"), json::array());
+  EXPECT_THAT(serialize(plan.at("skipped")), HasSubstr("sender audio guest"));
+}
+
+TEST_F(NodeSettings, ASalvoThatWasSavedInALongerLogStillSkipsASpareWithAnotherStream) {
+  connect("mon1", "spare1", "A");
+  await(send(leader(), "PUT", "/api/v1/saved/tx",
+             json::parse(R"({"id": "save", "routes": [{"destination": "mon2", "source": "spare1"}]})")));
+  json::value backup = get("/api/v1/admin/backup");
+  backup.at("saved").at(0).at("revision") = 100'000;
+  restore(backup);
+  const auto fire = [&](const char* id) {
+    return serialize(await(send(leader(), "POST", "/api/v1/saved/tx/fire",
+                                json::object{{"id", id}, {"force", true}, {"dry_run", true}})));
+  };
+  EXPECT_THAT(fire("before"), HasSubstr("\"rejected\":0"));
+  connect("mon1", "spare1", "B");
+  EXPECT_THAT(fire("after"), HasSubstr("another stream since"));
+}
+
 TEST_F(NodeSettings, ASourceThatIsAddedAgainHasNoneOfItsOldSettings) {
   set("out2", setting_key::sender("guest", "audio"), connection(true));
   set("out2", setting_key::delay("guest"), "480");

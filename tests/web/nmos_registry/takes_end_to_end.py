@@ -116,6 +116,17 @@ class Waiting(Takes):
         wait_until(lambda: self.plant.call("GET", "/api/v1/salvos/cue")[0] == 200, "it has a quorum again")
         self.assertEqual(self.state_of(salvo), "cancelled")
 
+    def test_a_restore_leaves_a_receiver_the_sender_that_it_plays(self) -> None:
+        backup = self.plant.dir / "backup.json"
+        wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
+        salvo = self.take("cam2")
+        self.handed_over(salvo)
+        self.pass_frame_of(salvo)
+        self.beat(self.node)
+        preview = self.plant.call("POST", "/api/v1/admin/restore", backup.read_text())[1]
+        self.assertEqual(preview["settings"], [])
+        self.assertIn("speaker: a third-party receiver", preview["skipped"][0])
+
     def test_a_forced_recovery_keeps_a_take(self) -> None:
         self.take("mic", frame=self.frame_in(HOUR))
         for name in ("reg2", "reg3"):

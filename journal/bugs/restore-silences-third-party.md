@@ -1,0 +1,12 @@
+# A restore silenced a third-party receiver, even a locked one
+
+Found by a model that tested the operator's tools and had written none of them.
+
+**How it showed.** The receiver had been taken to a source after the backup. The restore removed that source's sender, and said that no destination would change.
+
+**Cause.** A backup has senders, but no routes of third parties, and only the plant's own destinations were looked at.
+
+**Fix.** A sender that such a receiver plays is left as it is, with its spare input's stream, and the preview names it. That holds without a lock too,
+since a restore has nothing else to give the receiver.
+
+**Test.** `Waiting.test_a_restore_leaves_a_receiver_the_sender_that_it_plays` in `tests/web/nmos_registry/takes_end_to_end.py`.
