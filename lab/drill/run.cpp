@@ -7,6 +7,7 @@
 #include <boost/json/value_to.hpp>
 #include <set>
 
+#include "app/launch/placement.h"
 #include "host/faults/json_fields.h"
 #include "host/runtime/pin.h"
 #include "lab/drill/outcome.h"
@@ -23,7 +24,9 @@ constexpr Nanos kLongestSqueezedStart = 15s;  // on too few CPUs it may never be
 constexpr Nanos kLongestLookups = 60s;
 constexpr Nanos kStep = 20ms;
 constexpr Nanos kLivePoll = 200ms;
-constexpr double kFullShare = 0.45;  // of its CPUs: a plant that has shed a plane settles above this
+constexpr double kFullShare =
+    0.57;  // of the CPUs for media: the least at which the manual lets a plane stay shed
+constexpr Nanos kLoadSample = 500ms;
 constexpr std::size_t kViolationsShown = 10;
 
 // 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.
@@ -119,6 +122,23 @@ boost::json::object report_findings(const Verdict& verdict, const Usage& spent, 
 
 namespace {
 
+double cpus_for_media(const Plant& plant) {
+  const std::vector<int> cpus = runtime::allowed_cpus();
+  return static_cast<double>(cpus.size() - (launch::cpu_to_leave_free(plant, plant.replicas, cpus) ? 1 : 0));
+}
+
+// Tells the judge of each stretch in which the plant fills these CPUs.
+void run_watching_load(Harness& harness, TrueTime until, Judge& judge, std::optional<double> cpus) {
+  if (!cpus) return harness.run_until(until);
+  for (double spent = harness.load_seconds(); harness.now() < until;) {
+    const TrueTime from = harness.now();
+    harness.run_until(until - from < 2 * kLoadSample ? until : from + kLoadSample);
+    const double before = std::exchange(spent, harness.load_seconds());
+    if (spent - before > kFullShare * *cpus * to_seconds(harness.now() - from))
+      judge.note_full_cpus({from, harness.now()});
+  }
+}
+
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host, std::optional<double> cpus) {
   AnswerCheck history(plant);
@@ -135,12 +155,11 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   judge.begin(begin);
   script.play(harness, clients, injuries);
   clients.poll_destinations(drill.poll);
-  harness.run_until(begin + script.length());
+  run_watching_load(harness, begin + script.length(), judge, cpus);
   judge.end(harness.now());
   const Usage spent = harness.usage().since(before);
-  if (cpus && spent.cpu_seconds > kFullShare * *cpus * to_seconds(script.length())) judge.note_full_cpus();
 
-  harness.run_until(harness.now() + drill.settle);
+  run_watching_load(harness, harness.now() + drill.settle, judge, cpus);
   const std::size_t unasked = ask_last_questions(plant, harness, clients);
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
@@ -185,7 +204,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
                         : real && !weather && real->timing == Timing::judge ? Leeway::stalls
                                                                             : Leeway::none;
   if (real && drill.cpus) runtime::keep_to(first_cpus(*drill.cpus));
-  const auto cpus = real ? static_cast<double>(runtime::allowed_cpus().size()) : drill.cpus;
+  const auto cpus = real ? cpus_for_media(plant) : drill.cpus;
   Judge judge(whole, options);
   const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);

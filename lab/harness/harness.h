@@ -82,6 +82,9 @@ class Harness {
 
   // So far, of all the plant's processes. In a simulation, of the simulator, but for work that is charged.
   virtual Usage usage() = 0;
+
+  // The CPU time of that, as the plant counts it toward full CPUs. It is cheap enough to ask for often.
+  virtual double load_seconds() { return usage().cpu_seconds; }
 };
 
 inline constexpr auto kRequestTimeout = 4s;

@@ -1,6 +1,7 @@
 #include "lab/harness/processes.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -148,6 +149,17 @@ Usage PlantProcesses::usage() const {
     if (child.pid != 0) total += usage_of(child.pid);
   }
   return total;
+}
+
+// Without real-time priority it counts a fifth more.
+double PlantProcesses::load_seconds() const {
+  double seconds = cpu_of_the_dead_;
+  for (const Child& child : processes_)
+    seconds += child.pid != 0 ? std::chrono::duration<double>(cpu_time_of(child.pid)).count() : 0;
+  const auto is_real_time = [](const Child& child) {
+    return child.pid != 0 && sched_getscheduler(child.pid) == SCHED_RR;
+  };
+  return std::ranges::any_of(processes_, is_real_time) ? seconds : 1.2 * seconds;
 }
 
 }  // namespace fabric::lab

@@ -33,6 +33,7 @@ class PlantProcesses {
   void change_disk(ProcessId replica, DiskChange change);
   std::vector<ProcessId> crashed() const;
   Usage usage() const;
+  double load_seconds() const;
 
  private:
   struct Child {

@@ -73,6 +73,7 @@ class RealPlant final : public RealTime {
   std::vector<ProcessId> crashed() const override { return processes_.crashed(); }
   void halt() override { processes_.kill_all(); }
   Usage usage() override { return processes_.usage(); }
+  double load_seconds() override { return processes_.load_seconds(); }
 
   void watch_host() override {
     std::vector<pid_t> pids;

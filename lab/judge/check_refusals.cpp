@@ -47,7 +47,8 @@ class Grounds {
   struct Cause {
     std::string_view phrase;
     bool (Grounds::*holds)() const;
-    bool by_host = false;  // a host that stalls can bring it about
+    bool by_host = false;                          // a host that stalls can bring it about
+    bool (Grounds::*even_then)() const = nullptr;  // but only if this holds
   };
 
   // The first whose phrase the reason has. Those that quote a user's words come first.
@@ -75,7 +76,7 @@ class Grounds {
         {"link offset", &Grounds::is_too_far},
         {"formats differ", &Grounds::formats_differ},
         {"removed from the plant", &Grounds::plant_changes},
-        {"not taken up the last change", &Grounds::may_be_behind, true},
+        {"not taken up the last change", &Grounds::may_be_behind, true, &Grounds::plant_has_changed},
         {"earlier route", &Grounds::is_repeated},
         {"names no source", &Grounds::changes_nothing},
         {"changes no essence", &Grounds::changes_nothing},
@@ -129,13 +130,22 @@ class Grounds {
   }
 
   bool plant_changes() const { return !ledger_.editions_asked.empty(); }
-  bool may_be_behind() const {
-    const auto is_recent = [&](TrueTime asked) {
-      return asked <= window_.until && asked >= lately().from - kTakingUp;
-    };
-    return std::ranges::any_of(ledger_.editions_asked, is_recent) ||
-           (plant_changes() && faults_.any(lately()));
+  bool plant_has_changed() const {
+    return std::ranges::any_of(ledger_.editions_asked,
+                               [&](TrueTime asked) { return asked <= window_.until; });
   }
+
+  // The change is recent, or faults kept its node from the registry both just after it and lately.
+  bool may_be_behind() const {
+    const auto is_outstanding = [&](TrueTime asked) {
+      const ProcessId node = destination().node;
+      return asked <= window_.until &&
+             (asked >= lately().from - kTakingUp ||
+              (faults_.may_hold_up(node, {asked, asked + kTakingUp}) && faults_.may_hold_up(node, lately())));
+    };
+    return refused_.destination && std::ranges::any_of(ledger_.editions_asked, is_outstanding);
+  }
+
   bool id_is_disputed() const { return salvo_.id_disputed; }
   bool log_went_back() const { return faults_.may_have_lost_log({TrueTime::min(), window_.until}); }
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }
@@ -369,6 +379,7 @@ void check_refusals(Hearing& hearing) {
       continue;
     const Window before{refused.window.from - 1s, refused.window.until};
     if (cause != nullptr && cause->by_host &&
+        (cause->even_then == nullptr || (grounds.*cause->even_then)()) &&
         (hearing.options.host_unwatched || hearing.faults.host_spoiled(before) ||
          meets(hearing.overruns, before))) {
       hearing.verdict.unproven_salvos += std::exchange(unproven, refused.salvo) != refused.salvo ? 1 : 0;

@@ -106,7 +106,7 @@ class RowCheck {
     const bool calm = std::ranges::all_of(hearing_.faults.all(), [&](const FaultNote& fault) {
       return !overlaps(fault, window) || (covers(fault, window) && FaultLog::breaks_links(fault));
     });
-    const bool may_shed = hearing_.faults.cpus_were_full || hearing_.faults.host_spoiled(window);
+    const bool may_shed = meets(hearing_.faults.full_cpus, window) || hearing_.faults.host_spoiled(window);
     if (calm && !may_shed && !far_flows_may_move(window) && reaches(tape_.route(*run), window, true)) {
       accuse("P6", "protection_not_restored", "both planes had had a path for 5 s, and it did not show both");
     }

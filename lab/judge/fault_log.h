@@ -31,7 +31,8 @@ class FaultLog {
   void add(const FaultNote& fault);
   const std::vector<FaultNote>& all() const { return faults_; }
 
-  bool cpus_were_full = false;  // so the plant may have been starved, and may rightly have shed
+  // When the plant may have been starved, and may rightly have shed. In order, and apart.
+  std::vector<Window> full_cpus;
 
   // In order, and apart.
   void set_host_stalls(std::vector<Window> stalls);

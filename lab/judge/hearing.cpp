@@ -6,12 +6,12 @@
 
 namespace fabric::lab {
 
-std::vector<Window> times_of_loss(std::span<const Tape> tapes) {
+std::vector<Window> times_of_loss(std::span<const Tape> tapes, const std::vector<Window>& near) {
   std::vector<Window> times;
   for (const Tape& tape : tapes) {
     for (const Run& run : tape.runs()) {
-      if (run.flaw == Flaw::marked || run.flaw == Flaw::late || run.flaw == Flaw::skipped)
-        times.push_back({run.due, run.last_due});
+      const bool lost = run.flaw == Flaw::marked || run.flaw == Flaw::late || run.flaw == Flaw::skipped;
+      if (lost && meets(near, {run.due - 1s, run.last_due + 1s})) times.push_back({run.due, run.last_due});
     }
   }
   return merged(std::move(times));

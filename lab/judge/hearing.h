@@ -9,8 +9,9 @@
 
 namespace fabric::lab {
 
-// When frames that were marked, late or skipped were due. In order, and apart.
-std::vector<Window> times_of_loss(std::span<const Tape> tapes);
+// When frames that were marked, late or skipped were due, if that was within a second of these times. In
+// order, and apart.
+std::vector<Window> times_of_loss(std::span<const Tape> tapes, const std::vector<Window>& near);
 
 struct Hearing {
   const Plant& plant;
@@ -26,7 +27,7 @@ struct Hearing {
   ClockWays clock_ways{plant};
 
   // When the plant had filled its CPUs and was losing frames, so that any process may have been starved.
-  std::vector<Window> overruns = faults.cpus_were_full ? times_of_loss(tapes) : std::vector<Window>{};
+  std::vector<Window> overruns = times_of_loss(tapes, faults.full_cpus);
 
   void accuse(std::string_view promise, const std::string& kind, const std::string& where, TrueTime when,
               std::string what);

@@ -249,9 +249,9 @@ void Judge::note_host_stalls(std::vector<Window> stalls) {
   state_->faults.set_host_stalls(std::move(stalls));
 }
 
-void Judge::note_full_cpus() {
+void Judge::note_full_cpus(Window window) {
   const std::lock_guard held(state_->mutex);
-  state_->faults.cpus_were_full = true;
+  add_window(state_->faults.full_cpus, window);
 }
 
 std::vector<std::string> Judge::lookups(TrueTime now, bool last) {

@@ -48,7 +48,7 @@ class Judge {
   // Faults may be noted at any time before finish.
   void note(const FaultNote& fault);
   void note_host_stalls(std::vector<Window> stalls);  // in order, and apart
-  void note_full_cpus();
+  void note_full_cpus(Window window);
 
   // The salvos to look up now with GET /api/v1/salvos/ID: those with no known outcome, or not seen to cut
   // on their frame. Ask about once a second. With `last`, recent acknowledged ones are included too.

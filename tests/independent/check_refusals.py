@@ -1,13 +1,16 @@
 """Holds each rejected route to its stated cause, so that a registry cannot pass by refusing everything."""
 
+import re
+
 from .check_answers import told
 from .history import Salvo, levels_of
 from .lives import drains_of, spans_of
 from .reach import aftermath, harms_media
-from .record import CLOCK_SLACK, FRAME, NEVER, SECOND, Call, Json, Record
+from .record import CLOCK_SLACK, FRAME, LEVELS, MS, NEVER, SECOND, Call, Json, Record
 from .verdict import Verdict
 
 FOR_ANOTHER = "all routes were required, and another was rejected"
+CONFIRMING = 5 * MS  # a clock, on a node whose neighbours are all near
 NOTICE = SECOND // 2  # enough for any salvo on a calm plant
 
 
@@ -40,7 +43,23 @@ class Refusals:
             jumped = any(fault.kind == "clock_jump" for fault in aftermath(self.record, *span))
             latest = call.done + CLOCK_SLACK + 5 * SECOND * jumped
             return bool(salvo.body.get("frame", NEVER) * FRAME < latest)
+        if self.record.drawn and "link offset" in reason:
+            return self.is_out_of_reach(asked, reason)
         return None
+
+    def is_out_of_reach(self, asked: Json, reason: str) -> bool:
+        """Whether the flow that it names can need more than the link offset, by the manual's sums."""
+        named = re.match(r'the (\w+) of "(\w+)"', reason)
+        if not named:
+            return False
+        level, source, levels = LEVELS.index(named[1]), named[2], levels_of(asked)
+        destination = self.record.destinations[asked["destination"]]
+        lag, packet = self.record.sending[source][level]
+        wait = packet if named[1] == "audio" and FRAME % packet else 0
+        if len(levels) < len(LEVELS) or len(set(self.record.sources[source])) > 1:
+            wait = CONFIRMING + packet
+        transit = self.record.transits[destination.node][self.record.sources[source][level]]
+        return levels.get(level, source) == source and lag + transit + wait > destination.link_offset
 
     def is_troubled(self, salvo: Salvo, call: Call, asked: Json, reason: str) -> bool:
         """Whether a fault may explain any other cause."""
@@ -71,8 +90,6 @@ class Refusals:
                 self.verdict.expect("P2 accepts", True, evidence)
             elif (true := self.is_true(salvo, call, asked, reason)) is not None:
                 self.verdict.expect("P2 cause", true, evidence)
-            elif self.record.drawn and "link offset" in reason:
-                self.verdict.notes["routes were refused as out of reach, which is not judged"] += 1
             elif not route.get("locked"):  # which `lock lifts` checks
                 self.verdict.expect("P2 accepts", self.is_troubled(salvo, call, asked, reason), evidence)
 

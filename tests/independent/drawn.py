@@ -7,18 +7,21 @@ but for a link offset that has become too short for its first route.
 import re
 import subprocess
 import tomllib
+from collections import defaultdict
+from itertools import product
 from pathlib import Path
 
-from .record import MS, Destination, Record
+from .record import FRAME, LEVELS, MS, Destination, Json, Record
 
 SCALE = "0.024"  # as many destinations as plant.toml has
+AT_EACH_PROCESS = MS // 2
 REWRITES = {
     r"^(house_rate|rate) = .*": r"\1 = 25",
     r"width = \d+, height = \d+, depth = \d+, interlaced = \w+": "width = 32, height = 18",
     r'channels = \d+, encoding = "\w+"': 'channels = 1, encoding = "L16"',
     r"^audio\d.*\n": "",
 }
-LEVELS = {
+DEFAULT_LEVELS = {
     "video": "{ width = 32, height = 18, packets_per_frame = 2 }",
     "audio": '{ channels = 1, encoding = "L16" }',
     "data": "true",
@@ -29,7 +32,7 @@ def with_every_level(table: str) -> str:
     if not table.startswith(("[[source]]", "[[destination]]")):
         return table
     return table.rstrip() + "".join(
-        f"\n{level} = {value}" for level, value in LEVELS.items() if f"\n{level} = " not in table
+        f"\n{level} = {value}" for level, value in DEFAULT_LEVELS.items() if f"\n{level} = " not in table
     )
 
 
@@ -65,6 +68,38 @@ def names_of(pattern: str) -> list[str]:
     return [f"{stem}{number}" for number in range(int(first), int(last) + 1)]
 
 
+def span_of(text: str) -> int:
+    """Of a time or a sum in milliseconds. The red plane has no extra delay."""
+    return sum(round(float(each) * MS) for each in re.findall(r"([\d.]+)ms", text))
+
+
+def transits_to(node: str, plant: Json, roles: dict[str, str]) -> dict[str, int]:
+    """From each process, by the slowest path with the fewest hops in the red plane, which is the quicker."""
+    links: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for link in (each for each in plant["link"] if each.get("media", True)):
+        for ends in product(link["a"], link["b"]):
+            a, b = (end.replace("{plane}", "red") for end in ends)
+            links[a][b] = links[b][a] = span_of(link.get("delay", "")) + span_of(link.get("jitter", ""))
+    transits = {node: AT_EACH_PROCESS}
+    front = [node]
+    while front:
+        reached: dict[str, int] = {}
+        for near in front:
+            for far in links[near].keys() - transits.keys():
+                reached[far] = max(reached.get(far, 0), transits[near] + links[near][far] + AT_EACH_PROCESS)
+        transits |= reached
+        front = [name for name in reached if roles[name] == "router"]
+    return transits
+
+
+def sending_of(source: Json) -> list[list[int]]:
+    """Each level's lag, and the longest time between its packets."""
+    video, audio = source["video"], source["audio"]
+    gaps = FRAME // video.get("packets_per_frame", 1), span_of(audio.get("packet_time", "1ms")), FRAME
+    lags = (span_of(source[level].get("lag", "")) if source[level] is not True else 0 for level in LEVELS)
+    return [[lag, gap] for lag, gap in zip(lags, gaps)]
+
+
 def blank_record(file: Path, roles: dict[str, str]) -> Record:
     plant = tomllib.loads(file.read_text())
     sources = {
@@ -77,4 +112,6 @@ def blank_record(file: Path, roles: dict[str, str]) -> Record:
         for each in plant["destination"]
         for name in names_of(each["name"])
     }
-    return Record(roles, sources, destinations, drawn=True)
+    transits = {each.node: transits_to(each.node, plant, roles) for each in destinations.values()}
+    sending = {name: sending_of(each) for each in plant["source"] for name in names_of(each["name"])}
+    return Record(roles, sources, destinations, drawn=True, transits=transits, sending=sending)

@@ -132,7 +132,9 @@ class Record:
     as_run: dict[str, list[Line]] = field(default_factory=dict)
     is04: list[Listing] = field(default_factory=list)  # the nodes that it lists, or whose receivers it lists
     replacements: list[Json] = field(default_factory=list)  # what each new replica said of the voters
-    drawn: bool = False  # the plant is not plant.toml, so its paths are not known
+    drawn: bool = False  # the plant is not plant.toml, so its planes are not known
+    transits: dict[str, dict[str, int]] = field(default_factory=dict)  # if so, to each node from each process
+    sending: dict[str, list[list[int]]] = field(default_factory=dict)  # and each flow's lag and packet time
     epilogue: list[Call] = field(default_factory=list)  # `method` is the step, and `reply` an extract
 
     def named(self, role: str) -> list[str]:

@@ -18,7 +18,7 @@ ALWAYS = {
     "P2 naming": "the salvo's frame is the one asked for, and each route's is the first due from then",
     "P2 intact": "frames go forward, and hold the named source's bytes, or blanks under a mark",
     "P2 require": "a bad route is rejected alone, or with all the others under `require: all`",
-    "P2 cause": "a route rejected as unknown, drained or past, or for another's sake, was so",
+    "P2 cause": "a route rejected as unknown, drained, past, out of reach or for another's sake was so",
     "P2 past": "a frame that is past is rejected",
     "P2 withdrawn": "with its node in reach, a take that failed or was cancelled 1 s ahead never fires",
     "P2 put_back": "a withdrawn take that fired is put back on a frame that the history names",

@@ -111,6 +111,37 @@ TEST(Refusals, ALockFoundsThemOnItsDestinationUntilItIsLifted) {
   EXPECT_FALSE(refusal_stands("locked by ada", locked("mon2", 305)));
 }
 
+TEST(Refusals, ANodeIsBehindOnlyAfterAChangeThatIsRecentOrWasKeptFromIt) {
+  const auto stands = [](std::optional<std::int64_t> changed, const std::function<void(Stage&)>& prepare) {
+    Stage stage;
+    prepare(stage);
+    if (changed)
+      stage.record("POST", "/api/v1/admin/plant", "{}", *changed, 201, R"({"outcome": "accepted"})");
+    stage.post("a", 900, "rejected", 0,
+               {{.destination = "mon1",
+                 .source = "cam2",
+                 .state = "rejected",
+                 .reason = "its node has not taken up the last change"}});
+    stage.play(950);
+    return stage.finish().violation_counts["unfounded_refusal"] == 0;
+  };
+  const auto cut_off = [](const std::string& node, std::int64_t from) {
+    return [=](Stage& stage) { stage.fault(Kind::partition, {node}, from, 900); };
+  };
+  const auto stalled = [](Stage& stage) {
+    stage.judge().note_host_stalls({{stage.due(890), stage.due(899)}});
+  };
+  EXPECT_TRUE(stands(750, [](Stage&) {}));
+  EXPECT_FALSE(stands(10, [](Stage&) {}));
+  EXPECT_TRUE(stands(10, cut_off("out", 5)));
+  EXPECT_FALSE(stands(10, cut_off("in2", 5)));
+  EXPECT_FALSE(stands(10, cut_off("out", 800)));
+  EXPECT_FALSE(stands(940, cut_off("out", 5)));
+  EXPECT_TRUE(stands(10, stalled));
+  EXPECT_FALSE(stands(940, stalled));
+  EXPECT_FALSE(stands(std::nullopt, stalled));
+}
+
 TEST(Refusals, OneThatAStallMayExplainIsUnproven) {
   Stage stage({.strict = false});
   stage.judge().note_host_stalls({{stage.due(5), stage.due(9)}});

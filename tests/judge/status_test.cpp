@@ -82,13 +82,16 @@ TEST(Status, NeverSayingLiveDoesNotPass) {
 }
 
 TEST(Status, OnlyAPlantThatFilledItsCpusMayHaveShedAPlane) {
-  for (const bool full : {false, true}) {
+  const auto judged = [](std::optional<std::int64_t> full_until) {
     Stage stage({.strict = false});
-    if (full) stage.judge().note_full_cpus();
+    if (full_until) stage.judge().note_full_cpus({stage.due(0), stage.due(*full_until)});
     stage.play(300);
     stage.status(290, "live", "cam1", "single");
-    EXPECT_EQ(kinds(stage.finish()).empty(), full);
-  }
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(100), IsEmpty());
+  EXPECT_THAT(judged(30), ElementsAre("protection_not_restored"));
+  EXPECT_THAT(judged(std::nullopt), ElementsAre("protection_not_restored"));
 }
 
 }  // namespace

@@ -445,7 +445,7 @@ TEST(Takes, LossesAreCountedByNodeAndApartFromSlowNodes) {
 TEST(Takes, OneThatAnOverloadedPlantHasYetToCutFailsTheDrillButIsNotCalledLost) {
   const auto judged = [](bool full, std::int64_t lost_frame) {
     Stage stage({.strict = false});
-    if (full) stage.judge().note_full_cpus();
+    if (full) stage.judge().note_full_cpus({stage.due(0), stage.due(400)});
     stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
     stage.play(400, on("mon2", lost_frame, lost_frame + 1, lose));
     return kinds(stage.finish());
