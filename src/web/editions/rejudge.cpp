@@ -54,6 +54,8 @@ Verdict judge_edition(const registry::Context& context, const ask::NewEdition& e
   pb::Catalog catalog;
   catalog.ParseFromString(edition.catalog);
   const std::shared_ptr<const Plant> next = read_record(catalog.edition(), running.edition.seed);
+  if (next->edition.number() <= running.edition.number())
+    return {status->revision(), "the plant has been changed meanwhile"};
   diagnosis::Harm harm{awaited_by_third_party(running, *next, status->third_parties())};
   if (harm.objection.empty() && may_harm_routes(running, *next))
     harm = diagnosis::judge_change(running, *next, *status, links_up);

@@ -1,5 +1,7 @@
 // What is planned while an entry waits in the log for seconds.
+#include "control/catalog.h"
 #include "control/codec.h"
+#include "registry/planning/context.h"
 #include "registry/state/state.h"
 #include "tests/web/editions/apply.h"
 
@@ -87,6 +89,26 @@ TEST_F(SlowCommit, AStoredTakeOfARemovedSourceFailsAndItsNodePlays) {
   EXPECT_EQ(lookup("impossible")->routes.at(0).state, TakeState::failed);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(shown("mon2"), "live \"cam1\"");
+}
+
+TEST_F(SlowCommit, AChangeThatOthersOvertakeWhileItIsJudgedAgainIsRefused) {
+  const ProcessId via = leader();
+  ASSERT_EQ(apply({kMoreMonitors}), "\"accepted\"");
+  run(1s);
+  ask::NewEdition overtaken;
+  on(via, [&](LocalTime now) {
+    overtaken.catalog = make_catalog(registry(via).wake(now).plant).SerializeAsString();
+  });
+  ASSERT_EQ(apply({{"mon{1..4}", "mon{0..9}"}}), "\"accepted\"");
+  run(1s);
+  std::optional<registry::Verdict> judged;
+  on(via, [&](LocalTime now) {
+    registry(via).wake(now).rejudge({.intent = overtaken},
+                                    [&](auto verdict) { judged = std::move(verdict); });
+  });
+  run(1s);
+  ASSERT_TRUE(judged);
+  EXPECT_THAT(judged->objection, testing::HasSubstr("changed meanwhile"));
 }
 
 }  // namespace
