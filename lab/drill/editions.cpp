@@ -36,8 +36,15 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
   JsonFields fields(event);
   if (fields.text("kind") != "apply") return;
   const std::string id = required(fields.text("id"), "id");
-  const PlantText text =
-      load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
+  const Plant& running = steps_.empty() ? first_ : *steps_.back().plant;
+  PlantText text = running.edition.text;
+  if (const auto after = fields.text("after")) {
+    const std::size_t place = text.toml.find(*after);
+    if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + *after);
+    text.toml.insert(place + after->size(), required(fields.text("insert"), "insert"));
+  } else {
+    text = load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
+  }
   bodies_[id] = serialize(boost::json::object{
       {"id", id}, {"toml", text.toml}, {"files", api::files_of(text)}, {"force", fields.flag("force")}});
   if (fields.text("expect").value_or("accepted") != "accepted") return;
@@ -45,7 +52,6 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
   const Nanos at = fields.time("at").value_or(0ns);
   if (fields.text("after_sent") || fields.text("after_ack") || (!steps_.empty() && at <= steps_.back().at))
     throw std::invalid_argument("changes to the plant are timed from the start, and listed in order");
-  const Plant& running = steps_.empty() ? first_ : *steps_.back().plant;
   steps_.push_back({id, at, next_edition(running, first_catalog_digest(first_), text, {})});
 }
 

@@ -2,8 +2,10 @@
 
 #include "lab/search/clock_scenario.h"
 #include "lab/search/cue_themes.h"
+#include "lab/search/edition_themes.h"
 #include "lab/search/log_themes.h"
 #include "lab/search/phrases.h"
+#include "lab/search/repair_scenario.h"
 
 namespace fabric::lab {
 namespace {
@@ -275,6 +277,9 @@ constexpr Theme kThemes[] = {
     {"slow-commit", write_slow_commit},
     {.name = "lagging", .write = write_lagging, .alone = true},
     {.name = "full-links", .write = write_full_links, .alone = true, .capacity = "2.4Mbit/s"},
+    {.name = "missed-apply", .write = write_missed_apply, .alone = true},
+    {.name = "recovery", .write = write_recovery, .alone = true},
+    {.name = "absent-and-lossy", .author = make_repair_scenario},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -285,12 +290,9 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-  constexpr std::uint64_t kAllThemesFrom = 500'000'000;
-  constexpr std::size_t kFirstThemes = 13;
+  const std::size_t choices = seed < 500'000'000 ? 13 : seed < 1'000'000'000 ? 20 : std::size(kThemes) - 2;
   Dice dice(seed, 4);
-  return kThemes[dice.chance(0.5)
-                     ? 0
-                     : 1 + dice.below(seed < kAllThemesFrom ? kFirstThemes : std::size(kThemes) - 2)];
+  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }
 
 }  // namespace fabric::lab

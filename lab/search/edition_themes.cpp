@@ -1,0 +1,75 @@
+#include "lab/search/edition_themes.h"
+
+#include "lab/search/phrases.h"
+
+namespace fabric::lab {
+namespace {
+
+// It comes first in the file, so that the file alone would number every source differently.
+void add_guest(Pen& pen, int at) {
+  pen.begin("apply", at_ms(at));
+  pen.add(R"(id = "guest", after = "source = [", insert = "{{ name = 'guest', node = 'in{}' }}, ")",
+          pen.roll(1, 2));
+  pen.end();
+}
+
+void add_takes(Pen& pen, int from, int until, std::string_view more = "") {
+  for (int count = pen.roll(1, 3); count > 0; --count) {
+    pen.begin("salvo", at_ms(pen.roll(from, until)));
+    pen.add("id = \"s{}\", {}{}", ++pen.salvos, pen.routes(), more);
+    pen.end();
+  }
+}
+
+void take_guest(Pen& pen, int at, std::string_view more = "") {
+  pen.begin("salvo", at_ms(at));
+  pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", source = "guest" }}]{})", ++pen.salvos,
+          pen.roll(1, 4), more);
+  pen.end();
+}
+
+constexpr std::string_view kMustPass = R"(, require = "all", expect = "accepted")";
+
+}  // namespace
+
+// One process is away over the change. Takes go on, of the new source too, and none is refused in the end.
+void write_missed_apply(Pen& pen) {
+  const int back = pen.roll(900, 3000);
+  pen.begin(pen.one_of({"kill", "kill", "power_loss", "pause", "partition"}), at_ms(pen.roll(0, 400)));
+  pen.aim_at({"in1", "in2", "out1", "out2", "red1", "blue2", "registry:follower"});
+  pen.end_after(back * 1ms, 6s);
+  add_guest(pen, pen.roll(500, 800));
+  add_takes(pen, 0, back + 1500);
+  for (int count = pen.roll(1, 3); count > 0; --count) take_guest(pen, pen.roll(1000, back + 1500));
+  take_guest(pen, back + 6000, kMustPass);
+}
+
+// The only disk that is left has missed takes, and perhaps a change. It is recovered, or given a backup of
+// what plays. Neither may switch an output.
+void write_recovery(Pen& pen) {
+  const int left = pen.roll(1, 3);
+  const bool changed = pen.dice.chance(0.7);
+  const auto ask = [&](int at, int replica, std::string_view rest) {
+    pen.begin("request", at_ms(at));
+    pen.add(R"(via = "reg{}", {})", replica, rest);
+    pen.end();
+  };
+  pen.begin("kill", at_ms(0));
+  pen.add("target = \"reg{}\"", left);
+  pen.end_after(3000ms);
+  add_takes(pen, 400, 2200);
+  if (changed) add_guest(pen, pen.roll(500, 1200));
+  if (changed && pen.dice.chance(0.6)) take_guest(pen, pen.roll(1600, 2200));
+  pen.begin("kill", at_ms(2900));
+  pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
+  pen.end_after(pen.roll(100, 1000) * 1ms);
+  const bool restores = pen.dice.chance(0.4);
+  if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
+  ask(6500, left,
+      fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",
+                  restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
+  add_takes(pen, 10'000, 10'500, kMustPass);
+  pen.longest = 9s;
+}
+
+}  // namespace fabric::lab

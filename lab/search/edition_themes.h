@@ -1,0 +1,11 @@
+// Themes in which a process misses a change to the plant.
+#pragma once
+
+#include "lab/search/pen.h"
+
+namespace fabric::lab {
+
+void write_missed_apply(Pen& pen);
+void write_recovery(Pen& pen);
+
+}  // namespace fabric::lab
