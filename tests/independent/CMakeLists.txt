@@ -4,6 +4,21 @@ add_test(NAME independent.Promises COMMAND ${independent} --fabric $<TARGET_FILE
 # It keeps 25 processes busy, so it runs alone, and the label leaves it out of CI's sanitizer stage.
 set_tests_properties(independent.Promises PROPERTIES TIMEOUT 600 RUN_SERIAL ON LABELS long)
 
+foreach(trial SlowCommit LaggingReplica LongSchedule SavedSalvos AbsentBesideLossy FullLinks LatePlane Recovery
+              Restore MissedApply ThirdParty)
+  add_test(NAME independent.${trial} COMMAND ${independent}.trials ${trial} --fabric $<TARGET_FILE:fabric>
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(independent.${trial} PROPERTIES TIMEOUT 600 LABELS long)
+endforeach()
+
+# Folders and backups that earlier releases wrote. Never write one again.
+foreach(release 0.3.0 0.5.0 0.6.0)
+  add_test(NAME independent.UpgradeFrom${release}
+           COMMAND ${independent}.upgrade tests/independent/stored/${release}.tar.xz --fabric $<TARGET_FILE:fabric>
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(independent.UpgradeFrom${release} PROPERTIES TIMEOUT 600 LABELS long)
+endforeach()
+
 # A saved record makes the forgeries the same on every machine.
 add_test(NAME independent.Forgeries COMMAND ${independent} --record tests/independent/sample.json.gz --doctor
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -33,7 +33,7 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
         others += Cues(engineers, faults, options.seed).tasks()
         with rings.reading(folder, record):
             record.began = now()
-            with clients.working([*engineers.tasks(), *others]):
+            with clients.working([*clients.tasks(), *engineers.tasks(), *others]):
                 faults.run(options.seconds, not (options.no_opening or options.drawn), options.only)
             clients.settle(engineers.acknowledge_failures)
             engineers.settle()

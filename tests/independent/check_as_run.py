@@ -5,7 +5,7 @@ from bisect import bisect_left
 from .check_answers import told
 from .history import Salvo, Take, levels_of
 from .reach import died_about
-from .record import LEVELS, STARTING, Record, Run
+from .record import LEVELS, STARTING, Glimpse, Line, Record, Run
 from .verdict import Verdict
 
 
@@ -24,31 +24,50 @@ def is_unknown(record: Record, name: str, level: int, source: str | None) -> boo
     )
 
 
+def is_restarting(record: Record, name: str, frame: int) -> bool:
+    due = record.destinations[name].due(frame)
+    return died_about(record, name, due, due)
+
+
+def played_of(lines: list[Line]) -> list[Line]:
+    return [line for line in lines if line.result in ("cut", "resumed", "reverted") and line.frame]
+
+
+def check_line(record: Record, name: str, line: Line, glimpse: Glimpse | None, verdict: Verdict) -> None:
+    """During the run `from` may be unknown, until the node has reported on an earlier take."""
+    runs, level = record.outputs[name], LEVELS.index(line.level)
+    before, after = shown(runs, level, line.frame - 1), shown(runs, level, line.frame)
+    if line.result == "resumed":  # its frame is one by which it was playing
+        before = None
+    elif line.was == "(unknown)" and (glimpse or is_unknown(record, name, level, before)):
+        before = None
+    elif before and before != line.was and is_restarting(record, name, line.frame):
+        # A node that starts has its routes before their media, so what came before may be only blanks.
+        before = None if next(run for run in runs if run.last >= line.frame - 1).marks[level] else before
+    if after:
+        log = f"{glimpse.via} at {record.at(glimpse.done)}" if glimpse else "the log"
+        verdict.expect(
+            "as-run meanwhile" if glimpse else "as-run true",
+            after == line.to and before in (None, line.was),
+            lambda: f"{name} went from {before} to {after} at "
+            f"{record.at(record.destinations[name].due(line.frame))}, but {log} has {line}",
+        )
+
+
+def check_glimpses(record: Record, verdict: Verdict) -> None:
+    first = {
+        (each.destination, line): each for each in reversed(record.glimpses) for line in played_of(each.lines)
+    }
+    for (name, line), glimpse in first.items():
+        if name in record.outputs:
+            check_line(record, name, line, glimpse, verdict)
+
+
 def check_log(record: Record, name: str, verdict: Verdict) -> None:
     runs, lines = record.outputs[name], record.as_run[name]
-    destination = record.destinations[name]
-
-    def restarting(frame: int) -> bool:
-        return died_about(record, name, destination.due(frame), destination.due(frame))
-
-    played = [line for line in lines if line.result in ("cut", "resumed", "reverted") and line.frame]
+    destination, played = record.destinations[name], played_of(lines)
     for line in played:
-        level = LEVELS.index(line.level)
-        before, after = shown(runs, level, line.frame - 1), shown(runs, level, line.frame)
-        if line.result == "resumed":  # its frame is one by which it was playing
-            before = None
-        elif line.was == "(unknown)" and is_unknown(record, name, level, before):
-            before = None
-        elif before and before != line.was and restarting(line.frame):
-            # A node that starts has its routes before their media, so what came before may be only blanks.
-            before = None if next(run for run in runs if run.last >= line.frame - 1).marks[level] else before
-        if after:
-            verdict.expect(
-                "as-run true",
-                after == line.to and before in (None, line.was),
-                lambda: f"{name} went from {before} to {after} at "
-                f"{record.at(destination.due(line.frame))}, but the log has {line}",
-            )
+        check_line(record, name, line, None, verdict)
     listed = {(line.level, line.frame, line.to) for line in played}
     # What a node did just before it died cannot be known, but must not be denied.
     doubted = {(line.level, line.to) for line in lines if line.result in ("unconfirmed", "resumed")}
@@ -58,7 +77,8 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
             if before and after and before != after:
                 verdict.expect(
                     "as-run whole",
-                    (key, new.first, after) in listed or ((key, after) in doubted and restarting(new.first)),
+                    (key, new.first, after) in listed
+                    or ((key, after) in doubted and is_restarting(record, name, new.first)),
                     lambda: f"{name} {key} went from {before} to {after} on {new.first}, at "
                     f"{record.at(destination.due(new.first))}; the log has "
                     f"{[line for line in lines if (line.level, line.to) == (key, after)][-2:]}",
@@ -106,6 +126,7 @@ def check_undo(
 
 def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict) -> None:
     """Call it once the cuts have been explained."""
+    check_glimpses(record, verdict)
     for salvo in salvos.values():
         check_levels(record, salvo, verdict)
     for name, its_takes in takes.items():

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 
 from .history import Take
-from .reach import aftermath, died_about, harms_media, without_quorum
+from .reach import SLOW_DISKS, aftermath, died_about, harms_media, without_quorum
 from .record import ABSENT, CLOCK_SLACK, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
@@ -262,7 +262,7 @@ class Cuts:
             )
         if not self.out_of_reach(min(take.cancelled, due), due):
             timely = take.state == "failed" or take.cancelled + SECOND < due
-            held_up = any(fault.kind == "slow_disk" for fault in self.record.during(take.sent, due))
+            held_up = any(fault.kind in SLOW_DISKS for fault in self.record.during(take.sent, due))
             if timely or not held_up:
                 self.verdict.expect(
                     "P2 withdrawn" if timely else "P2 cancel",

@@ -4,10 +4,11 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .check_answers import told
+from .check_as_run import shown
 from .check_frames import check_contents
-from .history import Salvo, Take
+from .history import Salvo, Take, may_restate
 from .lives import Span, edits_of, locks_of, spans_of
-from .record import NEVER, SECOND, Record, Run
+from .record import CLOCK_SLACK, NEVER, SECOND, Record, Run
 from .verdict import Verdict
 
 
@@ -123,6 +124,19 @@ def check_in_use(record: Record, takes: dict[str, list[Take]], verdict: Verdict)
         )
 
 
+def check_held(record: Record, name: str, take: Take, lock: Span, verdict: Verdict) -> None:
+    """However slowly the two were stored, a take that stands makes no change long into the lock."""
+    runs, due = record.outputs[name], record.destinations[name].due(take.frame)
+    if take.state != "rejected" and not take.overrides and lock.surely(due - SECOND, due + CLOCK_SLACK):
+        changed = any(
+            shown(runs, level, take.frame - 1) not in (None, source)
+            and shown(runs, level, take.frame) == source
+            for level, source in take.levels.items()
+        )
+        right = take.state != "accepted" or take.frame not in take.cuts or not changed
+        verdict.expect("lock holds", right, lambda: f"{name}: {take}, {lock.told(record)}")
+
+
 def check_locks(
     record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict
 ) -> None:
@@ -135,11 +149,14 @@ def check_locks(
                 if route.get("locked"):
                     right = any(span.perhaps(*asked) for span in spans)
                     verdict.expect("lock lifts", right, lambda: told(record, call))
-                if any(span.surely(*asked) for span in spans) and not salvo.body.get("override"):
+                if any(span.surely(*asked) for span in spans) and not {"override", "saved"} & set(salvo.body):
                     verdict.expect("lock rejects", route["state"] == "rejected", lambda: told(record, call))
     for name, its_takes in takes.items():
         for span in locks[name]:
             for take in its_takes:
+                check_held(record, name, take, span, verdict)
+                if may_restate(take, its_takes, span.opening.done):
+                    continue
                 due = record.destinations[name].due(take.place) if take.acknowledged < NEVER else 0
                 if take.acknowledged < span.opening.sent and span.opening.done + SECOND < due:
                     verdict.expect(

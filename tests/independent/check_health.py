@@ -73,6 +73,14 @@ def check_lossy(record: Record, listing: Listing, verdict: Verdict) -> None:
                 verdict.expect("P6 lossy", row[1] != "both", lambda: read(record, listing, name))
 
 
+def check_late(record: Record, listing: Listing, verdict: Verdict) -> None:
+    """Every route passes the router that is late, by more than any link offset."""
+    if any(fault.kind == "late" for fault in record.throughout(listing.sent - 3 * SECOND, listing.done)):
+        for name, row in listing.rows.items():
+            if row[0] == "live":
+                verdict.expect("P6 late", row[1] != "both", lambda: read(record, listing, name))
+
+
 def check_is04(record: Record, verdict: Verdict) -> None:
     for listing in record.is04:
         for fault in record.throughout(listing.sent - 12 * SECOND, listing.done):
@@ -92,4 +100,5 @@ def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> Non
         check_degraded(record, name, reads, verdict)
     for listing in confirmed:
         check_lossy(record, listing, verdict)
+        check_late(record, listing, verdict)
     check_is04(record, verdict)

@@ -80,6 +80,8 @@ class Refusals:
         return self.record.roles.get(name) in ("registry", "router")
 
     def check(self, salvo: Salvo, call: Call) -> None:
+        if "saved" in salvo.body:  # it is fired only after its save has been acknowledged
+            self.verdict.expect("P2 cause", call.reply["routes"], lambda: told(self.record, call))
         for asked, route in zip(salvo.body["routes"], call.reply["routes"]):
             reason = route.get("reason", "")
 

@@ -95,7 +95,7 @@ def check_protection(record: Record, listing: Listing, added: dict[str, Span], v
             and span.perhaps(listing.sent - 3 * SECOND, listing.done)
             for name, span in added.items()
         )
-        if bypassed or fault.kind in ("lossy", "overload") or not is_of_one_plane(record, fault):
+        if bypassed or fault.kind in ("lossy", "late", "overload") or not is_of_one_plane(record, fault):
             continue
         site = fault.targets[-1].split("-")[0]
         for name, row in listing.rows.items():

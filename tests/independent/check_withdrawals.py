@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from .check_answers import told
-from .history import Salvo, Take
+from .history import Salvo, Take, may_restate
 from .lives import Span, locks_of
 from .reach import CUTS, HALTS, aftermath
 from .record import CLOCK_SLACK, NEVER, SECOND, Call, Record
@@ -96,4 +96,5 @@ def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]]
         its_locks = [(span.opening, in_force_by(span, locks[name], met[name])) for span in locks[name]]
         for take in (take for take in its_takes if take.salvo in salvos and take.state != "rejected"):
             check_cancel(record, salvos[take.salvo], name, take, verdict)
-            check_locks(record, name, take, its_locks, verdict)
+            binding = [(lock, at) for lock, at in its_locks if not may_restate(take, its_takes, at)]
+            check_locks(record, name, take, binding, verdict)

@@ -45,15 +45,15 @@ def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
     return lines
 
 
-def check(record: Record) -> Verdict:
-    verdict = Verdict()
+def check(record: Record, verdict: Verdict | None = None) -> Verdict:
+    verdict = verdict or Verdict()
     salvos = salvos_of(record)
     serving = check_edits.once_playing(record, verdict)
     takes = takes_of(serving, salvos)
-    check_edits.check(record, salvos, takes, verdict)
     check_answers.check(record, salvos, verdict)
     check_refusals.check(record, salvos, verdict)
     check_cuts.check(serving, takes, verdict)
+    check_edits.check(record, salvos, takes, verdict)
     check_cancels.check(record, salvos, takes, verdict)
     check_overload.check(record, salvos, verdict)
     check_drains.check(record, takes, verdict)

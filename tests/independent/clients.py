@@ -6,10 +6,11 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from urllib.parse import quote
 
 from .plant import Plant, seat_of, wait_for
-from .record import FRAME, LEVELS, SECOND, Call, Json, Line, Listing, Record, now
+from .record import FRAME, LEVELS, SECOND, Call, Glimpse, Json, Line, Listing, Record, now
 
 OPERATORS = 8
 LATECOMERS = 2
@@ -21,8 +22,14 @@ def destination_row(row: Json) -> list[str]:
     return [row["status"], row["protection"], *(row["wanted"][level] for level in LEVELS)]
 
 
+def lines_of(rows: list[Json]) -> list[Line]:
+    return [Line(*(row[key] for key in ("salvo", "level", "from", "to", "frame", "result"))) for row in rows]
+
+
 class Clients:
-    def __init__(self, plant: Plant, record: Record, seed: int) -> None:
+    def __init__(self, plant: Plant, record: Record, seed: int, pattern: str = "*") -> None:
+        """Only the destinations that fit the pattern are watched."""
+        self.pattern = pattern
         self.plant, self.record, self.seed = plant, record, seed
         self.replicas = record.named("registry")
         self.stopping = threading.Event()
@@ -139,7 +146,7 @@ class Clients:
 
     def read_status(self, via: str, what: str) -> dict[str, list[str]]:
         sent = now()
-        answer = self.plant.ask(via, "GET", f"/api/v1/{what}")
+        answer = self.plant.ask(via, "GET", f"/api/v1/{what}?name={'*' if what == 'nodes' else self.pattern}")
         if answer.status != 200:
             return {}
         done = now()
@@ -154,6 +161,15 @@ class Clients:
         while not self.stopping.wait(0.25):
             self.read_status(via, "destinations")
             self.read_status(via, "nodes")
+
+    def glance(self, names: list[str]) -> None:
+        """Reads the end of their as-run logs while takes are still under way."""
+        draw = random.Random(f"{self.seed} glances")
+        while not self.stopping.wait(0.05):
+            name, via, sent = draw.choice(names), draw.choice(self.replicas), now()
+            answer = self.plant.ask(via, "GET", f"/api/v1/as-run?destination={name}&limit=30", timeout=0.5)
+            if answer.status == 200:
+                self.record.glimpses.append(Glimpse(name, via, sent, now(), lines_of(answer.body)))
 
     def read_is04(self, via: str) -> None:
         """Its nodes, and one receiver of each node that has any."""
@@ -173,13 +189,22 @@ class Clients:
                 return
             self.read_is04(via)
 
+    def watchers(self, glanced: list[str]) -> list[Callable[[], None]]:
+        return [partial(self.glance, glanced), *(partial(self.watch, replica) for replica in self.replicas)]
+
+    def tasks(self) -> list[Callable[[], None]]:
+        return [
+            *(partial(self.operate, number) for number in range(OPERATORS)),
+            *(partial(self.think_late, number) for number in range(LATECOMERS)),
+            *self.watchers(self.busy + self.doubted),
+            self.think_again,
+            self.watch_is04,
+        ]
+
     @contextmanager
-    def working(self, others: list[Callable[[], None]]) -> Iterator[None]:
-        with ThreadPoolExecutor(OPERATORS + len(self.replicas) + len(others) + 2 + LATECOMERS) as pool:
-            tasks = [pool.submit(self.operate, number) for number in range(OPERATORS)]
-            tasks += [pool.submit(self.think_late, number) for number in range(LATECOMERS)]
-            tasks += [pool.submit(self.watch, replica) for replica in self.replicas]
-            tasks += [pool.submit(other) for other in (self.think_again, self.watch_is04, *others)]
+    def working(self, jobs: list[Callable[[], None]]) -> Iterator[None]:
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            tasks = [pool.submit(job) for job in jobs]
             try:
                 yield
             finally:
@@ -215,8 +240,7 @@ class Clients:
 
     def read_as_run(self, name: str, via: str) -> None:
         lines = self.plant.read(via, f"/api/v1/as-run?destination={name}&limit=100000").body
-        keys = ("salvo", "level", "from", "to", "frame", "result")
-        self.record.as_run[name] = [Line(*(line[key] for key in keys)) for line in lines]
+        self.record.as_run[name] = lines_of(lines)
 
     def look_up(self, salvo: str, via: str) -> None:
         wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)

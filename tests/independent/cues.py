@@ -111,7 +111,7 @@ class Cues:
             if chosen.reply.get("outcome") == "accepted":
                 self.undo(draw, chosen.id)
 
-    def undo(self, draw: random.Random, salvo: str) -> None:
+    def undo(self, draw: random.Random, salvo: str | None) -> Call:
         """It is recorded as a salvo of the routes that the registry chose, and so is checked as one too."""
         name, sent = f"undo-{next(self.numbers)}", now()
 
@@ -123,10 +123,13 @@ class Cues:
                     return Call(method, name, {}, via, sent, now(), answer.status, answer.body)
                 time.sleep(0.1)
 
-        call = until_known("POST", "undo", {"id": name, "salvo": salvo})
+        call = until_known("POST", "undo", {"id": name} | ({"salvo": salvo} if salvo else {}))
         if call.reply.get("outcome") == "accepted":
             routes = [
-                {"destination": route["destination"]} | {run["level"]: run["to"] for run in route["levels"]}
+                {"destination": route["destination"]}
+                | {run["level"]: run["to"] for run in route.get("levels", [])}
                 for route in until_known("GET", f"salvos/{name}").reply["routes"]
             ]
-            self.record.calls.append(call._replace(body={"id": name, "undoes": salvo, "routes": routes}))
+            body = {"id": name, "undoes": salvo or call.reply["subject"], "routes": routes}
+            self.record.calls.append(call._replace(body=body))
+        return call

@@ -69,7 +69,8 @@ def forged_locks(record: Record, name: str, scheduled: Call) -> Iterator[Forgery
     lock = Call(
         "lock", "forged", {"destinations": [name]}, "", instant, instant, 201, {"outcome": "accepted"}
     )
-    yield "lock cancels", replace(record, edits=[*record.edits, lock])
+    for statement in ("lock cancels", "lock holds"):
+        yield statement, replace(record, edits=[*record.edits, lock])
 
 
 def forged_cuts(record: Record) -> Iterator[Forgery]:

@@ -6,7 +6,7 @@ from typing import Any
 
 from .doctor_edits import Forgery
 from .history import Salvo
-from .record import FRAME, SECOND, Call, Fault, Json, Line, Record
+from .record import FRAME, SECOND, Call, Fault, Glimpse, Json, Line, Record
 
 
 def with_status(record: Record, change: Callable[[list[Any]], list[Any]]) -> Record:
@@ -64,6 +64,8 @@ def forged_as_run(record: Record, salvo: str, name: str) -> Iterator[Forgery]:
     yield "as-run true", logged(lambda line: line._replace(was="(unknown)"))
     for slip in (-1, 1):
         yield "as-run true", logged(lambda line: line._replace(frame=line.frame + slip))
+    early = [line._replace(frame=line.frame - 1) for line in record.as_run[name] if line.salvo == salvo]
+    yield "as-run meanwhile", replace(record, glimpses=[Glimpse(name, "", 0, 0, early)])
     yield "as-run whole", logged(lambda line: line._replace(result="replaced"))
 
     yield "as-run asked", with_routes(record, lambda _, route: route | {"levels": []})
@@ -80,6 +82,7 @@ def forged_health(record: Record, name: str) -> Iterator[Forgery]:
     green = with_status(record, lambda row: ["live", "both", *row[2:]])
     yield "P4 failed", green
     yield "P6 lossy", green
+    yield "P6 late", replace(green, faults=[Fault("late", ["core-red"], 0, 0, record.ended, record.ended)])
     yield "P4 cleared", with_status(record, lambda row: ["failed", *row[1:]])
     lossy = [
         run._replace(first=frame, last=frame, marks=[4 * (frame % 4 == 0)] * 3)

@@ -69,8 +69,9 @@ def names_of(pattern: str) -> list[str]:
 
 
 def span_of(text: str) -> int:
-    """Of a time or a sum in milliseconds. The red plane has no extra delay."""
-    return sum(round(float(each) * MS) for each in re.findall(r"([\d.]+)ms", text))
+    """Of a time or a sum. The red plane has no extra delay."""
+    parts = re.findall(r"([\d.]+)([mu])s", text)
+    return sum(round(float(number) * (MS if unit == "m" else 1000)) for number, unit in parts)
 
 
 def transits_to(node: str, plant: Json, roles: dict[str, str]) -> dict[str, int]:

@@ -19,7 +19,7 @@ Episode = tuple[float, list[Step]]
 
 JUMPS_MS = (-4000, -1500, -200, -30, -3, 3, 30, 200, 1500, 4000)
 STEPS_US = (-700, -60, -30, 30, 60, 700)
-OF_PLANT_TOML = ("drain", "lossy", "link_cut", "replace")  # these rely on its names
+OF_PLANT_TOML = ("drain", "lossy", "late", "link_cut", "replace")  # these rely on its names
 KILLS = ("kill", "old_disk")
 # The record's name for each injected fault, and its fields.
 INJECTED: dict[str, Json] = {
@@ -37,6 +37,8 @@ INJECTED: dict[str, Json] = {
     "lossy": {"kind": "link_impair", "loss": 0.4, "one_way": True},
     "starve": {"kind": "link_impair", "loss": 0.15},
     "slow_disk": {"kind": "disk_slow", "amount_ms": 150},
+    "stalled_disk": {"kind": "disk_slow", "amount_ms": 2500},
+    "late": {"kind": "link_impair", "delay_ms": 140, "one_way": True},
     "down": {"kind": "down"},
 }
 
@@ -115,6 +117,11 @@ class Faults:
             return self.draw.choice([1.5, 4.5]), [("overload", self.draw.choice(slowed))]
         if self.draw.random() < 0.05:
             return 0.3, [("interrupt", self.draw.choice([leader, replica]))]
+        if self.draw.random() < 0.1:
+            stalled = [("stalled_disk", self.draw.choice([leader, pair, self.replicas]))]
+            absent = [f"{name}/video" for name in self.draw.sample(self.sources, 8)]
+            beside = [("starve", player), ("essence_loss", absent)]
+            return 4.5, self.draw.choice([stalled, [("late", self.one(CORES))], [("delay", replica)], beside])
         halt = self.draw.choice(["kill", "pause"])
         cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
         silent = [f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(self.sources, 8)]
@@ -262,13 +269,15 @@ class Faults:
                 time.sleep(self.draw.uniform(0, longest))
         self.record.faults.append(Fault("overload", names, start, start, now(), now()))
 
-    def inject(self, steps: list[Step], seconds: float) -> int:
+    def inject(self, steps: list[Step], seconds: float, **fields: object) -> int:
+        """Returns once they have begun, with the time of their end."""
         start = now() + 150 * MS
         end = start + int(seconds * SECOND)
         events = []
         for kind, seats in steps:
             names = [self.plant.holder(seat) for seat in seats]
             event = INJECTED[kind] | {"start_ns": start} | ({} if kind in STEPS else {"duration_s": seconds})
+            event |= fields
             if kind == "clock_jump":
                 self.record.jumps_ms.append(self.draw.choice(JUMPS_MS))
                 event["amount_us"] = 1000 * self.record.jumps_ms[-1]

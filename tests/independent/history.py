@@ -55,6 +55,8 @@ class Take:
     fired: bool = False  # an answer said that it cut, though cancelled
     unconfirmed: bool = False  # as last looked up
     forced: bool = False
+    overrides: bool = False
+    saved: bool = False  # its salvo is a saved one, which passes a lock if it changes nothing there
     place: int = -1  # the frame first named, which orders takes
     frame: int = -1  # the frame last named
     named: set[int] = field(default_factory=set)
@@ -66,6 +68,14 @@ class Take:
 
     def __str__(self) -> str:
         return f"{self.salvo} ({self.state}, first named {self.place}, last {self.frame}, {self.levels})"
+
+
+def may_restate(take: Take, takes: list[Take], by: int) -> bool:
+    """Whether it is a saved salvo's, and another had by then asked for the same sources."""
+    return take.saved and any(
+        other is not take and other.state != "rejected" and other.sent < by and other.levels == take.levels
+        for other in takes
+    )
 
 
 def salvos_of(record: Record) -> dict[str, Salvo]:
@@ -110,7 +120,12 @@ def takes_of(record: Record, salvos: dict[str, Salvo]) -> dict[str, list[Take]]:
     for name, salvo in salvos.items():
         takes = {
             route["destination"]: Take(
-                name, levels_of(route), salvo.calls[0].sent, forced="force" in salvo.body
+                name,
+                levels_of(route),
+                salvo.calls[0].sent,
+                forced="force" in salvo.body,
+                overrides="override" in salvo.body,
+                saved="saved" in salvo.body,
             )
             for route in salvo.body["routes"]
         }

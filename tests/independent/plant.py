@@ -21,6 +21,8 @@ from .record import MS, Destination, Record
 PLANT_FILE = Path(__file__).with_name("plant.toml")
 SUCCESSOR = "-successor"  # and a number, after the seat's name
 PORTS = 250  # with room for the processes that are added
+BLOCKS = range(26000, 32000, PORTS)
+CLAIMS = ExitStack()
 UNDECIDED = (0, 503, 504)  # statuses that say nothing of the outcome
 
 
@@ -44,8 +46,10 @@ def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
 
 
 def free_ports() -> int:
-    for base in random.sample(range(26000, 28000, PORTS), 8):
+    """A block that no other check takes for as long as this process runs."""
+    for base in random.sample(BLOCKS, len(BLOCKS)):
         with suppress(OSError), ExitStack() as held:
+            CLAIMS.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0fabric-independent-{base}")
             for port in range(base, base + PORTS):
                 held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
             return base
@@ -94,9 +98,10 @@ class Plant:
 
     def spawn_here(self, name: str, argv: list[str]) -> "subprocess.Popen[bytes]":
         (self.folder / "logs").mkdir(parents=True, exist_ok=True)
+        ending = "TERM" if name == "up" or argv[0] == "timeout" else "KILL"  # those two pass it on
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             child = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "TERM" if name == "up" else "KILL", *self.confine, *argv],
+                ["setpriv", "--pdeathsig", ending, *self.confine, *argv],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
@@ -153,7 +158,7 @@ class Plant:
             connection.request(method, path, json.dumps(body) if isinstance(body, (dict, list)) else body)
             response = connection.getresponse()
             confirmed = response.getheader("Fabric-Confirmed") == "true"
-            return Answer(response.status, json.loads(response.read()), confirmed)
+            return Answer(response.status, json.loads(response.read() or "{}"), confirmed)
         except (OSError, http.client.HTTPException):
             return Answer(0, {}, False)
         finally:

@@ -4,6 +4,7 @@ from .record import MS, SECOND, STARTING, Fault, Record
 
 HALTS = ("kill", "old_disk", "pause")
 STEPS = ("clock_step", "clock_jump", "clock_blip", "joint_step")
+SLOW_DISKS = ("slow_disk", "stalled_disk")
 LONGEST_BLIP = 100 * MS
 CORES = ["core-red", "core-blue"]
 CUTS = ("isolate", "cut_control", "cut_sending")

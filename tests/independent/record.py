@@ -96,6 +96,16 @@ class Line(NamedTuple):
     result: str
 
 
+class Glimpse(NamedTuple):
+    """The end of one destination's as-run log, as it was read during the run."""
+
+    destination: str
+    via: str
+    sent: int
+    done: int
+    lines: list[Line]
+
+
 class Destination(NamedTuple):
     node: str
     link_offset: int
@@ -130,6 +140,7 @@ class Record:
     denials: list[str] = field(default_factory=list)  # edits that got 404
     results: dict[str, dict[str, str]] = field(default_factory=dict)  # the history, by id and destination
     as_run: dict[str, list[Line]] = field(default_factory=dict)
+    glimpses: list[Glimpse] = field(default_factory=list)
     is04: list[Listing] = field(default_factory=list)  # the nodes that it lists, or whose receivers it lists
     replacements: list[Json] = field(default_factory=list)  # what each new replica said of the voters
     drawn: bool = False  # the plant is not plant.toml, so its planes are not known
@@ -164,6 +175,8 @@ def load(path: Path) -> Record:
     saved["destinations"] = {name: Destination(*row) for name, row in saved["destinations"].items()}
     saved["outputs"] = {name: [Run(*row) for row in rows] for name, rows in saved["outputs"].items()}
     saved["as_run"] = {name: [Line(*row) for row in rows] for name, rows in saved["as_run"].items()}
+    glimpses = (Glimpse(*row) for row in saved.get("glimpses", []))
+    saved["glimpses"] = [each._replace(lines=[Line(*row) for row in each.lines]) for each in glimpses]
     for kind, keys in ((Call, "calls edits epilogue"), (Listing, "listings is04"), (Fault, "faults")):
         saved |= {key: [kind(*row) for row in saved[key]] for key in keys.split()}
     return Record(**saved)

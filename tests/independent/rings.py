@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
+from fnmatch import fnmatch
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -133,7 +134,7 @@ def with_names(record: Record, outputs: dict[str, list[Run]], first: list[str]) 
     return {name: [named(run) for run in runs] for name, runs in outputs.items()}
 
 
-def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]:
+def read(folder: Path, record: Record, pattern: str) -> tuple[dict[str, list[Run]], list[str]]:
     with suppress(PermissionError):  # as the plant does, so that a busy host costs the record no frames
         os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
     outputs: list[Output] = []
@@ -142,7 +143,7 @@ def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]
         for name in set(os.listdir(folder / "rings")) - opened:
             if found := outputs_of(folder / "rings" / name, record):
                 opened.add(name)
-                outputs += found
+                outputs += [each for each in found if fnmatch(each.name, pattern)]
         for output in outputs:
             output.poll()
         if not (folder / "reading").exists():  # a write can wait for a busy disk
@@ -152,11 +153,11 @@ def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]
 
 
 @contextmanager
-def reading(folder: Path, record: Record) -> Iterator[None]:
-    """Fills in the record's outputs with all that the rings show meanwhile."""
+def reading(folder: Path, record: Record, pattern: str = "*") -> Iterator[None]:
+    """Fills in the record's outputs with all that the rings show meanwhile, for names that fit."""
     first = list(record.sources)
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
-        result = pool.submit(read, folder, record)
+        result = pool.submit(read, folder, record, pattern)
         try:
             while not (folder / "reading").exists() and not result.done():
                 time.sleep(0.05)

@@ -48,7 +48,9 @@ ALWAYS = {
     "P5 keeps_routes": "a node drops its routes only when it restarts",
     "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
     "P6 lossy": "nor once a plane has lost packets for 2 s, however new the route",
+    "P6 late": "nor once a plane has been too late for the link offset for 3 s",
     "as-run true": "a line that says a take played has the ring's from, to and frame",
+    "as-run meanwhile": "so does one that is read during the run",
     "as-run whole": "every cut in a ring has its line",
     "as-run asked": "a look-up names the source of each level that a take sets, even while it waits",
     "undo played": "an undo goes back to what the ring had before that salvo",
@@ -74,6 +76,7 @@ ALWAYS = {
     "edit voters": "a replica that replaces another comes to vote, and the other ceases to",
     "edit stops": "a removed process ends",
     "lock rejects": "a route to a locked destination is rejected, unless it overrides",
+    "lock holds": "no take that stands changes a destination that has been locked for 1 s",
     "lock lifts": "a route meets a lock only while there is one",
     "lock cancels": "a lock cancels the destination's takes that are over 1 s ahead",
     "lock withdraws": "and those at a node that is cut off; none that missed cuts long after it",
@@ -102,7 +105,10 @@ TIMELY = {
 
 
 class Verdict:
-    def __init__(self) -> None:
+    def __init__(self, claims: dict[str, str] | None = None) -> None:
+        """A trial adds claims of its own, which must always hold and must be met."""
+        self.claims = claims or {}
+        self.always = self.claims | ALWAYS
         self.cases: Counter[str] = Counter()
         self.failures: Counter[str] = Counter()
         self.evidence: defaultdict[str, list[str]] = defaultdict(list)
@@ -110,7 +116,7 @@ class Verdict:
         self.summary: list[str] = []
 
     def expect(self, statement: str, held: object, evidence: Callable[[], str], cases: int = 1) -> None:
-        assert statement in ALWAYS or statement in TIMELY, statement
+        assert statement in self.always or statement in TIMELY, statement
         self.cases[statement] += cases
         if not held and cases:
             self.failures[statement] += cases
@@ -118,13 +124,17 @@ class Verdict:
                 self.evidence[statement].append(evidence())
 
     def broken(self, strict: bool) -> bool:
-        return any(strict or statement in ALWAYS for statement in self.failures)
+        unmet = any(not self.cases[claim] for claim in self.claims)
+        return unmet or any(strict or statement in self.always for statement in self.failures)
 
     def report(self) -> str:
         lines = []
-        for title, statements, word in (("Must always hold", ALWAYS, "BROKEN"), ("Timing", TIMELY, "missed")):
+        parts = ("Must always hold", self.always, "BROKEN"), ("Timing", TIMELY, "missed")
+        for title, statements, word in parts:
             lines.append(f"{title:34}    cases")
             for name, text in statements.items():
+                if self.claims and name not in self.claims and not self.cases[name]:
+                    continue
                 result = f"{word} {self.failures[name]}" if self.failures[name] else "held"
                 lines.append(
                     f"  {name:18}{result if self.cases[name] else 'NOT CHECKED':14}"
