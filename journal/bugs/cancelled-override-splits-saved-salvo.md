@@ -13,5 +13,8 @@ It is cancelled once the override has cut, and goes back to the node if the over
 **What failed.** Cancelling the whole salvo at any override. Two tests of 0.5.0 say that the rest goes ahead, and an emergency take to one monitor
 should not stop a programme change.
 
+**What a second model found.** It tested that fix, and had written none of it. An unlock after the salvo's frame freed the barred take, which cut
+seconds late. It now cancels it.
+
 **Tests.** `registry.SavedSalvo.SetsADestinationWhoseScheduledOverrideWasCancelled`, `DoesNotUndoAScheduledOverrideThroughTheLock` and
 `FollowsAScheduledOverrideOnceTheLockHasGone`.

@@ -13,4 +13,8 @@ Found by a model while it fixed related faults, and then shown in the simulator.
 
 **Rejected.** Showing a cut only once a majority has heard of it would delay every cut's display.
 
+**What a second model found.** It tested that fix, and had written none of it. Leaving the take to its node let the rest of an all-or-nothing salvo
+settle, and so split it. Such a salvo is withdrawn whole as before, even if the dead replica had shown a cut: its other outputs cannot wait for hours,
+and the manual says that such a salvo may be put back.
+
 **Tests.** `registry.LeaderCutOff.ALockKeepsACutThatOnlyADeadReplicaHeardOf`.

@@ -18,4 +18,8 @@ waiting 2.5 s: too slow for a checker that looks up many ids.
 
 **What is left.** A process that only this replica cannot hear is not waited for, once that has lasted 3.5 s.
 
+**What a second model found.** It tested that fix, and had written none of it. A follower that was frozen for 2.3 s, or had started cut off, was
+written off as silent and then passed its request on. So only nodes are ever written off now, after 4.5 s, and a waking replica need refuse nothing
+more. While a replica is down, every 404 takes 2.5 s.
+
 **Tests.** `registry.LateRequests.NoLookUpMisses*` and `ACancelThatOvertakesItsSalvoStopsIt`.

@@ -14,4 +14,8 @@ does an undo of the same user. Replicas forward in the order of arrival.
 
 **Cost.** A take can wait behind another for as long as that waits: one commit for a lock, and up to 1 s for a node that a new leader has not heard.
 
+**What a second model found.** It tested that fix, and had written none of it. An undo waited 1 s for a node that was long dead, and its user's lock
+waited behind it while a cue cut. An undo now skips a silent node at once, and a lock waits behind takes for 100 ms at most. Two takes also swapped if
+the first one's forwarding was lost. Each request now names the one before it, and the leader keeps one that is early.
+
 **Tests.** `registry.Order.*`.

@@ -135,13 +135,14 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                   .turn = ++turns_};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
   if (untimely) return give_up(key, waiting, kNotSentJustNow);
-  if (past || deadline <= context_.steady() || deadline - timing::kRequestLife < woke_at_)
+  if (past || deadline <= context_.steady())
     return give_up(key, waiting, "the request was held up for too long, so it was not passed on");
   if (is_cut_off()) return give_up(key, waiting, kNoQuorum);
   if (is_full() || (!cancel && overload_.refuses(context_.steady(), waiting_.size()))) {
     ++context_.counts.requests_shed;
     return give_up(key, waiting, "the registry is overloaded, so the request was not passed on");
   }
+  calls_[waiting.turn] = waiting.errand.call;
   Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
   const auto leader = known_leader();
   if (leader && (leader == all_sent_to_ || waiting_.size() == 1)) return forward(kept, *leader);
@@ -163,11 +164,7 @@ bool Desk::is_cut_off() const {
 
 // After a longer one, the requests that it finds are those whose clients have given up.
 void Desk::on_stall(Nanos length) {
-  if (length < timing::kRequestLife) {
-    waking_until_ = context_.steady() + timing::kQuorumAge;
-  } else {
-    woke_at_ = context_.steady();
-  }
+  if (length < timing::kRequestLife) waking_until_ = context_.steady() + timing::kQuorumAge;
 }
 
 // One that has just woken may think that it still leads. It keeps its requests, so that it can yet refuse
@@ -203,6 +200,8 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
     encode(request, out);
     out.set_cancel(errand.cancel);
     out.set_call(errand.call);
+    if (const auto own = calls_.find(waiting.turn); own != calls_.begin())
+      out.set_after(std::prev(own)->second);
     if (errand.asked) out.set_asked(epoch_ns(*errand.asked));
     if (errand.hinted) {
       out.set_hinted(epoch_ns(errand.hinted->at));
@@ -233,6 +232,7 @@ void Desk::on_applied(const pb::Entry& entry) {
   for (auto [at, end] = waiting_.equal_range(key); at != end;) {
     const Errand& errand = at->second.errand;
     const bool answers = entry.has_salvo() ? !errand.cancel : errand.call == entry.cancel().call();
+    if (answers) calls_.erase(at->second.turn);
     if (answers) answered.push_back(std::move(at->second));
     at = answers ? waiting_.erase(at) : std::next(at);
   }
@@ -281,6 +281,7 @@ void Desk::survey() {
     // An entry may have come inside a snapshot, or before this replica was serving.
     const bool recorded = leader && !waiting.errand.cancel && context_.state.history().knows(at->first);
     if (recorded || now >= waiting.deadline || is_outdated(waiting) || (!waiting.sent_to && is_cut_off())) {
+      calls_.erase(waiting.turn);
       ended.push_back(waiting_.extract(at));
     } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
       due.push_back(&waiting);

@@ -100,12 +100,12 @@ class Desk {
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
   SteadyTime waking_until_;
-  SteadyTime woke_at_;  // from a stall so long that the others stopped counting on this replica
   Sendings sendings_{context_, courier_};
   bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;
   std::uint64_t turns_ = 0;
+  std::map<std::uint64_t, std::uint64_t> calls_;  // of those that wait, by turn
   std::optional<log::Replica> all_sent_to_;
 };
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kRecentCancels = 4096;
 constexpr std::size_t kMostDeferred = 4096;
+constexpr Nanos kLockPatience = 100ms;  // behind takes
 
 void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
   for (const SettingChange& change : request.settings)
@@ -63,7 +64,11 @@ void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
     return;
   }
   const auto wait = [&] { line_.add(asked, *errand.request); };
-  if (line_.blocks(*errand.request) || awaits_earlier(*errand.request)) return wait();
+  // A cue could cut while its lock waited.
+  const bool urgent =
+      verb_of(intent) == Verb::lock && errand.asked && context_.time() - *errand.asked > kLockPatience;
+  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request)) return wait();
+  if (awaits_earlier(*errand.request)) return wait();
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   errand.request = resolve(context_, under_way_, errand.request);
   if (line_.blocks(*errand.request) || awaits_reports(errand)) return wait();
@@ -92,6 +97,7 @@ bool Leader::awaits_reports(const Errand& undo) {
     if (route.destination < context_.plant.destinations.size() && awaits_report(route))
       nodes.insert(context_.plant.destinations[route.destination].node);
   }
+  std::erase_if(nodes, [&](ProcessId node) { return context_.evidence.silent_for(node, timing::kContact); });
   for (const ProcessId node : nodes) courier_.probe(node);
   return !nodes.empty();
 }

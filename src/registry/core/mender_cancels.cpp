@@ -45,8 +45,9 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
       const bool is_due = due <= context_.time();
       const bool inquired = !is_due || hearsay_.inquire(destination.node, awaited_since);
-      // A replica that has since ended may have shown it as cut.
-      left_to_node = is_due && inquired && !hearsay_.is_complete(destination.node, context_.time() - due);
+      // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
+      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
+                     !hearsay_.is_complete(destination.node, context_.time() - due);
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();

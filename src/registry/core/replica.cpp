@@ -122,6 +122,7 @@ LocalTime Replica::poll() {
   }
   context.reservations.set_flooded(rush_.is_flood(context.steady()));
   courier_.poll();
+  arrivals_.forget_expired(context.steady());
   leader_.poll();
   hand_over_if_unfit();
   warn_of_strangers();

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "control/heartbeat.h"
+#include "registry/core/arrival_order.h"
 #include "registry/core/desk.h"
 #include "registry/core/drain_watch.h"
 #include "registry/core/mender.h"
@@ -95,6 +96,7 @@ class Replica final : public log::Application {
   Leader leader_{context, under_way_, checker_, frames_, planner_, courier_};
   Mender mender_{context, under_way_, frames_, courier_, leader_};
   Loans loans_;
+  ArrivalOrder arrivals_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
   SteadyTime next_warning_;

@@ -149,7 +149,7 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     if (message.has_asked()) errand.asked = decode_time(message.asked());
     errand.expires = *expires;
     errand.hinted = planner_.as_heard(from, message);
-    leader_.consider(errand);
+    for (const Errand& ready : arrivals_.admit(std::move(errand), message.after())) leader_.consider(ready);
   }
 }
 

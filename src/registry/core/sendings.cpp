@@ -9,10 +9,11 @@ constexpr Nanos kProbeRepeat = 20ms;
 
 }  // namespace
 
-// One that is out of contact passes nothing on.
+// A node that is out of contact refuses requests. A replica that is frozen or starting holds them.
 bool Sendings::may_hold(ProcessId process, SteadyTime time) const {
   return context_.evidence.of(process).answered_through < time &&
-         !context_.evidence.silent_for(process, timing::kContact + timing::kRequestLife);
+         (context_.plant.processes[process].role != Role::node ||
+          !context_.evidence.silent_for(process, 2 * timing::kContact + timing::kRequestLife));
 }
 
 bool Sendings::have_ended(SteadyTime time) {

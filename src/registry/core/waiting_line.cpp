@@ -18,6 +18,11 @@ std::vector<std::uint64_t> concerns_of(const SalvoRequest& request) {
   return concerns;
 }
 
+bool shares_any(const SalvoRequest& request, const boost::unordered_flat_set<std::uint64_t>& concerns) {
+  return std::ranges::any_of(concerns_of(request),
+                             [&](std::uint64_t each) { return concerns.contains(each); });
+}
+
 bool is_undo(const SalvoRequest& request) { return verb_of(request.intent) == Verb::undo; }
 
 }  // namespace
@@ -26,17 +31,24 @@ bool WaitingLine::has(const Errand& errand) const { return calls_.contains(erran
 
 bool WaitingLine::blocks(const SalvoRequest& request) const {
   if (empty()) return false;
-  return (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who))) ||
-         std::ranges::any_of(concerns_of(request),
-                             [&](std::uint64_t each) { return concerns_.contains(each); });
+  return shares_any(request, concerns_) ||
+         (!is_edit(verb_of(request.intent)) &&
+          (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who))));
 }
+
+bool WaitingLine::has_edit_of(const SalvoRequest& request) const { return shares_any(request, edited_); }
 
 void WaitingLine::add(const Errand& errand, const SalvoRequest& resolved) {
   if (errands_.size() == kMostWaiting) return;
   errands_.push_back(errand);
   calls_.insert(errand.call);
-  for (const std::uint64_t each : concerns_of(resolved)) concerns_.insert(each);
-  users_.insert(digest(user_of(resolved.who)));
+  const std::vector<std::uint64_t> concerns = concerns_of(resolved);
+  concerns_.insert(concerns.begin(), concerns.end());
+  if (is_edit(verb_of(resolved.intent))) {
+    edited_.insert(concerns.begin(), concerns.end());
+  } else {
+    users_.insert(digest(user_of(resolved.who)));
+  }
   if (is_undo(resolved)) undoing_.insert(digest(user_of(resolved.who)));
   routes_ += 1 + resolved.routes.size();
 }

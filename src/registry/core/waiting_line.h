@@ -15,8 +15,9 @@ class WaitingLine {
   bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
 
   // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
-  // concerns all of its user's salvos.
+  // concerns all of its user's takes.
   bool blocks(const SalvoRequest& request) const;
+  bool has_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
 
   // `resolved` is its request with an undo's routes.
   void add(const Errand& errand, const SalvoRequest& resolved);
@@ -27,6 +28,7 @@ class WaitingLine {
   std::vector<Errand> errands_;
   boost::unordered_flat_set<std::uint64_t> calls_;
   boost::unordered_flat_set<std::uint64_t> concerns_;
+  boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits
   boost::unordered_flat_set<std::uint64_t> users_;
   boost::unordered_flat_set<std::uint64_t> undoing_;  // users
   std::size_t routes_ = 0;

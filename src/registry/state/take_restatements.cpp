@@ -89,8 +89,15 @@ void TakeChanges::set_barred(DestinationId destination, std::size_t take, bool b
 Changed TakeChanges::unbar(const SalvoResult& unlock) {
   for (const RouteResult& route : unlock.routes) {
     if (route.destination == kNoDestination || schedule_[route.destination].lock) continue;
-    for (std::size_t at = 0; at < schedule_[route.destination].takes.size(); ++at)
-      set_barred(route.destination, at, false);
+    for (std::size_t at = 0; at < schedule_[route.destination].takes.size(); ++at) {
+      const Take& take = schedule_[route.destination].takes[at];
+      const bool is_past = take.barred && schedule_.due(route.destination, take.frame) <= unlock.asked;
+      if (RouteResult* own = is_past ? drafts_.take(take.key, route.destination, take.route) : nullptr) {
+        withdraw(*drafts_.record(take.key), *own, "it was locked on its frame, and had other sources");
+      } else {
+        set_barred(route.destination, at, false);
+      }
+    }
   }
   return commit();
 }

@@ -170,6 +170,23 @@ TEST_F(LeaderCutOff, ALockKeepsACutThatOnlyADeadReplicaHeardOf) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
+TEST_F(Ending, ALockAtADeadNodeLeavesNoneOfAWholeSalvoThoughAReplicaHasJustDiedToo) {
+  SalvoRequest salvo = later(by("ada", {route("mon1", "cam2"), route("far1", "cam2")}));
+  salvo.require_all = true;
+  const TrueTime due{submit(salvo)->time.time_since_epoch()};
+  const ProcessId survivor = leader();
+  sim.run_until(due - 300ms);
+  sim.kill(follower(), false);
+  sim.kill(process("out1"), false);
+  sim.run_until(due - 5ms);
+  submit(survivor, lock("bob", "mon1"));
+  run(2s);
+  sim.start(process("out1"));
+  run(4s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("far1"), "cam1 cam1");
+}
+
 TEST_F(LeaderCutOff, ACutThatOnlyFollowersHeardOfIsRecorded) { EXPECT_EQ(state(take_unheard(2s)), cut); }
 
 TEST_F(Ending, SteadyLocksElsewhereKeepNoSalvoFromBeingRecorded) {
@@ -284,6 +301,22 @@ TEST_F(SavedSalvo, FollowsAScheduledOverrideOnceTheLockHasGone) {
   EXPECT_THAT(as_run(salvo.id), testing::ElementsAre("cam4>cam1", "cam4>cam1"));
 }
 
+TEST_F(SavedSalvo, DoesNotFollowItIfTheLockWentOnlyAfterItsFrame) {
+  const SalvoRequest salvo = later(fire("cam1"));
+  submit(salvo);
+  submit(lock("bob", "mon1"));
+  SalvoRequest through = overriding(by("bob", {route("mon1", "cam4")}));
+  through.frame = frame_in(1s);
+  submit(through);
+  run(20ms);
+  cut_off("out1");
+  run(4s);
+  submit(lock("bob", "mon1", Verb::unlock));
+  heal();
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(state(salvo.id), cancelled);
+}
+
 TEST_F(SavedSalvo, IsNamedByTheOverrideThatTakesADestinationOutOfIt) {
   const SalvoRequest salvo = later(fire("cam1"));
   submit(salvo);
@@ -294,8 +327,7 @@ TEST_F(SavedSalvo, IsNamedByTheOverrideThatTakesADestinationOutOfIt) {
 TEST_F(SavedSalvo, IsStoppedWholeByALockJustBehindATakeThatSpoilsIt) {
   const SalvoRequest salvo = later(fire("cam1"));
   submit(salvo);
-  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
-  post(by("ada", {route("mon1", "cam3")}));
+  sim.run_until(TrueTime{lookup(take("cam3", 500ms))->time.time_since_epoch()} - 3ms);
   const Answer answer = submit(leader(), lock("bob", "mon1"));
   const auto named = std::ranges::find(answer->stopped, salvo.id, &Stoppage::salvo);
   EXPECT_TRUE(named != answer->stopped.end() && named->whole);

@@ -84,6 +84,23 @@ TEST_F(LateRequests, NoLookUpMissesWhatIsStillOnItsWay) {
     EXPECT_EQ(look_up(leader(), pass_on_slowly(via, 700ms)), Outcome::accepted);
 }
 
+TEST_F(LateRequests, NoLookUpMissesWhatAReplicaThatStartedCutOffHolds) {
+  const ProcessId absent = follower();
+  const ProcessId asked = leader();
+  sim.kill(absent, false);
+  run(10s);
+  const TrueTime back = sim.now() + 1s;
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view) {
+    return sim.now() > back || (from != absent && to != absent);
+  };
+  sim.start(absent);
+  const SalvoRequest request = by("ada", {route("mon1", "cam2")});
+  on(absent, [=, this](LocalTime now) { registry(absent).submit(now, request, [](const Answer&) {}); });
+  EXPECT_EQ(look_up(asked, request.id), Outcome::accepted);
+  sim.kill(absent, false);
+  EXPECT_EQ(look_up(asked, "never sent"), Outcome::not_found);
+}
+
 TEST_F(LateRequests, ACancelThatOvertakesItsSalvoStopsIt) {
   const std::string id = pass_on_slowly(process("out2"), 700ms, frame_in(2s));
   EXPECT_EQ(cancel(id)->outcome, Outcome::accepted);
@@ -91,9 +108,8 @@ TEST_F(LateRequests, ACancelThatOvertakesItsSalvoStopsIt) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
-TEST_F(LateRequests, AnIdThatWasNeverSentIsSoonKnownToBeAbsentThoughProcessesAreDown) {
+TEST_F(LateRequests, AnIdThatWasNeverSentIsSoonKnownToBeAbsentThoughANodeIsDown) {
   sim.kill(process("out2"), false);
-  sim.kill(follower(), false);
   run(5s);
   const TrueTime asked = sim.now();
   EXPECT_EQ(look_up(leader(), "never sent"), Outcome::not_found);

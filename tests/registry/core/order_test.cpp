@@ -54,6 +54,35 @@ TEST_F(Order, AnUndoThatWaitsIsNotOvertakenByItsUsersNextTake) {
   EXPECT_EQ(playing("mon2"), "cam3 cam3");
 }
 
+TEST_F(Order, AnUndoAtADeadNodeHoldsUpNoLock) {
+  for (const Nanos dead_for : {300ms, 3000ms}) {
+    take("cam2", 100ms);
+    SalvoRequest last = by("ada", {route("mon1", "cam3"), route("far1", "cam3")});
+    last.frame = frame_in(200ms);
+    submit(last);
+    sim.kill(process("out1"), false);
+    run(dead_for);
+    post(by("ada", {}, ask::Undo{}));
+    const TrueTime sent = sim.now();
+    submit(lock("bob", "far1"));
+    EXPECT_LT(sim.now() - sent, dead_for > 1s ? 50ms : 250ms);
+    sim.start(process("out1"));
+    submit(lock("bob", "far1", Verb::unlock));
+    run(4s);
+  }
+}
+
+TEST_F(Order, ATakeWhoseForwardingIsLostKeepsItsPlace) {
+  const ProcessId via = follower();
+  tap = [via](ProcessId from, ProcessId, std::string_view) { return from != via; };
+  post(by("ada", {route("mon1", "cam2")}), via);
+  run(20ms);
+  tap = {};
+  submit(via, by("ada", {route("mon1", "cam3")}));
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
 TEST_F(Order, TakesThatAReplicaHoldsThroughAFailoverKeepTheirs) {
   for (int round = 0; round < 4; ++round) {
     const ProcessId lost = leader();
