@@ -218,8 +218,9 @@ class Clients:
         return bool(rows) and all(map(self.record.is_well, rows.values()))
 
     def settle(self, acknowledge: Callable[[], None]) -> None:
-        """Lets the last scheduled salvo fire and the plant recover, then looks up every id."""
-        last_frame: int = max(call.body.get("frame", 0) for call in self.record.calls)
+        """Lets the last salvo fire and the plant recover, then looks up every id."""
+        frames = (call.reply.get("frame") or call.body.get("frame", 0) for call in self.record.calls)
+        last_frame: int = max(frames)
         wait_for(lambda: now() // FRAME > last_frame + 10, 10)
         for replica in self.replicas:
             wait_for(lambda: self.all_well(replica, acknowledge), 30)
