@@ -198,6 +198,8 @@ void Leader::store_catalog() {
   entry.mutable_catalog()->set_catalog(make_catalog(context_.plant).SerializeAsString());
   entry.mutable_catalog()->set_thorough(true);
   entry.mutable_catalog()->set_lineage(context_.io.random() | 1U);
+  // It comes before the leader's own sitting, and so may be given the revision of a lost take.
+  entry.set_opens_sitting(context_.state.revision() > 0);
   catalog_proposed_ = propose(entry, [this] { catalog_proposed_ = false; });
 }
 
