@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from .check_status import read
 from .history import Take
-from .lives import edits_of
+from .lives import Span, edits_of, spans_of
 from .reach import HALTS
 from .record import FRAME, MS, SECOND, Listing, Record
 from .verdict import Verdict
@@ -65,20 +65,21 @@ def check_degraded(record: Record, name: str, reads: list[Listing], verdict: Ver
                 verdict.expect("P4 degraded", status != "live", lambda: read(record, listing, name))
 
 
-def check_lossy(record: Record, listing: Listing, verdict: Verdict) -> None:
-    """Every route passes the core, so none escapes a lossy core router."""
-    if any(fault.kind == "lossy" for fault in record.throughout(listing.sent - EVIDENCE, listing.done)):
-        for name, row in listing.rows.items():
-            if row[0] == "live":
-                verdict.expect("P6 lossy", row[1] != "both", lambda: read(record, listing, name))
-
-
-def check_late(record: Record, listing: Listing, verdict: Verdict) -> None:
-    """Every route passes the router that is late, by more than any link offset."""
-    if any(fault.kind == "late" for fault in record.throughout(listing.sent - 3 * SECOND, listing.done)):
-        for name, row in listing.rows.items():
-            if row[0] == "live":
-                verdict.expect("P6 late", row[1] != "both", lambda: read(record, listing, name))
+def check_plane(record: Record, listing: Listing, added: dict[str, Span], verdict: Verdict) -> None:
+    """Every route passes the router at fault. But the far end of a link plays the fault, so an added router
+    that was never told of it gives its own room a sound path."""
+    for kind, lasted in (("lossy", EVIDENCE), ("late", 3 * SECOND)):
+        span = listing.sent - lasted, listing.done
+        for fault in (each for each in record.throughout(*span) if each.kind == kind):
+            plane, told = fault.targets[0].split("-")[1], record.told.get(str(fault.earliest), [])
+            spared = {
+                name.split("-")[0]
+                for name, life in added.items()
+                if f"-{plane}-spare" in name and name not in told and life.perhaps(*span)
+            }
+            for name, row in listing.rows.items():
+                if row[0] == "live" and name.split("-")[0] not in spared:
+                    verdict.expect(f"P6 {kind}", row[1] != "both", lambda: read(record, listing, name))
 
 
 def check_is04(record: Record, verdict: Verdict) -> None:
@@ -98,7 +99,7 @@ def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> Non
         reads = [each for each in confirmed if name in each.rows]
         check_failed(record, name, its_takes, reads, verdict)
         check_degraded(record, name, reads, verdict)
+    added = spans_of(record)
     for listing in confirmed:
-        check_lossy(record, listing, verdict)
-        check_late(record, listing, verdict)
+        check_plane(record, listing, added, verdict)
     check_is04(record, verdict)

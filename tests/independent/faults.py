@@ -308,6 +308,7 @@ class Faults:
             for name, answer in zip(running, answers)
             if answer.status != 200 and name in self.record.roles  # an added process may have gone
         ]
+        self.record.told[str(start)] = [name for name, each in zip(running, answers) if each.status == 200]
         told = max(start, now())  # on a starved host this can be after the end, and a clock steps even then
         self.record.faults += [Fault(kind, names, start, told, end, max(end, told)) for kind, names in steps]
         time.sleep(max(0, start - now()) / SECOND)

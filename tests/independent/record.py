@@ -128,6 +128,7 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    told: dict[str, list[str]] = field(default_factory=dict)  # who took each injected fault, by its time
     outputs: dict[str, list[Run]] = field(default_factory=dict)
     crashes: list[str] = field(default_factory=list)
     sample: list[str] = field(default_factory=list)  # one clean frame's levels, in hex
