@@ -19,9 +19,12 @@ request upstream at once. Each split salvos in the drill `microburst-backfill`.
 
 **Undone.** A salvo whose live flows would take more than that quarter was first made to wait, until its replica forwarded it again. A model that tested
 this, and had written none of it, showed that such a take cut over a later one, that its cancel got 404, and that takes which fitted ended in 504. That was worse
-than a split. So a burst that nearly fills a link can still make an earlier salvo miss:
-`registry.FullLinks.KnownIssueASalvoCutsWholeThoughTheNextFillsItsLink`.
+than a split.
 
-**Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame.
+**The second fix.** Such a salvo now goes into the log at once, and so keeps its place. Only its joins wait: the entry says from when its nodes may
+join, which is the earlier salvo's cut. It is then given the time to do without backfill, so no queue of waiting salvos can form.
 
-**Tests.** `registry.FullLinks.TakesKeepTheirOrderBehindBackfill`, `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.
+**Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame. One that waits to join cuts up to its link offset and four frames
+after the earlier one, and a frame that it asks for before that is refused as too soon. A new leader does not know of its predecessor's backfill.
+
+**Tests.** `registry.FullLinks.ASalvoCutsWholeThough*`, `registry.FullLinks.TakesKeepTheirOrderBehindBackfill`, `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.

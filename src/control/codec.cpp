@@ -22,6 +22,7 @@ Take decode(const pb::Take& take) {
           .restates = take.restates(),
           .barred = take.barred(),
           .late = take.late(),
+          .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels};
 }
 
@@ -247,6 +248,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_closing(take.closing);
   out.set_restates(take.restates);
   out.set_barred(take.barred);
+  out.set_notice(take.notice);
   out.set_awaited(take.awaited);
 }
 

@@ -45,6 +45,8 @@ struct Take {
   bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
   bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
 
+  std::uint16_t notice = 0;  // if set, its flows are joined no more than this many frames before `place`
+
   // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
   std::uint32_t awaited : kMaxLevels = 0;
 

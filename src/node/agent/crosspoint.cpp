@@ -88,6 +88,11 @@ void Crosspoint::look_ahead(FrameNumber frame) {
     runs_.emplace_back();
 }
 
+FrameNumber Crosspoint::joins_on(const Take& take) const {
+  return take.place -
+         (take.notice > 0 ? std::min<std::int64_t>(take.notice, prefetch_frames_) : prefetch_frames_);
+}
+
 const Take* Crosspoint::find_same(const Take& take) const {
   // Entry numbers alone may repeat after a forced recovery.
   const Take* same = timeline_.find(take.entry, take.place);
@@ -402,7 +407,7 @@ void Crosspoint::adjust_holds() {
   hold_all(expected(), starts_);
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (!has_fired(i) && take.place - prefetch_frames_ <= next) hold_all(take.flows, take.frame);
+    if (!has_fired(i) && joins_on(take) <= next) hold_all(take.flows, take.frame);
   }
   for (const Hint& hint : hints_) hold_all(hint.flows, hint.from);
 
@@ -438,8 +443,8 @@ FrameNumber Crosspoint::attention() const {
   for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {
     if (has_fired(i)) continue;
     const Take& take = timeline_.takes[i];
-    const FrameNumber prefetch = take.place - prefetch_frames_;
-    soonest = std::min(soonest, prefetch > next ? prefetch : take.frame);
+    const FrameNumber joins = i < runs_.size() ? joins_on(take) : take.place - prefetch_frames_;
+    soonest = std::min(soonest, joins > next ? joins : take.frame);
   }
   return soonest;
 }

@@ -101,6 +101,7 @@ class Crosspoint {
   bool is_inherited(std::size_t level) const;
   bool predates_start(std::size_t take) const { return timeline_.takes[take].place < started_; }
   void look_ahead(FrameNumber frame);
+  FrameNumber joins_on(const Take& take) const;
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
   bool leave_out_starved();

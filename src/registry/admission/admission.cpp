@@ -47,6 +47,12 @@ bool has_two_clocks(const Plant& plant, const Route& route) {
 
 std::int64_t added_load(const FlowTrees::Demand& demand) { return demand.reserved ? 0 : demand.bit_rate; }
 
+std::int64_t added_on(std::span<const FlowTrees::Demand> demands, FlowTrees::Way way) {
+  std::int64_t load = 0;
+  for (const FlowTrees::Demand& demand : demands) load += demand.way == way ? added_load(demand) : 0;
+  return load;
+}
+
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
 }  // namespace
@@ -78,8 +84,7 @@ std::string Admission::check_capacity(const Destination& destination, const Flow
     const Link& link = plant_.links[demand.way / 2];
     const std::int64_t spare = link.capacity - trees.load(demand.way);
     if (added_load(demand) <= 0 || all <= spare) continue;
-    std::int64_t needed = 0;
-    for (const FlowTrees::Demand& other : demands) needed += other.way == demand.way ? added_load(other) : 0;
+    const std::int64_t needed = added_on(demands, demand.way);
     if (needed <= spare) continue;
     const bool forward = demand.way % 2 == 0;
     return fmt::format(
@@ -243,7 +248,7 @@ void Admission::begin_salvo(SteadyTime now) {
   queues_.resize(joining_.size(), {now});
   fetched_by_.resize(plant_.flows.size());
   work_.resize(plant_.processes.size());
-  most_work_ = deepest_ = 0ns;
+  most_work_ = deepest_ = wait_to_join_ = 0ns;
 }
 
 // However slow the backfill, it is not needed once a whole frame has been captured since the join.
@@ -263,10 +268,11 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     if (joining_[demand.way] == 0 && demand.bit_rate > 0) joined_.push_back(demand.way);
     joining_[demand.way] += demand.bit_rate;
     const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
-    const double slowness =  // the time for each second of backlog
-        static_cast<double>(joining_[demand.way]) /
-        static_cast<double>(std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1));
     Queue& queue = queues_[demand.way];
+    queue.room = std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1);
+    const double slowness =  // the time for each second of backlog
+        static_cast<double>(joining_[demand.way]) / static_cast<double>(queue.room);
+    respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
     longest = std::max(longest, std::min(ahead + queue.own, backlog));
@@ -284,18 +290,31 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   return {depth, std::max(longest - kBackfillQueue, 0ns)};
 }
 
-// A router answers joins in the order that they came.
-void Admission::start_backfill() {
+void Admission::respect_guards(FlowTrees::Way way) {
+  for (const Guard& guard : queues_[way].guards) {
+    if (guard.until > began_ &&
+        plant_.links[way / 2].capacity - trees_.load(way) - added_on(demands_, way) < guard.room)
+      wait_to_join_ = std::max(wait_to_join_, guard.until - began_);
+  }
+}
+
+// A router answers joins in the order that they came. A salvo that waits to join is given the time to do
+// without backfill, so that none waits behind it in turn.
+void Admission::start_backfill(Nanos guarded) {
   for (const FlowTrees::Way way : joined_) {
     Queue& queue = queues_[way];
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.busy_until = began_ + std::max(ahead, std::min(ahead + kCopies * queue.own, kCopies * deepest_));
+    std::erase_if(queue.guards, [&](const Guard& guard) { return guard.until <= began_; });
+    if (guarded > 0ns && wait_to_join_ == 0ns && ahead + queue.own < deepest_)
+      queue.guards.push_back({began_ + guarded, queue.room});
   }
 }
 
 // Any route may be the last that the busiest process serves. The longer it is given, the less of the past it
 // needs.
 Nanos Admission::time_for(Backfill backfill) const {
+  if (wait_to_join_ > 0ns) return backfill.depth;
   const Nanos work = 3 * (most_work_ - kUsualWork);
   if (work <= 0ns) return backfill.on_links;
   const Nanos in_processes{scale_ceil(work.count(), backfill.depth.count(), (work + backfill.depth).count())};

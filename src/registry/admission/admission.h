@@ -63,7 +63,13 @@ class Admission {
   void begin_salvo(SteadyTime now = {});
   Backfill add_backfill(DestinationId destination, Fetch fetch);
   Nanos time_for(Backfill backfill) const;  // once all the salvo's routes are added
-  void start_backfill();  // the salvo's joins are leaving, and later salvos' queue behind them
+
+  // Live media never waits for backfill. So if the salvo's flows would take the room that an earlier one's
+  // frame rests on, they must not be joined for this long.
+  Nanos wait_to_join() const { return wait_to_join_; }
+
+  // The salvo's joins are leaving, and later salvos' queue behind them. Its room is kept for `guarded`.
+  void start_backfill(Nanos guarded);
 
   // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
   // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
@@ -86,10 +92,17 @@ class Admission {
   std::int64_t load(LinkId link);
 
  private:
+  struct Guard {
+    SteadyTime until;
+    std::int64_t room = 0;  // the spare capacity that a salvo's backfill counts on
+  };
+
   // The backfill on one way.
   struct Queue {
     SteadyTime busy_until;  // with that of earlier salvos
     Nanos own{0};           // how long this salvo's takes
+    std::int64_t room = 0;  // in this much spare capacity
+    std::vector<Guard> guards;
   };
 
   std::string check_formats(const Destination& destination, const Route& route) const;
@@ -97,6 +110,7 @@ class Admission {
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
+  void respect_guards(FlowTrees::Way way);
   void post(DestinationId destination, FlowId flow, Books::Kind kind, Use use);
   std::string check_capacity(const Destination& destination, const FlowTrees& trees,
                              std::span<const FlowTrees::Demand> demands) const;
@@ -117,6 +131,7 @@ class Admission {
   SteadyTime began_;
   Nanos deepest_{0};  // the most of the past that any of its routes may need
   Nanos most_work_{0};
+  Nanos wait_to_join_{0};
   std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill
 };
 

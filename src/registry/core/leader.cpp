@@ -115,6 +115,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   salvo.set_force(request.force);
   salvo.set_immediate(!request.frame);
   salvo.set_repair(repair);
+  salvo.set_joins_from(epoch_ns(plan.joins_from));
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
   const auto is_spare = [&](FlowId flow) { return is_flow(flow) && context_.plant.is_open_spare(flow); };

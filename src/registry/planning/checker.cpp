@@ -137,6 +137,10 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
     plan.fetch[i] += admission.time_for(backfills[i]);
     plan.crowding = plan.crowding || backfills[i].on_links > timing::kNoise;
   }
+  if (admission.wait_to_join() > 0ns) {
+    plan.joins_from = context_.time() + admission.wait_to_join();
+    plan.crowding = true;
+  }
   return plan;
 }
 

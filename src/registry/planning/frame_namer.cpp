@@ -39,7 +39,7 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
   plan.needs_hint = hints && (!earlier || plan.seconding);
   plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
-    plan.hints_by = cut - (std::max(steps.media, steps.held_back) - hinted.at);
+    plan.hints_by = hints_by(steps, cut);
   if (request.frame) return {};
   plan.forecast.set_routes(steps.routes);
   plan.forecast.set_entry_at(epoch_ns(steps.entry));
@@ -114,18 +114,39 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
   // A replica vouches for several routes only with time in hand.
   if (steps.routes > 1) margin.safe += timing::kLastChance;
 
-  steps.unhinted = steps.entry + steps.notice + std::max(margin.safe, steps.media_margin.safe);
+  const PlantTime joined = std::max(steps.entry, last_join(plan, parties));
+  steps.unhinted = joined + steps.notice + std::max(margin.safe, steps.media_margin.safe);
   // This replica's own hints, which are still to leave, will be for the frame that it names.
   const PlantTime soonest = hinted.not_before == PlantTime{} ? PlantTime::max() - timing::kHintLife
                                                              : std::max(hinted.at, hinted.not_before);
   steps.held_until = soonest + timing::kHintWait;
   steps.hintable = !plan.hintless && request.routes.size() <= timing::kMostHinted &&
                    steps.entry + steps.entry_margin.safe < soonest + timing::kHintLife;
-  steps.media = steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan)
-                               : steps.entry + steps.notice;
+  steps.media =
+      steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan) : joined + steps.notice;
   if (steps.hintable && steps.routes > 1)
     steps.seconded = std::min(when_seconded(request, plan, parties, steps), steps.unhinted);
   return steps;
+}
+
+// A word of this replica's hints that comes later than they usually are shows trouble, which may have held
+// them up for longer still. Then only those of its second can be counted on.
+PlantTime FrameNamer::hints_by(const Steps& steps, PlantTime cut) {
+  const PlantTime own = std::max(steps.media, steps.held_back);
+  const PlantTime seconded = steps.seconded - std::min(steps.media_margin.typical, steps.hint_margin.typical);
+  const Nanos usual = steps.hint_margin.safe + timing::kNoise;
+  return steps.hinted.at + std::min(cut - own, std::max(cut - seconded, usual));
+}
+
+// A node joins once it has written the first frame that is due by then, and no later than with the next.
+PlantTime FrameNamer::last_join(const Plan& plan, const Parties& parties) {
+  PlantTime last;
+  if (plan.joins_from == PlantTime{}) return last;
+  for (const auto& [node, party] : parties) {
+    for (const Destination* grid : party.grids)
+      last = std::max(last, due_at(*grid, first_due(*grid, plan.joins_from) + 1));
+  }
+  return last;
 }
 
 // The leader seconds a follower's hints, and its nearest follower seconds its own.
@@ -308,8 +329,9 @@ void FrameNamer::note_proposed(const SalvoRequest& request, const Plan& plan) {
     context_.reservations.expect_take(route.destination, request.routes[i].flows);
     if (!request.frame) last_at_once_[route.destination] = plan.result.time;
   }
-  if (plan.result.outcome == Outcome::accepted && joins_at_once(context_, request))
-    context_.reservations.admission().start_backfill();
+  if (plan.result.outcome != Outcome::accepted || !joins_at_once(context_, request)) return;
+  const bool may_split = std::ranges::count(plan.result.routes, TakeState::accepted, &RouteResult::state) > 1;
+  context_.reservations.admission().start_backfill(may_split ? plan.result.time - context_.time() : 0ns);
 }
 
 // One stall delays every entry that is under way, so commits that overlap count as one.

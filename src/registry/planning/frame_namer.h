@@ -65,6 +65,8 @@ class FrameNamer {
 
   Parties parties_to(const SalvoRequest& request, const Plan& plan, const Hinted& hinted) const;
   Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
+  static PlantTime hints_by(const Steps& steps, PlantTime cut);
+  static PlantTime last_join(const Plan& plan, const Parties& parties);  // of a salvo that must wait to join
   void set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps);
   PlantTime when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
                           const Steps& steps);

@@ -23,6 +23,7 @@ struct Plan {
   std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
   PlantTime reach_by;        // for the entry
   PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
+  PlantTime joins_from;      // if set, its flows would crowd out an earlier salvo's backfill until then
   pb::Forecast forecast;     // if the leader chose the frame
   bool needs_hint = false;   // from this replica, now
   bool seconding = false;    // another replica has hinted too, and these hints are in case those are lost

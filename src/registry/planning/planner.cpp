@@ -115,7 +115,7 @@ Plan Planner::check_routes(const SalvoRequest& request, Check check) {
   Plan plan = checker_.check_routes(request, check, small && rush_.is_flood(now));
   plan.rushed = small ? rush_.is_on(now) : rush_.is_flood(now);
   plan.flooded = small && rush_.is_near_flood(now);
-  plan.hintless = gets_no_hints(request);
+  plan.hintless = gets_no_hints(request) || plan.joins_from != PlantTime{};
   return plan;
 }
 

@@ -105,6 +105,13 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
   timeline.takes.insert(before, std::move(take));
 }
 
+std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destination,
+                               FrameNumber place) const {
+  if (entry.joins_from() == 0) return 0;
+  const std::int64_t frames = place - schedule_.first_due(destination, decode_time(entry.joins_from())) - 1;
+  return std::clamp<std::int64_t>(frames, 1, std::numeric_limits<std::uint16_t>::max());
+}
+
 Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
   Changed changed;
   std::vector<DestinationId> locked;
@@ -134,6 +141,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .repair = entry.repair(),
               .immediate = entry.immediate(),
               .restates = rules_ > 0 && timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
     flows = flows.subspan(levels);

@@ -87,6 +87,7 @@ class State {
 
   bool waits(const Record& record, PlantTime now) const;
   void insert_in_order(Timeline& timeline, Take take, PlantTime named) const;
+  std::uint16_t notice_of(const pb::SalvoEntry& entry, DestinationId destination, FrameNumber place) const;
   Changed add_takes(const pb::SalvoEntry& entry, Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);

@@ -37,8 +37,8 @@ constexpr std::string_view kEnds = R"(
 
 class Narrow : public Rig {
  public:
-  explicit Narrow(std::string_view red, std::string_view blue = "")
-      : Rig(kEnds, narrow_hall(red, blue.empty() ? red : blue)) {
+  explicit Narrow(std::string_view red, std::string_view blue = "", std::string_view ends = kEnds)
+      : Rig(ends, narrow_hall(red, blue.empty() ? red : blue)) {
     start(4s);
   }
 
@@ -297,18 +297,60 @@ TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) {
   EXPECT_LE(rig.counter(rig.process("narrow2"), "packets_received") - before, 250);
 }
 
-// The second salvo's live media leaves the first's backfill almost nothing.
-TEST(FullLinks, KnownIssueASalvoCutsWholeThoughTheNextFillsItsLink) {
-  Narrow rig("14.2Mbit/s");
-  SalvoRequest first = rig.cameras(1, 2);
-  first.routes.push_back(rig.route("aux1", "first"));
-  const ProcessId via = rig.leader();
-  for (const SalvoRequest& request : {first, rig.cameras(3, 12)})
-    rig.on(via, [&rig, via, request](LocalTime now) {
-      rig.registry(via).submit(now, request, [](const Answer&) {});
-    });
-  rig.run(3s);
-  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+// The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one
+// destination.
+TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
+  for (int variant = 0; variant < 12; ++variant) {
+    SCOPED_TRACE(variant);
+    Narrow rig("14.2Mbit/s");
+    rig.run(variant / 6 * 20ms);
+    SalvoRequest first = rig.cameras(1, 2);
+    first.routes.push_back(rig.route("aux1", "first"));
+    SalvoRequest second = rig.cameras(3, 12);
+    second.routes.push_back(rig.route("aux2", "first"));
+    const bool scheduled = variant / 3 % 2 == 1;
+    if (scheduled) second.frame = rig.frame_in(650ms);
+    const ProcessId via = variant % 3 == 0 ? rig.leader() : rig.follower();
+    for (const SalvoRequest& request : {first, second}) {
+      rig.on(via, [&rig, via, request](LocalTime now) {
+        rig.registry(via).submit(now, request, [](const Answer&) {});
+      });
+      if (variant % 3 == 2) rig.run(15ms);
+    }
+    rig.run(5ms);
+    rig.submit({.id = "third", .routes = {rig.route("mon12", "first")}});
+    rig.run(3s);
+    for (const std::string& id : {first.id, second.id}) {
+      EXPECT_EQ(rig.lookup(id)->outcome, Outcome::accepted) << rig.lookup(id)->reason;
+      EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::renamed), 0) << id;
+    }
+    EXPECT_EQ(rig.playing("mon12"), scheduled ? "cam12" : "first");
+  }
+}
+
+// A big salvo that every link has room for is hinted before anyone has looked at its backfill.
+TEST(FullLinks, ASalvoCutsWholeThoughABigOneFillsItsLink) {
+  constexpr std::string_view kMany = R"(
+    source = [{ name = "first", node = "in1" }, { name = "cam{1..40}", node = "in2" }]
+    destination = [{ name = "pgm", node = "out1", route = "first" }, { name = "aux1", node = "out1" },
+                   { name = "mon{1..40}", node = "out2" }]
+  )";
+  for (int variant = 0; variant < 4; ++variant) {
+    Narrow rig("45Mbit/s", "", kMany);
+    SalvoRequest first = rig.cameras(1, 9);
+    first.routes.push_back(rig.route("aux1", "first"));
+    const ProcessId via = variant % 2 == 0 ? rig.leader() : rig.follower();
+    rig.run(variant / 2 * 20ms);
+    for (const SalvoRequest& request : {first, rig.cameras(10, 40)}) {
+      rig.on(via, [&rig, via, request](LocalTime now) {
+        rig.registry(via).submit(now, request, [](const Answer&) {});
+      });
+      rig.run(1ms);
+    }
+    rig.run(3s);
+    EXPECT_EQ(rig.playing("mon40"), "cam40");
+    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0) << variant;
+  }
 }
 
 // The far source is 25 ms away.
