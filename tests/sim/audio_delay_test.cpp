@@ -57,8 +57,8 @@ TEST(DelayedSound, IsNeverProvenThoughItsNodeCapturesItLate) {
   ASSERT_NE(first, 0);
 
   const TrueTime begins{frame_start(FrameNumber{first}, plant.house_rate).time_since_epoch()};
-  ASSERT_LT(world.now(), begins);
-  world.run_until(begins);
+  ASSERT_LT(world.now(), begins - 9ms);
+  world.run_until(begins - 9ms);
   world.set_paused(plant.process_ids.at("in"), true);
   world.run_until(begins + 60ms);
   world.set_paused(plant.process_ids.at("in"), false);
