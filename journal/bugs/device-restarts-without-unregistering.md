@@ -14,7 +14,11 @@ so stored logs replay as before.
 
 **Cost.** A device that never reports what it plays gets that alarm when it next registers or leaves.
 
+**What failed first.** A model that tested this fix found that a device's ordinary update of its node got a second PATCH, or failed a take that then cut. The leader now asks
+the device what it holds and plays before it repeats a take. The first fix also missed a restart during the call, so an answer counts only if no recall has come since
+the call began, and it took a stream with no `sender_id` for a disconnection.
+
 **What was weighed.** Recalling the take at any update of the receiver would call the device twice for most takes in a quick sequence, since the
 report of one cut comes after the next is handed over. Failing the route would put a guess on record.
 
-**Tests.** `Orders.WaitAgainIfTheirDeviceRestartsWithoutLeaving`, `Orders.Raise*`, and `Waiting.test_a_take_is_handed_over_again_*` in `takes_end_to_end.py`.
+**Tests.** `Orders.WaitAgainIfTheirDeviceRestartsWithoutLeaving`, `Orders.Raise*`, `Orders.WaitAgainIfTheirDeviceLeavesWhileItAnswers`, `Calls.RepeatARecalledTake*`, and `Waiting.test_a_take_is_handed_over_again_*` in `takes_end_to_end.py`.

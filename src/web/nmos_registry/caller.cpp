@@ -48,10 +48,13 @@ std::optional<PlantTime> pending_time(const http::Result& staged) {
   return time != nullptr && time->is_string() ? parse_tai(time->get_string()) : std::nullopt;
 }
 
+bool names_sender(const http::Result& parameters, const stored::Order& order) {
+  return member(parameters, "sender_id") ==
+         (order.sender().empty() ? json::value() : json::value(order.sender()));
+}
+
 bool is_pending(const http::Result& staged, const stored::Order& order) {
-  return pending_time(staged) == PlantTime{Nanos{order.time()}} &&
-         member(staged, "sender_id") ==
-             (order.sender().empty() ? json::value() : json::value(order.sender()));
+  return pending_time(staged) == PlantTime{Nanos{order.time()}} && names_sender(staged, order);
 }
 
 // Or else a device could have the fabric read any page within reach, and hand it over.
@@ -84,9 +87,28 @@ void Caller::call(const std::string& api, const stored::Order& order, const Earl
                   Done done) {
   boost::asio::post(worker_.context(),
                     [this, errand = Errand{api, order, earlier, Steady::now() + patience, std::move(done)}] {
-                      if (errand.order.sender().empty()) return activate(errand, "");
-                      errand.order.own_sender() ? start_sender(errand) : fetch_sdp(errand);
+                      errand.order.recalls() > 0 ? look_first(errand) : hand_over(errand);
                     });
+}
+
+// Most devices that register again have not restarted, and still hold the take or have cut to it.
+void Caller::look_first(const Errand& errand) {
+  const std::string receiver = fmt::format("{}single/receivers/{}/", errand.api, errand.order.receiver());
+  send(errand, receiver + "staged", {.method = "GET"}, false,
+       [this, errand, receiver](const http::Result& staged) {
+         if (is_pending(staged, errand.order)) return errand.done({});
+         send(errand, receiver + "active", {.method = "GET"}, false,
+              [this, errand](const http::Result& active) {
+                const bool plays = names_sender(active, errand.order) &&
+                                   member(active, "master_enable") == !errand.order.sender().empty();
+                plays ? errand.done({}) : hand_over(errand);
+              });
+       });
+}
+
+void Caller::hand_over(const Errand& errand) {
+  if (errand.order.sender().empty()) return activate(errand, "");
+  errand.order.own_sender() ? start_sender(errand) : fetch_sdp(errand);
 }
 
 // The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.

@@ -49,6 +49,8 @@ class Caller {
     Done done;
   };
 
+  void look_first(const Errand& errand);
+  void hand_over(const Errand& errand);
   void start_sender(const Errand& errand);
   void fetch_sdp(const Errand& errand);
   void activate(const Errand& errand, const std::string& sdp);

@@ -12,6 +12,8 @@ constexpr Nanos kLook = 20ms;
 constexpr Nanos kLastAnswer = 1s;        // after its instant
 constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
+constexpr const char* kMayHaveCut = "; it may have cut all the same";
+
 // Together they are shorter than an election and a successor's delivery of a newer take.
 constexpr Nanos kHeardQuorum = 200ms;
 constexpr Nanos kAllowed = 100ms;
@@ -68,6 +70,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   if (attempt.busy) return;
   if (attempt.salvo != order.salvo()) begin(receiver, attempt);
   if (attempt.outcome) return record(order, attempt);
+  attempt.may_have_it = attempt.may_have_it || order.recalls() > 0;
 
   const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time();
   if (!attempt.may_have_it && (overtaken || shares_frame))
@@ -79,7 +82,8 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
   if (obstacle.empty()) return call(receiver, renewed, attempt);
-  if (now > time_of(order) + kLastAnswer) conclude(order, attempt, obstacle);
+  if (now > time_of(order) + kLastAnswer)
+    conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
 // A former leader may have recorded its failure in the salvo, and stopped before it had told the ledger.
@@ -126,7 +130,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
   if (!context_.log->leading() || (called.worth_repeating && context_.time() < time_of(order) + kLastAnswer))
     return;
-  conclude(order, attempt, called.failure + (called.may_have_it ? "; it may have cut all the same" : ""));
+  conclude(order, attempt, called.failure + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
 // By what the device has registered, which stands in for an answer that never came.
@@ -142,6 +146,7 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
   stored::Delivery& outcome = attempt.outcome.emplace();
   outcome.set_failure(failure);
   outcome.set_needless(needless);
+  outcome.set_recalls(order.recalls());
   outcome.set_followed(attempt.followed);
   attempt.on_record = failure.empty();
   record(order, attempt);

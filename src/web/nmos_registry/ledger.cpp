@@ -158,9 +158,7 @@ std::vector<Record> Ledger::family_of(const Record& head) const {
 // A device that has restarted registers its node first, and need not unregister.
 void Ledger::note_node_restart(const Record& node, Stamp time) {
   for (const Record& record : family_of(node)) {
-    const stored::Routing& held = record->routing();
-    if (held.delivered().watched() &&
-        (held.delivered().time() > time || held.word() == stored::Routing::AWAITED))
+    if (minds_a_restart(record->routing(), time))
       change_routing(record->id(), [time](stored::Routing& routing) { note_restart(routing, time); });
   }
 }

@@ -2,21 +2,28 @@
 
 #include <boost/json.hpp>
 
+#include "control/timing.h"
+
 namespace fabric::nmos {
 namespace {
 
-std::optional<stored::Order> take_order(stored::Routing& routing, std::uint64_t salvo) {
+// The leader may be calling the device with it.
+bool may_be_on_its_way(const stored::Order& order, Stamp time) {
+  return order.watched() && order.time() - time <= Nanos{timing::kRelayLead}.count();
+}
+
+void recall(stored::Routing& routing) {
   auto& waiting = *routing.mutable_waiting();
-  const auto found =
-      std::find_if(waiting.begin(), waiting.end(), [&](const auto& order) { return order.salvo() == salvo; });
-  if (found == waiting.end()) return std::nullopt;
-  stored::Order order = std::move(*found);
-  waiting.erase(found);
-  return order;
+  *waiting.Add() = routing.delivered();
+  std::rotate(waiting.begin(), std::prev(waiting.end()), waiting.end());
+  *routing.mutable_delivered() = routing.before();
+  routing.clear_before();
+  routing.clear_followed();
+  routing.clear_word();
 }
 
 bool may_play(const stored::Resource& receiver, const stored::Order& order) {
-  return receiver.peer() == order.sender() || plays_an_unnamed_sender(receiver);
+  return plays(receiver, order) || (!order.sender().empty() && plays_an_unnamed_sender(receiver));
 }
 
 }  // namespace
@@ -36,16 +43,21 @@ bool holds_spare(const stored::Resource& receiver, const stored::Order& order) {
 
 void note_delivery(stored::Resource& receiver, const stored::Delivery& delivery) {
   stored::Routing& routing = *receiver.mutable_routing();
-  auto order = take_order(routing, delivery.salvo());
-  if (!order) return;
+  auto& waiting = *routing.mutable_waiting();
+  const auto found = std::find_if(waiting.begin(), waiting.end(),
+                                  [&](const auto& each) { return each.salvo() == delivery.salvo(); });
+  if (found == waiting.end() || (delivery.failure().empty() && found->recalls() != delivery.recalls()))
+    return;
+  stored::Order order = std::move(*found);
+  waiting.erase(found);
   if (!delivery.needless()) routing.set_alarm(delivery.failure());
   if (!delivery.failure().empty()) return;
   routing.set_followed(delivery.followed());
-  const bool has_word = receiver.peer() == order->sender() ||
-                        (has_spoken_since(receiver, *order) && plays_an_unnamed_sender(receiver));
-  routing.set_word(order->watched() && !has_word ? stored::Routing::AWAITED : stored::Routing::SETTLED);
+  const bool has_word =
+      has_spoken_since(receiver, order) ? may_play(receiver, order) : plays(receiver, order);
+  routing.set_word(order.watched() && !has_word ? stored::Routing::AWAITED : stored::Routing::SETTLED);
   if (routing.has_delivered()) *routing.mutable_before() = routing.delivered();
-  *routing.mutable_delivered() = std::move(*order);
+  *routing.mutable_delivered() = std::move(order);
 }
 
 void note_word(stored::Resource& receiver) {
@@ -55,18 +67,18 @@ void note_word(stored::Resource& receiver) {
                                                            : stored::Routing::DOUBTED);
 }
 
+bool minds_a_restart(const stored::Routing& routing, Stamp time) {
+  return (routing.delivered().watched() && routing.delivered().time() > time) ||
+         routing.word() == stored::Routing::AWAITED ||
+         (!routing.waiting().empty() && may_be_on_its_way(routing.waiting(0), time));
+}
+
 void note_restart(stored::Routing& routing, Stamp time) {
-  if (routing.delivered().time() <= time) {
-    if (routing.word() == stored::Routing::AWAITED) routing.set_word(stored::Routing::DOUBTED);
-    return;
-  }
   auto& waiting = *routing.mutable_waiting();
-  *waiting.Add() = routing.delivered();
-  std::rotate(waiting.begin(), std::prev(waiting.end()), waiting.end());
-  *routing.mutable_delivered() = routing.before();
-  routing.clear_before();
-  routing.clear_followed();
-  routing.clear_word();
+  if (routing.delivered().time() > time) recall(routing);
+  if (routing.word() == stored::Routing::AWAITED) routing.set_word(stored::Routing::DOUBTED);
+  if (!waiting.empty() && may_be_on_its_way(waiting[0], time))
+    waiting[0].set_recalls(waiting[0].recalls() + 1);
 }
 
 }  // namespace fabric::nmos

@@ -32,5 +32,6 @@ void note_word(stored::Resource& receiver);
 
 // Its device may have forgotten the take that it holds. That waits again, or is in doubt if its time is past.
 void note_restart(stored::Routing& routing, Stamp time);
+bool minds_a_restart(const stored::Routing& routing, Stamp time);  // never for orders of 0.6.0 or before
 
 }  // namespace fabric::nmos

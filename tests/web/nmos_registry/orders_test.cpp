@@ -73,6 +73,13 @@ class Orders : public testing::Test {
     commit(change, epoch_ns(now + in));
   }
 
+  void play_an_unnamed_stream() {
+    stored::Change change;
+    *change.mutable_put() = *ledger.find("speaker");
+    change.mutable_put()->set_json(R"({"subscription": {"sender_id": null, "active": true}})");
+    commit(change, epoch_ns(now));
+  }
+
   registry::Relay check() const {
     const RouteRequest route{.name = "speaker", .asked = R"({"source": null})"};
     return check_order(ledger, names, route, false, now).value_or(registry::Relay{});
@@ -204,6 +211,28 @@ TEST_F(Orders, WaitAgainIfTheirDeviceRestartsWithoutLeaving) {
   EXPECT_EQ(waiting(), 1);
 }
 
+TEST_F(Orders, WaitAgainIfTheirDeviceLeavesWhileItAnswers) {
+  const stored::Order order = order_in(900ms);
+  ledger.add_order(order);
+  leave(true);
+  come();
+  stored::Change change;
+  change.mutable_delivery()->set_receiver("speaker");
+  change.mutable_delivery()->set_salvo(order.salvo());
+  commit(change);
+  ASSERT_EQ(waiting(), 1);
+  change.mutable_delivery()->set_recalls(ledger.find("speaker")->routing().waiting(0).recalls());
+  commit(change);
+  EXPECT_EQ(waiting(), 0);
+}
+
+TEST_F(Orders, ThatDisconnectRaiseAnAlarmIfAnUnnamedStreamPlaysOn) {
+  play_an_unnamed_stream();
+  hand_over(order_in(1s), "");
+  register_again("node", 5s);
+  EXPECT_THAT(row_in(5s).alarm, HasSubstr("may have lost"));
+}
+
 TEST_F(Orders, OfAnEarlierReleaseAreNotRecalledByARegistration) {
   stored::Order order = order_in(1s);
   order.clear_watched();
@@ -285,10 +314,7 @@ TEST_F(Orders, GoToAReceiverByItsOwnFormerSpelling) {
 TEST_F(Orders, AreNotUndoneOverAStreamThatTheDeviceCannotName) {
   const stored::Order disconnect = order_in(-5s);
   hand_over(disconnect, "");
-  stored::Change change;
-  *change.mutable_put() = *ledger.find("speaker");
-  change.mutable_put()->set_json(R"({"subscription": {"sender_id": null, "active": true}})");
-  commit(change, epoch_ns(now));
+  play_an_unnamed_stream();
   RouteRequest route{.name = "speaker"};
   EXPECT_THAT(undo_order(ledger, names, disconnect.salvo(), route, now),
               HasSubstr("does not say that it plays"));
@@ -327,9 +353,9 @@ class Calls : public testing::Test {
  protected:
   ~Calls() override { device_.stop(); }
 
-  Called call(const Earlier& earlier = {}) {
+  Called call(const Earlier& earlier = {}, const stored::Order& order = at(kDue)) {
     std::promise<Called> called;
-    caller.call(fmt::format("http://127.0.0.1:{}/", server_.port()), at(kDue), earlier, 60s,
+    caller.call(fmt::format("http://127.0.0.1:{}/", server_.port()), order, earlier, 60s,
                 [&](Called result) { called.set_value(std::move(result)); });
     return called.get_future().get();
   }
@@ -342,6 +368,7 @@ class Calls : public testing::Test {
 
   static constexpr std::int64_t kDue = 100;
   std::atomic<std::int64_t> pending = 0;  // the second for which the device has an activation
+  std::atomic<bool> has_cut = false;
   std::atomic<bool> shows_staged = true;
   std::atomic<Nanos> delay;
   std::atomic<int> patches = 0;
@@ -349,6 +376,8 @@ class Calls : public testing::Test {
 
  private:
   void answer(const web::Request& request, const web::Reply& reply) {
+    if (request.target.ends_with("/active"))
+      return reply(web::Ready{web::Response{.body = fmt::format(R"({{"master_enable": {}}})", !has_cut)}});
     if (request.method == "GET") {
       const std::string staged =
           fmt::format(R"({{"activation": {{"requested_time": "{}:0"}}}})", pending.load());
@@ -402,6 +431,18 @@ TEST_F(Calls, LeaveWhatAFormerLeaderHandedOver) {
   caller.allow_for(60s);
   EXPECT_EQ(call().failure, "");
   EXPECT_EQ(pending, kDue);
+}
+
+TEST_F(Calls, RepeatARecalledTakeOnlyIfTheDeviceHasLostIt) {
+  stored::Order recalled = at(kDue);
+  recalled.set_recalls(1);
+  caller.allow_for(60s);
+  for (const auto& [holds, cut] : {std::pair(true, false), {false, true}, {false, false}}) {
+    pending = holds ? kDue : 0;
+    has_cut = cut;
+    EXPECT_EQ(call({}, recalled).failure, "");
+    EXPECT_EQ(patches, holds || cut ? 0 : 1);
+  }
 }
 
 TEST_F(Calls, DoNotLeaveOnceTheLeadIsInDoubt) {
