@@ -8,4 +8,7 @@ Found by a model that tested the clients and connectors and had written none of 
 
 **Fix.** Lip sync remembers how far it had overruled the timestamps. After a common step it keeps that, unless the streams' arrival fits the raw timestamps better.
 
-**Test.** `edge.Step.OfBothStreamsBringsBackNoEarlierStepOfOne`.
+**The same with a restart.** A new SSRC on one stream placed both afresh by their raw timestamps, and a step just after it was taken for a step of both. Now a step
+stays off through the other stream's restart. Arrival alone failed to choose, since a stream can start on a packet from the middle of a picture, so it is given a frame's doubt.
+
+**Tests.** `edge.Step.OfBothStreamsBringsBackNoEarlierStepOfOne` and `OfOneStreamStaysOffThroughARestartOfTheOther`.

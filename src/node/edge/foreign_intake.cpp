@@ -138,6 +138,11 @@ void ForeignStream::locate(Piece& piece, const Leg& leg) const {
   piece.jump = leg.sequence.jump(piece.place);
   piece.punctual_origin = piece.arrived - time_of(ticks);
   piece.earliness = leg.origin.value_or(arrival_origin_) - piece.punctual_origin;
+  // Only its arrival shows that a packet of data is the next frame's.
+  if (const std::int64_t back = ticks - piece.place.next;
+      format.essence == Essence::data && !piece.second_field && leg.sequence.reopens_frame(piece.place) &&
+      piece.earliness < time_of(back) / 2)
+    piece.jump = back;
   piece.counted = leg.sequence.is_next(header.sequence);
   if (!piece.counted) count_across_gap(piece, leg);
 }

@@ -47,9 +47,11 @@ bool ForeignStream::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return true;
   if (piece.jump == 0 || !may_bridge(piece.jump)) return false;
   const Nanos jump = time_of(piece.jump);
-  // From half a frame on, a picture would be filed with its neighbour. A field may rightly be that far out.
-  const bool whole_picture = flow_.format.essence == Essence::video && !piece.second_field;
-  if (abs(jump) <= (framed() ? frame() / 2 : 0ns) + (whole_picture ? -kRounding : kLeastStep)) return false;
+  // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
+  // quarter. A second field may rightly be that far out.
+  const bool data_goes_back = flow_.format.essence == Essence::data && jump < 0ns && !piece.second_field;
+  const Nanos share = !framed() ? 0ns : frame() / (data_goes_back ? 4 : 2);
+  if (abs(jump) <= share + (framed() && !piece.second_field ? -kRounding : kLeastStep)) return false;
   if (jump > 0ns) return piece.earliness > jump / 2;
   // A picture that follows the last too soon, and comes as early as it says, is captured at another phase.
   return !framed() || -jump > frame() - kRounding || piece.earliness < jump / 2;

@@ -57,6 +57,7 @@ LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const Fore
 PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                          bool afresh) {
   const bool anew = afresh || leader_ != &leader;
+  const LipSync before = *this;
   if (anew) *this = {};
   const Evidence best = best_evidence(stream, leader);
   const Nanos bridged = stream.bridged() - leader.bridged();
@@ -65,9 +66,35 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     basis_ = best.basis;
     leader_phase_ = leader.phase();
     bridged_ = bridged;
-    return afresh ? best.origin : stream.origin();
+    if (before.leader_ == &leader) calm_ = before.calm_;
+    return afresh ? despite_steps(stream, leader, best) : stream.origin();
   }
   return review(now, stream, leader, best);
+}
+
+// A restart, or a step of both, does not undo an earlier step of either, unless their arrival says so.
+PlantTime LipSync::despite_steps(const ForeignStream& stream, const ForeignStream& leader,
+                                 const Evidence& best) const {
+  if (!calm_ || calm_->basis != best.basis) return best.origin;
+  const auto misfit = [&](Nanos off) {
+    return abs(parted(stream, leader, best.origin - off) - calm_->parted);
+  };
+  const auto stepped = [&](const ForeignStream& one, Nanos before) {
+    return one.bridged() - (one.started() > calm_->time ? 0ns : before);
+  };
+  const bool own_start = stream.started() > calm_->time;
+  const bool leaders_start = leader.started() > calm_->time;
+  Nanos off = calm_->overruled;
+  Nanos benefit{0};
+  if (own_start || leaders_start) {
+    off += stepped(stream, calm_->own) - stepped(leader, calm_->leaders);
+    // A first packet may be from anywhere in its picture. In doubt, a step ends with the stream that made it.
+    const bool made_it =
+        (own_start && (leaders_start || calm_->own != 0ns)) || (leaders_start && calm_->leaders != 0ns);
+    benefit = frame_period(leader.flow().format.rate) * (made_it ? -1 : 1);
+  }
+  return best.origin -
+         (abs(off) > 1s / double{kSampleRate} && misfit(off) < misfit(0ns) + benefit ? off : 0ns);
 }
 
 PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
@@ -79,7 +106,8 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
 
   // Two streams that stepped alike belong together by their timestamps, whatever each made of the step.
   const Nanos unlike = stream.bridged() - leader.bridged() - bridged_;
-  const bool alike = together && abs(unlike) < frame * 3 / 2;
+  const bool both_stepped = together && stream.has_stepped() == leader.has_stepped();
+  const bool alike = both_stepped && abs(unlike) < frame * 3 / 2;
   if (alike && abs(unlike) > 1s / double{kSampleRate}) here += unlike;
   if (alike || calm) bridged_ += unlike;
 
@@ -87,7 +115,8 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     basis_ = best.basis;
     proposal_.reset();
     usual_ = parted(stream, leader, best.origin);
-    parted_ = sudden_ = overruled_ = 0ns;
+    parted_ = sudden_ = 0ns;
+    if (calm_) calm_->overruled = 0ns;
     return best.origin;
   };
   const Nanos change = best.origin - here;
@@ -108,16 +137,12 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are.
       const bool fits_better =
           abs(parted(stream, leader, best.origin)) + frame < abs(parted(stream, leader, here));
-      const bool refines = together && !calm && abs(change) < frame * 3 / 2;
-      if (calm) std::tie(overruled_, calmly_parted_) = std::pair(change, parted(stream, leader, here));
-      // A step of both does not undo an earlier one of either, unless their arrival says so.
-      const PlantTime as_before = best.origin - overruled_;
-      const auto misfit = [&](PlantTime origin) {
-        return abs(parted(stream, leader, origin) - calmly_parted_);
-      };
-      if (refines && best.basis >= basis_ && abs(overruled_) > 1s / double{kSampleRate} &&
-          misfit(as_before) < misfit(best.origin))
-        return as_before;
+      const bool refines = both_stepped && !calm && abs(change) < frame * 3 / 2;
+      if (calm)
+        calm_ = {now, best.basis, change, parted(stream, leader, here), stream.bridged(), leader.bridged()};
+      if (const PlantTime kept = despite_steps(stream, leader, best);
+          refines && best.basis >= basis_ && kept != best.origin)
+        return kept;
       return best.basis >= basis_ && (refines || (fits_better && (together || calm))) ? adopt() : here;
     }
   }

@@ -41,6 +41,18 @@ class LipSync {
     Nanos change{0};
   };
 
+  // When neither had last been disturbed for a while.
+  struct Calm {
+    PlantTime time;
+    Basis basis = Basis::arrival;
+    Nanos overruled{0};  // how far its timestamps would have moved it
+    Nanos parted{0};     // how much later than its leader it came
+    Nanos own{0};        // how much of each had been bridged
+    Nanos leaders{0};
+  };
+
+  PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
+                          const Evidence& best) const;
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader) const;
   PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                    const Evidence& best);
@@ -52,12 +64,7 @@ class LipSync {
   Nanos leader_phase_{0};
   Nanos bridged_{0};  // how much more of it had been bridged than of its leader
   std::optional<Proposal> proposal_;
-
-  // When both were last calm: how far its timestamps would have moved it, and how much later than its leader
-  // it came.
-  Nanos overruled_{0};
-  Nanos calmly_parted_{0};
-
+  std::optional<Calm> calm_;
   Nanos usual_{0};           // how much later than its leader it came, when it was placed
   Nanos parted_{0};          // and how much more than that since
   Nanos sudden_{0};          // of which so much came suddenly

@@ -44,6 +44,11 @@ std::optional<double> Sequence::surplus(const Place& place) const {
   return std::round(beyond((pictures + place.along - newest_->along) * each) / each);
 }
 
+bool Sequence::reopens_frame(const Place& place) const {
+  if (!is_next(place.sequence) || !newest_->marker || place.next != newest_->next) return false;
+  return !has_fields_ || std::abs(place.next - place.ticks - frame_ticks_ / 2) > frame_ticks_ / 16;
+}
+
 bool Sequence::belies(const Place& place) const {
   if (!newest_ || frame_ticks_ == 0) return false;
   if (place.next == newest_->next) return place.along != 0 && surplus(place).value_or(0) != 0;
@@ -91,6 +96,7 @@ void Sequence::add(const Place& place) {
   }
   const bool leaps =
       frame_ticks_ != 0 && uneven_ && newest_ && place.ticks - newest_->next > frame_ticks_ / 2;
+  has_fields_ |= advances && place.next == newest_->next;
   before_leap_ = leaps ? newest_ : std::nullopt;
   may_be_odd_ = place.along == 0 && std::abs(place.ticks - reached()) > frame_ticks_ / 4;
   newest_ = place;

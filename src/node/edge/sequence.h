@@ -40,6 +40,9 @@ class Sequence {
 
   std::int64_t reached() const { return newest_ ? newest_->next : 0; }
 
+  // Whether a packet of data would be filed with the frame that has just ended, and is no usual second field.
+  bool reopens_frame(const Place& place) const;
+
   // How many samples more than usual the newest packet had, if it was the first for long to differ.
   std::int64_t odd_excess() const { return odd_excess_; }
 
@@ -67,6 +70,7 @@ class Sequence {
   std::int64_t first_ticks_ = 0;
   double packets_per_tick_ = 0;
   bool uneven_ = false;
+  bool has_fields_ = false;  // a frame has had two timestamps
 
   // Of sound.
   int of_one_size_ = 0;  // packets in a row

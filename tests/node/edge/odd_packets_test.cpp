@@ -228,6 +228,20 @@ TEST(Data, OnTwoLegsWithOneSsrcPlaysWhateverTheirNumbers) {
   }
 }
 
+TEST(Step, OfDataPlaysNothingInAnotherFrame) {
+  for (const std::size_t parts : {1, 3}) {
+    for (std::int64_t ms = -90; ms <= 90; ++ms) {
+      SCOPED_TRACE(testing::Message() << parts << " parts, " << ms << " ms");
+      DataSender sender;
+      sender.parts = parts;
+      for (std::size_t packet = 0; packet < parts * 60; ++packet)
+        sender.send(packet / parts, packet % parts == parts - 1, packet >= 20 * parts ? 90 * ms : 0);
+      sender.play_until(63);
+      EXPECT_GE(sender.played, 57);
+    }
+  }
+}
+
 TEST(OddPacket, OfDataPlaysInNoOtherFrame) {
   for (const std::size_t parts : {1, 3}) {
     for (const std::int64_t ticks : {-7200, -3600, 3600, 7200}) {

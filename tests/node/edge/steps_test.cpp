@@ -109,6 +109,9 @@ TEST(OddPacket, ThatIsAWholePictureLeavesLipSyncAlone) {
   }
 }
 
+void send_picture(Studio& studio, const Stretch& stretch) { studio.video(stretch); }
+void send_sound(Studio& studio, const Stretch& stretch) { studio.audio(stretch); }
+
 TEST(Step, OfBothStreamsBringsBackNoEarlierStepOfOne) {
   for (const Nanos own : {-45ms, -20ms, -5ms, 10ms, 45ms}) {
     for (int variant = 0; variant < 12; ++variant) {
@@ -127,6 +130,27 @@ TEST(Step, OfBothStreamsBringsBackNoEarlierStepOfOne) {
       const std::vector<Played> frames = studio.play(8500ms);
       expect_nothing_wrong(frames);
       EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(Step, OfOneStreamStaysOffThroughARestartOfTheOther) {
+  for (const Nanos step : {-150ms, -45ms, 30ms, 150ms}) {
+    for (const Nanos at : {2000ms, 4800ms, 5100ms, 5300ms, 5700ms}) {
+      for (const bool of_sound : {true, false}) {
+        SCOPED_TRACE(testing::Message() << step / 1ms << " ms at " << at / 1ms << ", " << of_sound);
+        Studio studio;
+        const auto steps = of_sound ? &send_sound : &send_picture;
+        const auto restarts = of_sound ? &send_picture : &send_sound;
+        steps(studio, {.until = at});
+        steps(studio, {.from = at, .until = 9s, .clock = step});
+        restarts(studio, {.until = 5s});
+        restarts(studio, {.from = 5060ms, .until = 9s, .ssrc = 2});
+        studio.play(7500ms);
+        const std::vector<Played> frames = studio.play(8500ms);
+        expect_nothing_wrong(frames);
+        EXPECT_EQ(marked(frames), 0);
+      }
     }
   }
 }
