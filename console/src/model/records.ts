@@ -71,7 +71,7 @@ export class Records {
 
   title({ id, action, subject, count: routes, destination }: Summary): string {
     const destinations = destination ?? count(routes, "destination");
-    if (!action) return this.find(id)?.title ?? `Take ${destinations}`;
+    if (!action) return this.find(id)?.title ?? (routes === 0 ? "Change a setting" : `Take ${destinations}`);
     const verb = action.charAt(0).toUpperCase() + action.slice(1);
     return `${verb} ${subject && action !== "undo" ? subject : destinations}`;
   }

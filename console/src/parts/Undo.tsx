@@ -13,7 +13,7 @@ export function UndoButton(): React.JSX.Element {
   const [trial, setTrial] = useState<Verdict>();
   const path = apiPath("undo");
 
-  // A "u" with other letters around it is part of a word that has missed its box.
+  // A "u" with other letters around it is part of a word that has missed its box. Digits and corrections go on with one.
   const letters = useRef({ count: 0, latest: -Infinity, earlier: -Infinity });
   useEffect(() => {
     const endWord = () => {
@@ -21,7 +21,8 @@ export function UndoButton(): React.JSX.Element {
     };
     const note = ({ key, target, timeStamp }: KeyboardEvent) => {
       if (key === "Shift") return;
-      if (!/^\p{L}$/u.test(key) || isField(target as Element)) {
+      const goesOn = /^(\S|Backspace)$/u.test(key) && timeStamp - letters.current.latest <= WORD_GAP_MS;
+      if (!(goesOn || /^\p{L}$/u.test(key)) || isField(target as Element)) {
         endWord();
         return;
       }

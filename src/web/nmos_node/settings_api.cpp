@@ -57,7 +57,8 @@ json::object input_json(const Plant& plant, FlowId id, const pb::Connection& con
 
 class SettingsApi {
  public:
-  SettingsApi(const Plant& plant, Io& io, Registry& registry) : plant_(plant), io_(io), registry_(registry) {}
+  SettingsApi(const api::Names& names, Io& io, Registry& registry)
+      : names_(names), plant_(names.plant()), io_(io), registry_(registry) {}
 
   void show_delay(const Call& call, const web::Reply& reply) const {
     const SourceId source = source_of(call);
@@ -108,10 +109,9 @@ class SettingsApi {
 
   SourceId source_of(const Call& call) const {
     const std::string& name = call.arguments.at("name");
-    const auto found = plant_.source_ids.find(name);
-    if (found == plant_.source_ids.end())
-      throw api::NotInPlant(fmt::format("there is no source \"{}\"", name), 404);
-    return found->second;
+    const auto found = names_.sources().find(name);
+    if (!found) throw api::NotInPlant(fmt::format("there is no source \"{}\"", name), 404);
+    return *found;
   }
 
   std::set<ProcessId> audio_nodes(SourceId source) const {
@@ -155,6 +155,7 @@ class SettingsApi {
         });
   }
 
+  const api::Names& names_;
   const Plant& plant_;
   Io& io_;
   Registry& registry_;
@@ -163,7 +164,7 @@ class SettingsApi {
 }  // namespace
 
 void add_settings_api(api::Router& router, const api::Front& front) {
-  const SettingsApi settings(front.names->plant(), front.io, front.registry);
+  const SettingsApi settings(*front.names, front.io, front.registry);
   const auto add = [&](const api::Endpoint& endpoint, auto action) {
     front.add(router, endpoint,
               [settings, action](const api::Front&, const Call& call, const web::Reply& reply) {

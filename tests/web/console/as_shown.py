@@ -154,6 +154,7 @@ class Overrides(WithSaved):
         self.page.type("u")
         self.page.see("dialog li", "mon1")
         self.page.type(" ", Keys.ESCAPE, "menu")
+        self.page.type(Keys.ESCAPE, "me", Keys.BACKSPACE, "u", "-u")
         time.sleep(1)
         self.assertEqual(self.page.texts("dialog[open]"), [])
         self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam3")

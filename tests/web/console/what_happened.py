@@ -81,6 +81,12 @@ class Log(WithConsole):
         self.page.see(named(".routes", "mon3"), f"{due:%H:%M:%S}:07")
         self.page.see(named(".routes", "mon3"), "A cam3 → cam1")
 
+    def test_a_change_that_switches_nothing_is_not_listed_as_a_take(self) -> None:
+        self.plant.call("PUT", "/api/v1/sources/cam3/audio-delay", {"delay": "0ms"})
+        self.open()
+        self.page.type("2")
+        self.page.see("main", "Change a setting")
+
     def test_the_as_run_log_has_every_level_that_cut(self) -> None:
         routes = [{"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "audio": None}]
         salvo = self.change("POST", "salvos", routes=routes)

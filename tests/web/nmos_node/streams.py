@@ -209,6 +209,7 @@ class Streams(PlantTest):
                 wait_for_delay(samples)
                 self.assertEqual(self.plant.get(path)["samples"], samples)
         self.assertEqual(self.plant.call("PUT", path, {"delay": "1s"})[0], 400)
+        self.assertEqual(self.plant.get(path.replace("locked", "Locked"))["source"], "locked")
 
 
 class RegisteredSenders(PlantTest):
