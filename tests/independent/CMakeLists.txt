@@ -5,7 +5,7 @@ add_test(NAME independent.Promises COMMAND ${independent} --fabric $<TARGET_FILE
 set_tests_properties(independent.Promises PROPERTIES TIMEOUT 600 RUN_SERIAL ON LABELS long)
 
 foreach(trial SlowCommit LaggingReplica LongSchedule SavedSalvos AbsentBesideLossy FullLinks LatePlane Recovery
-              Restore MissedApply ThirdParty)
+              Restore MissedApply Readings ThirdParty)
   add_test(NAME independent.${trial} COMMAND ${independent}.trials ${trial} --fabric $<TARGET_FILE:fabric>
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(independent.${trial} PROPERTIES TIMEOUT 600 LABELS long)

@@ -50,7 +50,7 @@ ALWAYS = {
     "P6 lossy": "nor once a plane has lost packets for 2 s, however new the route",
     "P6 late": "nor once a plane has been too late for the link offset for 3 s",
     "as-run true": "a line that says a take played has the ring's from, to and frame",
-    "as-run meanwhile": "so does one that is read during the run",
+    "as-run meanwhile": "a line that is read during the run is as true of the ring",
     "as-run whole": "every cut in a ring has its line",
     "as-run asked": "a look-up names the source of each level that a take sets, even while it waits",
     "undo played": "an undo goes back to what the ring had before that salvo",

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 from ..plant import Plant, free_ports
-from .of_cues import LongSchedule, SavedSalvos
+from .of_cues import LongSchedule, Readings, SavedSalvos
 from .of_devices import ThirdParty
 from .of_links import AbsentBesideLossy, FullLinks, LatePlane
 from .of_log import LaggingReplica, SlowCommit
@@ -17,7 +17,7 @@ from .trial import Trial
 TRIALS: dict[str, type[Trial]] = {
     each.__name__: each
     for each in (SlowCommit, LaggingReplica, LongSchedule, SavedSalvos, AbsentBesideLossy, FullLinks)
-    + (LatePlane, Recovery, Restore, MissedApply, ThirdParty)
+    + (Readings, LatePlane, Recovery, Restore, MissedApply, ThirdParty)
 }
 
 

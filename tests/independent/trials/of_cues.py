@@ -5,7 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..cues import sleep_until
-from ..record import MS, SECOND, Call, Json, now
+from ..record import LEVELS, MS, SECOND, Call, Json, now
+from ..verdict import ALWAYS
 from .trial import Trial, frame_in, route
 
 SPARES, CUES = 1000, 252  # more routes than the history keeps, and fewer takes each than may wait
@@ -129,3 +130,20 @@ class SavedSalvos(Trial):
             self.cues.undo(draw, call.id)
         if step == "lock":
             self.unlock(locked)
+
+
+class Readings(Trial):
+    """The as-run log is read while takes of one level cut behind takes that keep missing."""
+
+    claims = {"as-run meanwhile": ALWAYS["as-run meanwhile"]}
+
+    def play(self) -> None:
+        silent, frame = self.cameras[1], frame_in(1.5)
+        self.take([route(name, silent) for name in self.monitors], frame=frame)
+        for name in self.monitors:
+            behind = {"destination": name, self.draw.choice(LEVELS): self.draw.choice(self.cameras[2:-1])}
+            self.take([behind], frame=frame + self.draw.randint(1, 5))
+        sleep_until(self.faults.inject([("essence_loss", [f"{silent}/{each}" for each in LEVELS])], 3.5))
+        for name in self.monitors[::3]:
+            self.put_on(name, silent)
+        time.sleep(1)
