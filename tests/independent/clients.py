@@ -217,13 +217,19 @@ class Clients:
         rows = self.read_status(via, "destinations")
         return bool(rows) and all(map(self.record.is_well, rows.values()))
 
+    def knows_latest_cuts(self, via: str) -> bool:
+        """An output can be `live` on a source a moment before its take is `cut`."""
+        lines = lines_of(self.plant.read(via, "/api/v1/as-run?limit=30").body)
+        return all(line.result != "unconfirmed" for line in lines)
+
     def settle(self, acknowledge: Callable[[], None]) -> None:
         """Lets the last salvo fire and the plant recover, then looks up every id."""
-        frames = (call.reply.get("frame") or call.body.get("frame", 0) for call in self.record.calls)
-        last_frame: int = max(frames)
+        said = (each for call in self.record.calls for each in (call.body, call.reply))
+        last_frame = max(int(each.get("frame") or 0) for each in said)
         wait_for(lambda: now() // FRAME > last_frame + 10, 10)
         for replica in self.replicas:
             wait_for(lambda: self.all_well(replica, acknowledge), 30)
+        wait_for(lambda: all(map(self.knows_latest_cuts, self.replicas)), 3)
         self.record.healed = now()
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(self.read_as_run, self.turns, itertools.cycle(self.replicas)))
