@@ -22,4 +22,8 @@ waiting 2.5 s: too slow for a checker that looks up many ids.
 written off as silent and then passed its request on. So only nodes are ever written off now, after 4.5 s, and a waking replica need refuse nothing
 more. While a replica is down, every 404 takes 2.5 s.
 
+**What the wait broke.** The command line gave a replica 1 s, and each new try began the wait again. `save` and `drain` look their id up before they
+refuse a name, so a typing mistake ended as "unknown". A look-up or cancel now gives a replica 4 s, and such a refusal does not wait for other
+processes. `cli.TrueAnswers.WithAReplicaDown` shows both.
+
 **Tests.** `registry.LateRequests.NoLookUpMisses*` and `ACancelThatOvertakesItsSalvoStopsIt`.

@@ -15,7 +15,7 @@ struct ById {
 
   Answer ask(const std::string& method) const {
     Replicas replicas(client);
-    replicas.hurry();
+    replicas.seek();
     return replicas.ask(method, "/api/v1/salvos/" + percent_encoded(id));
   }
 

@@ -179,7 +179,7 @@ http::Result Replicas::attempt_two(const web::Request& request, milliseconds tim
     pass_on();
     return finish(second);
   }
-  in_doubt |= may_act(**second);
+  in_doubt |= may_act(**second) && request.method != "GET";
   return finish(first);
 }
 
@@ -187,11 +187,11 @@ http::Result Replicas::attempt_two(const web::Request& request, milliseconds tim
 // time first would slow every take, so that is done only if this host's own turns out to differ.
 http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeout,
                                        Steady::time_point deadline, bool& in_doubt) {
-  if (request.method == "GET") return attempt(std::move(request), timeout);
   const auto send = [&] {
     return hurried_ && replicas_.size() > 1 ? attempt_two(request, timeout, in_doubt)
                                             : attempt(request, timeout);
   };
+  if (request.method == "GET") return seeking_ ? send() : attempt(request, timeout);
   if (!plant_started_) {
     request.headers["fabric-sent"] = std::to_string(runtime::true_now().time_since_epoch().count());
     http::Result result = send();
@@ -237,7 +237,8 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
   for (int round = 1; reached && left().count() > 0; ++round) {
     reached = false;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
-      const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
+      const milliseconds patience =
+          std::min({left(), seeking_ ? kLastPatience : round * kFirstPatience, kLastPatience});
       const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       reached |= result.sent;

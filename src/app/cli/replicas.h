@@ -43,6 +43,9 @@ class Replicas {
   // From now on, a change that one replica is slow to answer is sent to the next as well.
   void hurry() { hurried_ = true; }
 
+  // The same for a look-up or cancel. Each is given the time that it takes to be sure of an unknown id.
+  void seek() { hurried_ = seeking_ = true; }
+
   // For what must not be repeated: asks the first replica, once.
   boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
 
@@ -104,6 +107,7 @@ class Replicas {
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::optional<PlantTime> plant_started_;  // the same instant, once a replica has been asked
   bool hurried_ = false;
+  bool seeking_ = false;
 };
 
 // For one segment of a path, or one value in a query.

@@ -101,12 +101,14 @@ void Desk::cancel(SalvoRequest request, SalvoCallback done) {
   wait_for_entry(std::move(request), true, std::move(done));
 }
 
-void Desk::lookup(std::string id, SalvoCallback done) {
+void Desk::lookup(std::string id, SalvoCallback done, bool awaits_others) {
   const SalvoKey key = digest(id);
   auto answer = [this, id = std::move(id), done = std::move(done)](bool confirmed) {
     done(confirmed ? with_levels(id) : no_answer(id));
   };
-  confirm(timing::kRequestLife, std::move(answer), {}, key);
+  const SteadyTime now = context_.steady();
+  begin_confirming(
+      {now + timing::kRequestLife, std::move(answer), {}, key, awaits_others ? now : SteadyTime{}});
 }
 
 // Any replica that is current knows all that the leader would judge by.

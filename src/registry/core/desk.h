@@ -19,7 +19,7 @@ class Desk {
 
   void submit(SalvoRequest request, SalvoCallback done);
   void cancel(SalvoRequest request, SalvoCallback done);
-  void lookup(std::string id, SalvoCallback done);
+  void lookup(std::string id, SalvoCallback done, bool awaits_others = true);
 
   // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
   // With `dated`, it also waits until no step of the oscillator can be hidden before that reading.
@@ -59,7 +59,7 @@ class Desk {
     std::function<void(bool)> done;
     LocalTime dated;
     std::optional<SalvoKey> sought;
-    SteadyTime began;
+    SteadyTime began;  // other processes must have answered what they had by then
   };
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);

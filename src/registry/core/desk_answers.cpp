@@ -152,7 +152,10 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
     result.reason = "a node is cut off; unless it is back in time it cuts, and is put back when it returns";
   }
   for (RouteResult& route : result.routes) {
-    if (context_.same_plant() && is_called_off(route.state)) warn_of_cancel(context_, route);
+    if (!context_.same_plant() || !is_called_off(route.state)) continue;
+    const std::string warning = warn_of_cancel(context_, route);
+    if (result.reason.empty()) result.reason = warning;
+    add_warning(route.reason, warning);
   }
   return std::make_shared<const SalvoResult>(std::move(result));
 }

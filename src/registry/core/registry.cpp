@@ -52,6 +52,11 @@ void Registry::lookup(LocalTime now, std::string id, SalvoCallback done) {
   replica_->desk.lookup(std::move(id), std::move(done));
 }
 
+void Registry::find_stored(LocalTime now, std::string id, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.lookup(std::move(id), std::move(done), false);
+}
+
 void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
   replica_->wake(now);
   replica_->desk.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));

@@ -48,6 +48,8 @@ class Registry {
 
   void submit(LocalTime now, SalvoRequest request, SalvoCallback done);
   void lookup(LocalTime now, std::string id, SalvoCallback done);
+  void find_stored(LocalTime now, std::string id,
+                   SalvoCallback done);  // as that, but blind to other processes' sendings
   void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.

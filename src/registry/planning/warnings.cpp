@@ -28,14 +28,16 @@ void warn_of_breakaways(const Context& context, const RouteRequest& route, Frame
   }
 }
 
-void warn_of_cancel(const Context& context, RouteResult& route) {
-  if (route.destination == kNoDestination) return;
+std::string warn_of_cancel(const Context& context, const RouteResult& route) {
+  if (route.destination == kNoDestination) return {};
   const Flows left = wanted_at(context.state.timeline(route.destination), route.frame);
   RouteRequest instead{route.destination, Route(left.size(), kKeepFlow)};
   for (const LevelChange& change : route.levels) {
     if (change.level < left.size()) instead.flows[change.level] = left[change.level];
   }
-  warn_of_breakaways(context, instead, route.frame, route.reason);
+  std::string warning;
+  warn_of_breakaways(context, instead, route.frame, warning);
+  return warning;
 }
 
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning) {

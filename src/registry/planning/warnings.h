@@ -14,8 +14,8 @@ inline void add_warning(std::string& warnings, std::string_view warning) {
 void warn_of_breakaways(const Context& context, const RouteRequest& route, FrameNumber frame,
                         std::string& warning);
 
-// The same for the sources that play on, now that this route has been cancelled.
-void warn_of_cancel(const Context& context, RouteResult& route);
+// The same warning, if any, for the sources that play on, now that this route has been cancelled.
+std::string warn_of_cancel(const Context& context, const RouteResult& route);
 
 // Adds to `warning` if the route takes a picture away, as naming a source that has only audio does.
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning);

@@ -60,10 +60,13 @@ void Front::unless_resent(const SalvoRequest& request, const web::Reply& reply,
                                   error](const std::shared_ptr<const SalvoResult>& found) {
     if (found->outcome == Outcome::accepted || found->outcome == Outcome::rejected)
       return front.submit(request, reply);
-    front.show(std::bind_front(not_in_plant, error), reply, digest(request.id));
+    const bool in_doubt = found->outcome == Outcome::unknown;
+    front.show(std::bind_front(not_in_plant, error), reply,
+               in_doubt ? std::optional(digest(request.id)) : std::nullopt);
   };
+  // A sending that is still at another process will be refused for the same name.
   io.post([&registry = registry, id = request.id, on_found](LocalTime now) {
-    registry.lookup(now, id, on_found);
+    registry.find_stored(now, id, on_found);
   });
 }
 

@@ -14,7 +14,7 @@ set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:
 add_test(NAME cli.HandOver COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
 set_tests_properties(cli.HandOver PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300 RUN_SERIAL ON)
 
-foreach(suite Scripted OnAPlant)
+foreach(suite Scripted OnAPlant WithAReplicaDown)
   add_test(NAME cli.TrueAnswers.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/true_answers.py ${suite})
   set_tests_properties(cli.TrueAnswers.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()

@@ -201,5 +201,16 @@ class OnAPlant(unittest.TestCase):
         self.assertIn("requier", self.plant.fabric("save", "odd", "-", stdin=salvo).stderr)
 
 
+class WithAReplicaDown(unittest.TestCase):
+    def test_unknown_ids_and_names_are_still_said_to_be(self) -> None:
+        plant = RunningPlant()
+        self.addCleanup(plant.stop)
+        os.kill(plant.processes["reg3"]["pid"], signal.SIGKILL)
+        self.assertEqual(plant.fabric("take", "mon1", "cam2", "--timeout", "30").returncode, 0)
+        for command in ("lookup", "cancel", "history"):
+            self.assertEqual(plant.fabric(command, "never-sent").returncode, 7, command)
+        self.assertEqual(plant.fabric("save", "odd", "--current", "no-such").returncode, 1)
+
+
 if __name__ == "__main__":
     unittest.main()

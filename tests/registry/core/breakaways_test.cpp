@@ -61,7 +61,9 @@ TEST_F(Breakaway, ACancelThatSpoilsAScheduledOneSaysSo) {
   EXPECT_EQ(send("cue", sound("cam4"), 3s).state, TakeState::accepted);
   send("harmless", route("mon", "cam4"), 2s);
   EXPECT_EQ(cancel("harmless")->routes.at(0).reason, "cancelled by ada");
-  EXPECT_THAT(cancel("picture")->routes.at(0).reason, HasSubstr("once salvo \"cue\" has cut"));
+  const Answer answer = cancel("picture");
+  EXPECT_THAT(answer->reason, HasSubstr("once salvo \"cue\" has cut"));
+  EXPECT_THAT(answer->routes.at(0).reason, HasSubstr("once salvo \"cue\" has cut"));
 }
 
 TEST_F(Breakaway, IsCheckedForTwoClocksWhileTheSourceThatItKeepsIsDown) {

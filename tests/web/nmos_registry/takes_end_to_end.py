@@ -282,15 +282,12 @@ class Names(Takes):
 
     def test_a_save_says_that_it_cannot_hold_one(self) -> None:
         self.assertIn("speaker is left out", self.plant.fabric("save", "all", "--current").stderr)
-
-        def refusal_of(**what: Any) -> str:
-            body = {"id": str(uuid.uuid4()), **what}
-            wait_until(lambda: self.plant.call("PUT", "/api/v1/saved/one", body)[0] == 400, "it is refused")
-            return str(self.plant.call("PUT", "/api/v1/saved/one", body)[1]["error"])
-
-        self.assertIn("is a third-party receiver", refusal_of(current=["speaker"]))
-        route = {"destination": "speaker", "source": "mic"}
-        self.assertIn("is a third-party receiver", refusal_of(routes=[route]))
+        sheet = "destination,source\nspeaker,mic\n"
+        for refused in (
+            self.plant.fabric("save", "one", "--current", "speaker"),
+            self.plant.fabric("save", "one", "-", stdin=sheet),
+        ):
+            self.assertIn("is a third-party receiver", refused.stderr)
 
     def test_they_match_in_any_case(self) -> None:
         for asked, source in (("CAM1", "cam1"), ("Mic", "mic")):
