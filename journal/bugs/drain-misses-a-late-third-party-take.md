@@ -10,7 +10,10 @@ An IS-05 sender that was enabled in that moment was missed too, and `apply` miss
 **Fix.** It also does so after any entry with a setting or a third party's take. It then checks both itself, while it holds other requests, so that a
 stream of them cannot starve the change.
 
+**The other order.** A tester then found that a sender could still be enabled just after the drain. That is now refused, as a take is.
+
 **Cost.** If such an entry comes during the second judgement, the leader lists the third-party receivers once on its main thread.
 
-**Tests.** `diagnosis.Draining.SeesAThirdPartysTakeThatCameAfterItWasJudged`, `diagnosis.Draining.SeesASenderThatWasEnabledAfterItWasJudged` and
+**Tests.** `editions.NodeSettings.ADrainedNodesSenderCanOnlyBeSwitchedOff`,
+`diagnosis.Draining.SeesAThirdPartysTakeThatCameAfterItWasJudged`, `diagnosis.Draining.SeesASenderThatWasEnabledAfterItWasJudged` and
 `editions.NodeSettings.ASourceIsNotRemovedIfItsSenderWasEnabledAfterThatWasJudged`.

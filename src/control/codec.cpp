@@ -90,6 +90,13 @@ void encode(const SettingChange& change, pb::SettingChange& out) {
   if (change.route) out.set_route(*change.route);
 }
 
+std::shared_ptr<const SalvoResult> untimely_result(const SalvoRequest& request, PlantTime now) {
+  SalvoResult result = *bare_result(request.id, Outcome::rejected, Refusal::unavailable, kNotSentJustNow);
+  result.who = request.who;
+  result.asked = now;
+  return std::make_shared<const SalvoResult>(std::move(result));
+}
+
 void encode(const SalvoRequest& request, pb::Request& out) {
   pb::Intent& intent = *out.mutable_intent();
   encode(request.intent, intent);
@@ -101,6 +108,8 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   if (request.edition) out.set_edition(*request.edition);
   if (request.patience.age) out.set_life(request.patience.left().count());
   if (request.patience.until) out.set_until(epoch_ns(*request.patience.until));
+  if (const Patience& patience = request.patience; patience.senders_time)
+    out.set_sent(epoch_ns(patience.senders_time() + patience.left() - timing::kRequestLife));
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);

@@ -61,4 +61,7 @@ Timeline decode(const pb::Timeline& timeline);
 std::shared_ptr<const SalvoResult> bare_result(std::string id, Outcome outcome, Refusal refusal,
                                                std::string reason);
 
+// It tells the sender the plant's time, in `asked`.
+std::shared_ptr<const SalvoResult> untimely_result(const SalvoRequest& request, PlantTime now);
+
 }  // namespace fabric

@@ -50,10 +50,14 @@ struct Patience {
   std::function<Nanos()> age;      // since it reached the plant; unset if it has only just come
   std::optional<PlantTime> until;  // by its sender's word
 
-  // When it was sent, by its sender's own clock, and its age on top. Only the first replica has this.
+  // When it was sent, by its sender's own clock, and its age on top. The first replica checks this.
   std::function<PlantTime()> senders_time;
 
   Nanos left() const { return timing::kRequestLife - (age ? age() : 0ns); }
+  bool is_past(PlantTime now) const { return now > until.value_or(PlantTime::max()); }
+  bool is_untimely(PlantTime now) const {
+    return senders_time && abs(now - senders_time()) > timing::kTimeToArrive;
+  }
 };
 
 // For a cancel, it has the id and who. If it has settings too, only those are withdrawn, with the levels that

@@ -62,6 +62,7 @@ inline constexpr Nanos kSettlePeriod = 100ms;
 // Requests.
 inline constexpr Nanos kHorizon = 24h * 366;  // the farthest frame that one may name
 inline constexpr Nanos kForwardRepeat = 100ms;
+inline constexpr Nanos kTimeToArrive = 500ms;  // for one that says when it was sent
 inline constexpr Nanos kRequestLife = 2500ms;  // then the answer is `unknown`, and no leader takes it up
 
 // Contact. A node's lease ends at most kLease + kQuorumAge after its replica last heard from a quorum.

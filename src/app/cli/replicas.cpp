@@ -66,9 +66,11 @@ bool may_act(const http::Result& result) {
   return result.sent && !is_verdict(result) && !is_turned_away(result);
 }
 
-bool is_untimely(const http::Result& result) {
+// The plant's time, if a replica has refused a change for when it was sent.
+std::optional<PlantTime> time_in_refusal(const http::Result& result) {
   const boost::json::value body = is_turned_away(result) ? json_in(*result.response) : nullptr;
-  return has_outcome(body) && text_of(body, "reason") == kNotSentJustNow;
+  if (!has_outcome(body) || text_of(body, "reason") != kNotSentJustNow) return std::nullopt;
+  return PlantTime{Nanos{api::read_time_ns("asked", text_of(body, "asked"))}};
 }
 
 bool is_acceptance(const std::optional<http::Result>& result) {
@@ -184,7 +186,7 @@ http::Result Replicas::attempt_two(const web::Request& request, milliseconds tim
 }
 
 // A proxy or a network could deliver a change after this command has given up on it. Asking for the plant's
-// time first would slow every take, so that is done only if this host's own turns out to differ.
+// time first would slow every take, so it goes by this host's own until a refusal tells it better.
 http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeout,
                                        Steady::time_point deadline, bool& in_doubt) {
   const auto send = [&] {
@@ -195,20 +197,15 @@ http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeou
   if (!plant_started_) {
     request.headers["fabric-sent"] = std::to_string(runtime::true_now().time_since_epoch().count());
     http::Result result = send();
-    if (!is_untimely(result) || !learn_time()) return result;
+    const std::optional<PlantTime> time = time_in_refusal(result);
+    if (!time) return result;
+    plant_started_ = *time - (Steady::now() - started_);
     request.headers.erase("fabric-sent");
   }
   // A drain or a change to the plant may take seconds to judge.
   if (hurried_) deadline = std::min(deadline, Steady::now() + std::max<Nanos>(timeout, timing::kRequestLife));
   request.headers["fabric-deadline"] = std::to_string(epoch_ns(*plant_started_ + (deadline - started_)));
   return send();
-}
-
-bool Replicas::learn_time() try {
-  plant_started_ = start().time;
-  return true;
-} catch (const Failure&) {
-  return false;
 }
 
 boost::json::value Replicas::body_of(const web::Response& response) const {
@@ -256,7 +253,10 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
 
 boost::json::value Replicas::ask_once(const std::string& method, const std::string& target,
                                       const std::string& body) {
-  const http::Result result = attempt({method, target, body}, timeout_);
+  bool in_doubt = false;
+  const http::Result result =
+      attempt_in_time({method, target, body}, timeout_, Steady::now() + timeout_, in_doubt);
+  if (time_in_refusal(result)) throw Failure(Exit::unreachable, kNotSentJustNow);
   const bool is_own = result.response && result.response->headers.contains(web::kOwnError);
   if (!is_own && !is_verdict(result))
     throw Failure(result.sent ? Exit::unknown : Exit::unreachable, problems());

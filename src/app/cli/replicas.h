@@ -96,7 +96,6 @@ class Replicas {
                                     Exit if_absent, bool& reached);
   boost::json::value body_of(const web::Response& response) const;
   Answer verdict_in(const web::Response& response, bool in_doubt) const;
-  bool learn_time();
   void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
   std::string problems() const;
 
@@ -105,7 +104,7 @@ class Replicas {
   std::size_t current_ = 0;
   std::chrono::milliseconds timeout_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
-  std::optional<PlantTime> plant_started_;  // the same instant, once a replica has been asked
+  std::optional<PlantTime> plant_started_;  // the same instant, once a replica has told the time
   bool hurried_ = false;
   bool seeking_ = false;
 };

@@ -15,7 +15,6 @@ constexpr std::size_t kQuickToSurvey = 32;
 constexpr std::size_t kQuickToPlan = 24;  // routes
 constexpr std::size_t kMaxWhoBytes = 256;
 constexpr Nanos kRetry = 10ms;
-constexpr Nanos kTimeToArrive = 500ms;
 constexpr Nanos kRepeatPerByte = 800ns;  // so that copies of a large request do not pile up on a slow link
 constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
 
@@ -123,10 +122,11 @@ void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCall
 void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done) {
   const SalvoKey key = digest(request.id);
   const SteadyTime deadline = context_.steady() + request.patience.left();
-  const bool past =
-      context_.knows_time() && context_.time() > request.patience.until.value_or(PlantTime::max());
-  const bool untimely = request.patience.senders_time && context_.knows_time() &&
-                        abs(context_.time() - request.patience.senders_time()) > kTimeToArrive;
+  Patience& patience = request.patience;
+  const bool past = context_.knows_time() && patience.is_past(context_.time());
+  const bool untimely = context_.knows_time() && patience.is_untimely(context_.time());
+  if (patience.senders_time && !patience.until && !context_.knows_time())  // so the leader must tell
+    patience.until = patience.senders_time() + timing::kTimeToArrive + patience.left();
   Waiting waiting{.errand = {.request = std::make_shared<const SalvoRequest>(std::move(request)),
                              .cancel = cancel,
                              .call = context_.io.random(),
@@ -136,8 +136,9 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                   .came = context_.steady(),
                   .turn = ++turns_};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
-  if (untimely) return give_up(key, waiting, kNotSentJustNow);
-  if (past || deadline <= context_.steady())
+  if (untimely && !may_be_under_way(key))
+    return waiting.done(untimely_result(*waiting.errand.request, context_.time()));
+  if (untimely || past || deadline <= context_.steady())
     return give_up(key, waiting, "the request was held up for too long, so it was not passed on");
   if (is_cut_off()) return give_up(key, waiting, kNoQuorum);
   if (is_full() || (!cancel && overload_.refuses(context_.steady(), waiting_.size()))) {
@@ -216,10 +217,13 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
   if (leads) leader_.consider(errand);
 }
 
+bool Desk::may_be_under_way(SalvoKey key) const {
+  return waiting_.contains(key) || std::ranges::count(in_doubt_, key) != 0;
+}
+
 void Desk::give_up(SalvoKey key, const Waiting& waiting, const char* cause) {
   const std::string& id = waiting.errand.request->id;
-  if (!waiting.sent_to && !waiting_.contains(key) && std::ranges::count(in_doubt_, key) == 0)
-    return waiting.done(unavailable(id, cause));
+  if (!waiting.sent_to && !may_be_under_way(key)) return waiting.done(unavailable(id, cause));
   ++context_.counts.requests_unanswered;
   if (in_doubt_.size() == kMaxWaiting) in_doubt_.pop_front();
   in_doubt_.push_back(key);

@@ -64,6 +64,7 @@ class Desk {
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
   void forward(Waiting& waiting, log::Replica leader);
+  bool may_be_under_way(SalvoKey key) const;  // by another sending
   void give_up(SalvoKey key, const Waiting& waiting, const char* cause);
   void survey();
   void dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done);

@@ -36,8 +36,7 @@ void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
 // Its client has given up, and would not expect it to start now. Plant time counts too, since a step back can
 // hide a stall from the steady clock.
 bool Leader::has_expired(const Errand& errand) const {
-  return context_.steady() >= errand.expires ||
-         context_.time() > errand.request->patience.until.value_or(PlantTime::max()) ||
+  return context_.steady() >= errand.expires || errand.request->patience.is_past(context_.time()) ||
          (errand.asked && context_.time() - *errand.asked > timing::kRequestLife);
 }
 

@@ -159,7 +159,7 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
     out.mutable_answer()->set_call(call);
     encode(with_foreign_names(context.plant, node, *result), *out.mutable_answer()->mutable_result());
     // The network may hand this replica the node's request again, when it could be passed on.
-    if (result->refusal == Refusal::unavailable && !result->stale) {
+    if (result->refusal == Refusal::unavailable && !result->stale && result->reason != kNotSentJustNow) {
       out.mutable_answer()->mutable_result()->set_outcome(static_cast<std::uint32_t>(Outcome::unknown));
       out.mutable_answer()->mutable_result()->clear_refusal();
     }
@@ -170,6 +170,10 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
   if (!ticket || context.steady() - *ticket > timing::kContact) return;
   const Nanos left = end_of_life(context.evidence.clock(), message).value_or(*ticket) - context.steady();
   request.patience.age = [left] { return timing::kRequestLife - left; };
+  if (message.has_sent())
+    request.patience.senders_time = [time = decode_time(message.sent()) + request.patience.age()] {
+      return time;
+    };
   message.cancel() ? desk.cancel(std::move(request), answer) : desk.submit(std::move(request), answer);
 }
 

@@ -62,6 +62,8 @@ struct Context {
   LocalTime now;
   Annex* annex = nullptr;
   Rejudge rejudge;
+  std::function<std::string(const SettingChange&)>
+      check_setting;                // why it is refused, or nothing; may be unset
   Revision used_off_timelines = 0;  // no later entry changes a setting, or has a take to a third party
   Sittings sittings;
   Gleanings gleanings;

@@ -12,6 +12,14 @@ namespace {
 
 constexpr std::size_t kUnaccounted = 2'000;
 
+std::string check_settings(const Context& context, const SalvoRequest& request) {
+  for (const SettingChange& change : request.settings) {
+    if (std::string cause = context.check_setting ? context.check_setting(change) : ""; !cause.empty())
+      return cause;
+  }
+  return {};
+}
+
 }  // namespace
 
 SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
@@ -81,6 +89,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
   } else if (const auto cause = check_adoptions(context_, request); !cause.empty()) {
     reject_all(request, plan, Refusal::invalid, cause);
+  } else if (const auto misfit = check_settings(context_, request); !misfit.empty()) {
+    reject_all(request, plan, Refusal::invalid, misfit);
   } else if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {

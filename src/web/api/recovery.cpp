@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/codec.h"
 #include "registry/core/registry.h"
 #include "registry/planning/context.h"
 #include "web/api/backup_json.h"
@@ -22,6 +23,7 @@ struct Plan {
   std::optional<Backup> backup;
   std::optional<std::string> confirm;  // the epoch that the operator was shown
   web::Reply reply;
+  SalvoRequest sender;  // only who asks, and for how long
 
   log::Status before;
   Snapshot status;
@@ -59,14 +61,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   void recover(const Call& call, web::Reply reply) {
-    begin({.confirm = call.find("confirm"), .reply = std::move(reply)});
+    begin(call, {.confirm = call.find("confirm"), .reply = std::move(reply)});
   }
 
   void restore(const Call& call, web::Reply reply) {
     Plan plan{read_backup(call.request.body, *names_), call.find("confirm"), std::move(reply)};
     plan.override_locks = read_query_flag(call, "override");
     plan.backup->rest.who = who_asks(call.request);
-    begin(std::move(plan));
+    begin(call, std::move(plan));
   }
 
  private:
@@ -87,7 +89,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     });
   }
 
-  void begin(Plan asked) {
+  void begin(const Call& call, Plan asked) {
+    read_sender(call.request, asked.sender);
     with_status([self = shared_from_this(), plan = std::make_shared<Plan>(std::move(asked))](
                     LocalTime now, Snapshot status) {
       plan->status = std::move(status);
@@ -131,6 +134,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (const std::string cause = objection(*plan); !cause.empty()) {
       return plan->reply(web::Ready{http::error_response(409, cause)});
     }
+    const PlantTime time = registry_.wake(now).time();
+    if (plan->confirm && (plan->sender.patience.is_untimely(time) || plan->sender.patience.is_past(time)))
+      return plan->reply(
+          web::Ready{write_salvo(*untimely_result(plan->sender, time), SalvoVerb::submit, *names_)});
     registry::Salvaged held = registry_.held_routes(now);
     if (plan->backup)
       lay_backup_over(names_->plant(), held, *plan->status, plan->override_locks, *plan->backup);

@@ -100,8 +100,10 @@ void rejudge(Registry& registry, Io& io, LocalTime now, const SalvoRequest& chan
 }  // namespace
 
 void rejudge_changes(Registry& registry, Io& io, LocalTime now) {
+  registry::Context& context = registry.wake(now);
+  context.check_setting = std::bind_front(check_sender, std::cref(context));
   // The leader asks from inside the log's calls.
-  registry.wake(now).rejudge = [&registry, &io](const SalvoRequest& change, const Done& done) {
+  context.rejudge = [&registry, &io](const SalvoRequest& change, const Done& done) {
     io.post([&registry, &io, change, done](LocalTime later) { rejudge(registry, io, later, change, done); });
   };
 }

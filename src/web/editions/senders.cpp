@@ -20,6 +20,20 @@ std::string sender_on_air(const Plant& plant, std::span<const FlowId> flows, con
   return {};
 }
 
+std::string check_sender(const registry::Context& context, const SettingChange& change) {
+  const Plant& plant = context.plant;
+  const auto node = plant.process_ids.find(change.node);
+  if (node == plant.process_ids.end() || !context.is_drained(node->second)) return {};
+  const std::vector<FlowId>& flows = plant.processes[node->second].flows;
+  const auto flow =
+      std::ranges::find(flows, change.key, std::bind_front(nmos_node::sender_key, std::cref(plant)));
+  if (pb::Connection wanted;
+      flow == flows.end() || !wanted.ParseFromString(change.value) || !wanted.enabled())
+    return {};
+  if (context.annex != nullptr && context.annex->borrows(*flow)) return {};
+  return fmt::format("{} comes from \"{}\", which is drained", describe_flow(plant, *flow), change.node);
+}
+
 std::string removed_sender_on_air(const Plant& running, const Plant& next,
                                   const std::function<const SettingsByKey&(ProcessId)>& settings_of,
                                   PlantTime now) {

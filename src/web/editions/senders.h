@@ -2,13 +2,16 @@
 #pragma once
 
 #include "control/setting.h"
-#include "registry/evidence/status.h"
+#include "registry/planning/context.h"
 
 namespace fabric::editions {
 
 // Why these flows of one node must not stop, or nothing.
 std::string sender_on_air(const Plant& plant, std::span<const FlowId> flows, const SettingsByKey& settings,
                           PlantTime now);
+
+// Refuses to enable a sender on a node that is drained, unless a take to a third party was forced to it.
+std::string check_sender(const registry::Context& context, const SettingChange& change);
 
 // Why `next` must not remove the sources that it does, or nothing.
 std::string removed_sender_on_air(const Plant& running, const Plant& next,

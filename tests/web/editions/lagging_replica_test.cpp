@@ -67,6 +67,28 @@ TEST_F(Lagging, ANewNameIsNotCalledUnknown) {
   EXPECT_EQ(verdict(await(taken)), "\"accepted\"");
 }
 
+TEST_F(Lagging, NothingThatWasSentLongAgoIsTakenUp) {
+  const auto held_up = [&](ProcessId via, const std::string& target, const std::string& body) {
+    web::Request request{"POST", target, body};
+    request.headers["fabric-sent"] = std::to_string((sim.now() - 10s).time_since_epoch().count());
+    std::string answer;
+    sim.request(via, request, [&](const auto& response) { answer = response.value().body; });
+    run(3s);
+    return answer;
+  };
+  const std::string salvo = R"({"id": "s", "routes": [{"destination": "mon1", "source": "cam2"}]})";
+  const std::string backup = serialize(get("/api/v1/admin/backup"));
+  EXPECT_THAT(held_up(leader(), "/api/v1/admin/restore?confirm=0", backup), testing::HasSubstr("held up"));
+  EXPECT_THAT(held_up(process("out1"), kSalvos, salvo), testing::HasSubstr("held up"));
+
+  const ProcessId restarted = follower();
+  sim.kill(restarted, true);
+  run(1s);
+  sim.start(restarted);
+  held_up(restarted, kSalvos, salvo);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
 TEST_F(Lagging, ASalvoThatIsPastItsDeadlineOrHasWaitedTooLongIsNotTakenUp) {
   const web::Request salvo{"POST", kSalvos,
                            R"({"id": "s", "routes": [{"destination": "mon1", "source": "cam2"}]})"};

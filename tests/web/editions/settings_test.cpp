@@ -73,6 +73,15 @@ TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
   EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
 }
 
+TEST_F(NodeSettings, ADrainedNodesSenderCanOnlyBeSwitchedOff) {
+  ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/nodes/out2/drain", json::object{{"id", "drain"}}))),
+            "\"accepted\"");
+  const std::string key = setting_key::sender("guest", "audio");
+  EXPECT_THAT(submit({.id = "enable", .settings = {{"out2", key, connection(true)}}})->reason,
+              HasSubstr("is drained"));
+  set("out2", key, connection(false));
+}
+
 // The change is held up on its way to the leader.
 TEST_F(NodeSettings, ASourceIsNotRemovedIfItsSenderWasEnabledAfterThatWasJudged) {
   const ProcessId via = follower();
