@@ -625,6 +625,7 @@ components:
         replicas:
           type: array
           items: {type: object, required: [name, url], properties: {name: {type: string}, url: {type: string}}}
+        of_another_life: {type: boolean, description: Present if the nodes that it hears have followed another log}
         disk: {type: string, description: "What is wrong with its disk, if anything"}
     Backup:
       type: object

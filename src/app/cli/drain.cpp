@@ -36,13 +36,15 @@ struct Drain {
   Exit run() const {
     Replicas replicas(common.options.client);
     if (dry_run) return report(state(replicas), "could be drained", Exit::rejected);
-    const auto foreseen = state(replicas).at("unprotected").as_int64();
+    const json::value before = state(replicas);
     const Answer answer = ask_change(replicas, "POST", common.path("/drain"), {}, common.options);
     if (text_of(answer.body, "outcome") != "accepted")
       return report_salvo(answer, common.options.client.json);
 
     json::value now = await_drained(replicas);
-    now.as_object()["unprotected"] = foreseen;
+    now.as_object()["unprotected"] = before.at("unprotected");
+    if (!now.at("possible").as_bool() && before.at("drain") == "none")
+      return take_back(replicas, std::move(now));
     return report(now, "is drained, and may be stopped", Exit::unhealthy);
   }
 
@@ -63,6 +65,17 @@ struct Drain {
     throw Failure(
         Exit::unknown,
         fmt::format("the drain has begun, and running this again goes on waiting for it: {}", error.what()));
+  }
+
+  // A fault has shown since it was judged, and outputs may be black for want of it.
+  Exit take_back(Replicas& replicas, json::value now) const {
+    const Answer answer =
+        ask_change(replicas, "POST", common.path("/undrain"), {}, {.client = common.options.client});
+    const bool undone = text_of(answer.body, "outcome") == "accepted";
+    if (undone) now.at("drain") = "none";
+    now.at("reason").as_string() +=
+        undone ? "; so it is undrained again" : "; it is still drained: run `fabric undrain`";
+    return report(now, "", undone ? Exit::rejected : Exit::unhealthy);
   }
 
   json::value state(Replicas& replicas) const { return replicas.ask("GET", common.path("/drain")).body; }

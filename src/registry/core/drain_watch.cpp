@@ -4,6 +4,14 @@
 
 namespace fabric::registry {
 
+std::vector<ProcessId> silent_nodes(const Context& context) {
+  std::vector<ProcessId> nodes = present(context.plant.processes);
+  std::erase_if(nodes, [&](ProcessId id) {
+    return context.plant.processes[id].role != Role::node || context.evidence.age(id) <= timing::kEvidenceAge;
+  });
+  return nodes;
+}
+
 void DrainWatch::begin(const Context& context) {
   drains_ = context.state.drains();
   applied_ = context.log->applied();

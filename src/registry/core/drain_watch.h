@@ -6,6 +6,8 @@
 
 namespace fabric::registry {
 
+std::vector<ProcessId> silent_nodes(const Context& context);
+
 class DrainWatch {
  public:
   // Returns the replicas to ask for a report now, since they would send the next only in a second.

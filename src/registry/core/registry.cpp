@@ -97,10 +97,15 @@ void Registry::watch_stalls(const Stalls& stalls) { replica_->watch_stalls(stall
 
 Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
+void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> task) {
+  replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
+}
+
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 bool Registry::is_gleaning() const { return replica_->is_gleaning(); }
 bool Registry::holds_later_edition() const { return replica_->holds_later_edition(); }
+bool Registry::is_of_another_life() const { return replica_->is_of_another_life(); }
 std::optional<ProcessId> Registry::fuller_replica() const { return replica_->fuller_replica(); }
 
 Salvaged Registry::held_routes(LocalTime now) {

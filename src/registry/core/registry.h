@@ -69,11 +69,14 @@ class Registry {
   registry::Annals annals();
 
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
+  void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
+
   log::Log& log();
   bool nodes_are_estranged() const;
   bool is_gleaning() const;                         // it has yet to fetch some of what the nodes hold
   std::optional<ProcessId> fuller_replica() const;  // that it hears
   bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that
+  bool is_of_another_life() const;  // than the nodes that it hears, so its log ranks last in a recovery
   registry::Salvaged held_routes(LocalTime now);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 

@@ -67,7 +67,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     context.channel.send(to, message);
   });
   heartbeat_.add_to_report = [this](pb::Report& report) {
-    add_log_end(report);
+    add_to_report(report);
     report.set_open_for(desk.open_for().count());
   };
 }
@@ -126,6 +126,8 @@ LocalTime Replica::poll() {
   leader_.poll();
   hand_over_if_unfit();
   warn_of_strangers();
+  while (!timers.empty() && timers.begin()->first <= context.steady())
+    context.io.post(std::move(timers.extract(timers.begin()).mapped()));
   heartbeat_.set_locked(context.knows_time());
   for (const ProcessId silent : drain_watch_.poll(context)) courier_.probe(silent);
   heartbeat_.set_stored(drain_watch_.stored(context), drain_watch_.unheard());
@@ -164,6 +166,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   std::vector<Testimony> testimony = context.evidence.all();
   testimony[context.self].stored = drain_watch_.stored(context);
   testimony[context.self].unheard = drain_watch_.unheard();
+  testimony[context.self].silent = silent_nodes(context);
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{

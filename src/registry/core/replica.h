@@ -35,6 +35,7 @@ class Replica final : public log::Application {
   bool is_gleaning() const;  // what the nodes hold, of which a forced recovery would lose some
   std::optional<ProcessId> fuller_replica() const;
   bool holds_later_edition() const;
+  bool is_of_another_life() const;
 
   void apply(LocalTime now, const log::Committed& committed) override;
   log::SnapshotPieces snapshot() override;
@@ -55,6 +56,7 @@ class Replica final : public log::Application {
   SteadyTime poll_annex() const;
   void follow_edition();
   void stay();
+  Gleanings::LogEnd log_end() const;
   void leave_service();
   void follow_service();
   void hand_over_if_unfit();
@@ -70,7 +72,7 @@ class Replica final : public log::Application {
   void on_holdings(ProcessId from, const pb::Holdings& holdings);
   bool has_ended(const std::string& record) const;
   bool runs_lost_edition() const;
-  void add_log_end(pb::Report& report) const;
+  void add_to_report(pb::Report& report) const;
 
   bool is_understood(ProcessId from, const pb::Control& message) const;
   void ignore(ProcessId from);
@@ -120,6 +122,7 @@ class Replica final : public log::Application {
   bool poll_again_ = false;
 
  public:
+  std::multimap<SteadyTime, std::function<void(LocalTime)>> timers;  // looked at every kSettlePeriod at least
   Desk desk{context, planner_, courier_, leader_, heartbeat_.contacts()};
 };
 

@@ -76,9 +76,23 @@ bool Replica::is_gleaning() const {
   });
 }
 
-std::optional<ProcessId> Replica::fuller_replica() const {
+bool Replica::is_of_another_life() const {
+  const std::uint64_t own = context.log->status().lineage;
+  std::set<std::uint64_t> lineages;
+  for (const auto& [process, of] : context.gleanings.all()) {
+    if (of.has_routes && context.steady() - of.heard <= timing::kEvidenceAge)
+      lineages.insert(of.reported.first.lineage);
+  }
+  return own != 0 && !lineages.empty() && !lineages.contains(own);
+}
+
+Gleanings::LogEnd Replica::log_end() const {
   const log::Status own = context.log->status();
-  Gleanings::LogEnd fullest{own.epoch, own.last_term, own.last};
+  return is_of_another_life() ? Gleanings::LogEnd{} : Gleanings::LogEnd{own.epoch, own.last_term, own.last};
+}
+
+std::optional<ProcessId> Replica::fuller_replica() const {
+  Gleanings::LogEnd fullest = log_end();
   std::optional<ProcessId> found;
   for (const auto& [process, of] : context.gleanings.all()) {
     if (context.steady() - of.heard <= timing::kEvidenceAge && of.log_end > fullest)
@@ -99,12 +113,13 @@ bool Replica::holds_later_edition() const {
          });
 }
 
-void Replica::add_log_end(pb::Report& report) const {
-  const log::Status own = context.log->status();
+void Replica::add_to_report(pb::Report& report) const {
+  for (const ProcessId node : silent_nodes(context)) report.add_silent(node);
+  const auto [epoch, term, index] = log_end();
   pb::LogEnd& end = *report.mutable_log_end();
-  end.set_epoch(own.epoch);
-  end.set_term(own.last_term);
-  end.set_index(own.last);
+  end.set_epoch(epoch);
+  end.set_term(term);
+  end.set_index(index);
 }
 
 }  // namespace fabric::registry

@@ -83,11 +83,10 @@ Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<cons
 
 }  // namespace
 
-// A replica or node that is drained already still works until it is stopped, so routes may be relying on it.
+// One that is drained already counts as working, since routes may have come to need it.
 Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                  ProcessId process) {
-  if (!status.is_drained(process) || plant.processes[process].role == Role::router)
-    return judge_stop(plant, status, links_up, process);
+  if (!status.is_drained(process)) return judge_stop(plant, status, links_up, process);
   StatusSnapshot::Contents contents = status.contents();
   registry::Drains others = *contents.drains;
   others.names.erase(plant.processes[process].name);

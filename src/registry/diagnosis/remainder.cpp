@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/timing.h"
+
 namespace fabric::diagnosis {
 namespace {
 
@@ -29,6 +31,18 @@ std::string left_on_failing_plane(const Observation& seen, const Route& route, P
                      after.red ? "red" : "blue");
 }
 
+// The replica that judges may be one that a node is cut off from.
+bool is_running(const StatusSnapshot& status, ProcessId id) {
+  const auto hears_it = [&](ProcessId replica) {
+    const registry::Testimony& said = status.contents().testimony[replica];
+    return status.process(replica).alive && replica != status.contents().self &&
+           said.edition >= status.plant().edition.number() && !std::ranges::binary_search(said.silent, id);
+  };
+  const Process& process = status.plant().processes[id];
+  return status.process(id).alive || (process.role == Role::node && !process.removed &&
+                                      std::ranges::any_of(status.plant().replicas, hears_it));
+}
+
 }  // namespace
 
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
@@ -39,7 +53,7 @@ std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
 
 std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status) {
   std::vector<bool> off = drained(plant, status);
-  for (ProcessId id = 0; id < off.size(); ++id) off[id] = off[id] || !status.process(id).alive;
+  for (ProcessId id = 0; id < off.size(); ++id) off[id] = off[id] || !is_running(status, id);
   for (const ProcessId id : plant.replicas) off[id] = off[id] || !status.can_store(id);
   return off;
 }
@@ -50,6 +64,11 @@ Apart apart(const StatusSnapshot& status) {
     if (!status.process(id).alive) continue;
     for (const ProcessId replica : status.contents().testimony[id].unanswering)
       pairs.insert(std::minmax(id, replica));
+    for (const ProcessId node : status.contents().testimony[id].silent) {
+      // The node's own word is fresher, if there is any.
+      if (node < status.plant().processes.size() && status.age(node) > timing::kContact)
+        pairs.insert(std::minmax(id, node));
+    }
   }
   return pairs;
 }

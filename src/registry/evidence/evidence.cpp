@@ -87,6 +87,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
     testimony.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
   testimony.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   testimony.unheard.assign(report.unheard().begin(), report.unheard().end());
+  testimony.silent.assign(report.silent().begin(), report.silent().end());
   if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);

@@ -63,6 +63,7 @@ struct Status {
   bool serving = false;
   bool leading = false;
   std::optional<Replica> leader;
+  std::uint64_t lineage = 0;  // once it is firm
   Epoch epoch = 0;
   Term term = 0;
   Index first = 0;  // the oldest entry kept

@@ -326,6 +326,7 @@ Status Raft::status() const {
     if (!leader_ && silent && seats().has(id)) status.awaited.push_back(id);
     if (other.stranger && !other.hung_up) status.strangers.push_back(id);
   }
+  if (const Lineage own = lineage_.of(local_, commit_); own.firm) status.lineage = own.id;
   return status;
 }
 

@@ -180,7 +180,7 @@ class Raft final : public Log {
   Application& application_;
   Send send_;
   LocalLog local_;
-  LineageWatch lineage_;
+  mutable LineageWatch lineage_;
   bool lineage_compared_ = false;
   Epoch highest_epoch_ = 0;  // of those that it has heard of and not joined
   Waiters waiters_;

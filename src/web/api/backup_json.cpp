@@ -117,7 +117,7 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
 }
 
 void write_log(JsonText& json, const Plant& plant, const log::Status& log,
-               const std::function<std::string(ProcessId)>& url_of) {
+               const std::function<std::string(ProcessId)>& url_of, bool of_another_life) {
   const auto name = [&](log::Replica id) -> std::string {
     return id < plant.processes.size() ? plant.processes[id].name : "(added)";
   };
@@ -149,6 +149,7 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log,
     if (url_of) json.open('{').key("name").text(name(id)).key("url").text(url_of(id)).close('}');
   }
   json.close(']');
+  if (of_another_life) json.key("of_another_life").flag(true);
   if (!log.disk_error.empty() || !log.damage.empty()) {
     json.key("disk").text(log.disk_error.empty() ? log.damage : log.disk_error);
   }

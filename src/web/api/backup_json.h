@@ -31,6 +31,6 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
                        const std::vector<Route>& routes, const registry::Locks& locks);
 
 void write_log(JsonText& json, const Plant& plant, const log::Status& log,
-               const std::function<std::string(ProcessId)>& url_of);
+               const std::function<std::string(ProcessId)>& url_of, bool of_another_life = false);
 
 }  // namespace fabric::api

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::string_view kKeys[] = {"id"};
 
+// A router drops its flows at once, so a fault that came before its drain must have had time to show.
+constexpr Nanos kTimeToNotice = 700ms;
+
 using Judged = std::function<void(const StatusSnapshot&, const diagnosis::Harm&)>;
 
 ProcessId process_in(const Call& call, const Plant& plant) {
@@ -64,8 +67,12 @@ void drain(const Front& front, const Call& call, const web::Reply& reply) {
     std::get<ask::Drain>(judged.intent).judged = {status.revision(), harm.objection};
     front.submit(std::move(judged), reply);
   };
-  front.unless_resent(request, reply,
-                      [&] { judge(front, process_in(call, front.names->plant()), reply, submit); });
+  front.unless_resent(request, reply, [&] {
+    const ProcessId process = process_in(call, front.names->plant());
+    const auto begin = [=](LocalTime) { judge(front, process, reply, submit); };
+    if (front.names->plant().processes[process].role != Role::router) return begin({});
+    front.io.post([front, begin](LocalTime now) { front.registry.after(now, kTimeToNotice, begin); });
+  });
 }
 
 void undrain(const Front& front, const Call& call, const web::Reply& reply) {

@@ -41,7 +41,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   void show_log(const Call&, web::Reply reply) {
     io_.post([self = shared_from_this(), reply = std::move(reply)](LocalTime) {
       JsonText json;
-      write_log(json, self->names_->plant(), self->registry_.log().status(), self->url_of_);
+      write_log(json, self->names_->plant(), self->registry_.log().status(), self->url_of_,
+                self->registry_.is_of_another_life());
       reply(web::Ready{json.finish()});
     });
   }

@@ -21,6 +21,7 @@ using api::Call;
 using api::Front;
 using api::JsonText;
 
+constexpr Nanos kTimeToKeep = 2s;
 constexpr std::string_view kKeys[] = {"id", "toml", "file_name", "files", "dry_run", "force"};
 
 struct Order {
@@ -69,10 +70,17 @@ web::Response write_outcome(const SalvoResult& result, const Proposal& proposal,
 
 // Whoever hears that a file is accepted may start a host with it. Unless some host's folder knows the edition
 // by then, as it might not after a power cut, that host would take the file for another plant.
-SalvoCallback once_kept(const registry::Context& context, Editions& editions, SalvoCallback done) {
-  return [&context, &editions, done = std::move(done)](const std::shared_ptr<const SalvoResult>& result) {
+SalvoCallback once_kept(Registry& registry, const registry::Context& context, Editions& editions,
+                        SalvoCallback done) {
+  return [&registry, &context, &editions,
+          done = std::move(done)](const std::shared_ptr<const SalvoResult>& result) {
     if (result->outcome != Outcome::accepted) return done(result);
-    editions.once_kept(!context.same_plant(), [done, result] { done(result); });
+    const auto answer = [done, result, once = std::make_shared<std::once_flag>()] {
+      std::call_once(*once, done, result);
+    };
+    editions.once_kept(!context.same_plant(), answer);
+    // One that is leaving may hear of the edition only much later, but those that stay have it by then.
+    if (!context.same_plant()) registry.after(context.now, kTimeToKeep, [answer](LocalTime) { answer(); });
   };
 }
 
@@ -98,7 +106,7 @@ void decide(const Front& front, Editions& editions, SalvoRequest request, const 
           return write_outcome(*result, {.edition = edition}, *names);
         });
       };
-      front.registry.submit(now, request, once_kept(context, editions, answer));
+      front.registry.submit(now, request, once_kept(front.registry, context, editions, answer));
     });
   }
   SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = objection};

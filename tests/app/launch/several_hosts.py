@@ -495,6 +495,17 @@ class Commands(Hosts):
         self.must(*words)
         self.assertIn(b"cam{0..2}", (self.folder / "main/edition").read_bytes())
 
+    def test_a_replica_that_a_change_removes_answers_though_its_vote_is_still_needed(self) -> None:
+        self.start(PLANT, "main")
+        leader = self.get("/api/v1/admin/log")["leader"]
+        frozen, leaver = (name for name in ("r1", "r2", "r3") if name != leader)
+        body = json.dumps({"id": "change", "toml": PLANT.replace(leaver, "r4")}).encode()
+        os.kill(self.listed()[frozen]["pid"], signal.SIGSTOP)
+        try:
+            urlopen(self.url(leaver) + "/api/v1/admin/plant", body, 20).close()
+        except HTTPError:
+            pass  # a slow host may rightly refuse, or not know
+
     def test_a_restore_does_not_undo_a_change_that_a_replica_cannot_take_up(self) -> None:
         text = on_host("away", "r1").replace('host = "away"', 'host = "away", address = "127.0.0.2"')
         self.addresses["r1"] = "127.0.0.2"

@@ -45,6 +45,16 @@ class EarlierLife : public Operations {
   SalvoRequest real;
 };
 
+TEST_F(EarlierLife, ItsLogIsNeverTheFullerOne) {
+  live_twice(true);
+  for (const ProcessId id : plant.replicas) sim.kill(id, true);
+  sim.disk(odd) = trial;
+  for (const ProcessId id : {good, odd}) sim.start(id);
+  run(5s);
+  EXPECT_EQ(registry(good).fuller_replica(), std::nullopt);
+  EXPECT_EQ(registry(odd).fuller_replica(), good);
+}
+
 TEST_F(EarlierLife, ItIsKeptOutWhileTheOthersServe) {
   live_twice();
   sim.kill(odd, true);

@@ -201,6 +201,25 @@ TEST_F(Draining, RefusesTheOnlyReplicaThatANodeInUseHears) {
   EXPECT_EQ(objection("reg2", process("reg1")), "");
 }
 
+TEST_F(Draining, SoDoesAReplicaThatThisNodeIsCutOffFrom) {
+  inject({.kind = FaultKind::partition,
+          .targets = {process("out")},
+          .peers = {process("reg2"), process("reg3")},
+          .control_only = true});
+  run(6s);
+  EXPECT_THAT(objection("reg1", process("reg2")), HasSubstr("\"out\", would be cut off"));
+  EXPECT_EQ(objection("reg3", process("reg2")), "");
+}
+
+TEST_F(Draining, ADrainedRouterMustNotBeStoppedOnceAnOutputHasNoOtherPath) {
+  EXPECT_EQ(drain("blue"), "");
+  EXPECT_EQ(objection("blue", follower()), "");
+  inject(
+      {.kind = FaultKind::link_cut, .targets = {process("in")}, .peers = {process("red1"), process("red2")}});
+  run(1s);
+  EXPECT_THAT(objection("blue", follower()), HasSubstr("would lose its output"));
+}
+
 TEST_F(Draining, RefusesWhatAnOutputThatIsCutOffWillNeedAgain) {
   inject({.kind = FaultKind::partition, .targets = {process("out")}});
   run(13s);

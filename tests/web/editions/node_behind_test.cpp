@@ -94,5 +94,14 @@ TEST_F(RouterBehind, ADrainDoesNotLeaveAnAddedSourceToRoutersThatLackIt) {
   EXPECT_THAT(drain("red1"), HasSubstr("\"possible\":true"));
 }
 
+using RouterDrain = RouterBehind;
+
+TEST_F(RouterDrain, IsRefusedThoughTheOtherPlaneHasOnlyJustDied) {
+  for (const char* router : {"red1", "red2"}) sim.kill(process(router), true);
+  EXPECT_THAT(
+      verdict(await(send(leader(), "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "drain"}}))),
+      HasSubstr("would lose"));
+}
+
 }  // namespace
 }  // namespace fabric::test
