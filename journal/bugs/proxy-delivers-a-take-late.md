@@ -10,7 +10,8 @@ Noted by the model that wrote `Fabric-Deadline`, and shown on real processes by 
 the plant's time, and the command sends again with a deadline.
 
 **What failed.** A tester got past the first fix in three ways: at a replica that had just started and did not know the time, through a node, and with
-`restore`. The first now leaves a deadline to the leader, a node passes the time on, and a new epoch checks it too.
+`restore`. The first now leaves a deadline to the leader, a node passes the time on, and a new epoch checks it too. The time was also taken before connecting, which doubled
+a distant operator's wait.
 
 **Cost.** One more round trip on a host whose clock is wrong, or that is over 0.5 s away.
 

@@ -6,7 +6,8 @@ Found by a model that tested the operator's tools and had written none of them.
 
 **Cause.** A backup has senders, but no routes of third parties, and only the plant's own destinations were looked at.
 
-**Fix.** A sender that such a receiver plays is left as it is, with its spare input's stream, and the preview names it. That holds without a lock too,
-since a restore has nothing else to give the receiver.
+**Fix.** Changing the sender that such a receiver plays counts as a cut. A lock stops it unless it is overridden, and otherwise the preview names the receiver.
 
-**Test.** `Waiting.test_a_restore_leaves_a_receiver_the_sender_that_it_plays` in `tests/web/nmos_registry/takes_end_to_end.py`.
+**What went wrong on the way.** The first fix spared unlocked receivers' senders too, so a restore no longer put back what the backup held.
+
+**Test.** `Waiting.test_a_restore_leaves_a_locked_receiver_the_sender_that_it_plays` in `tests/web/nmos_registry/takes_end_to_end.py`.

@@ -120,7 +120,8 @@ http::Access find_access(const ClientOptions& options) {
   return {
       .authority_file = options.authority_file.empty() ? environment("FABRIC_CA") : options.authority_file,
       .token = options.token_file.empty() ? environment("FABRIC_TOKEN")
-                                          : security::read_secret(options.token_file)};
+                                          : security::read_secret(options.token_file),
+      .time_sent = [] { return std::to_string(runtime::true_now().time_since_epoch().count()); }};
 }
 
 boost::json::value unless_error(boost::json::value body, int status, Exit if_absent = Exit::error) {
@@ -195,7 +196,7 @@ http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeou
   };
   if (request.method == "GET") return seeking_ ? send() : attempt(request, timeout);
   if (!plant_started_) {
-    request.headers["fabric-sent"] = std::to_string(runtime::true_now().time_since_epoch().count());
+    request.headers["fabric-sent"] = "";  // filled in once it is connected
     http::Result result = send();
     const std::optional<PlantTime> time = time_in_refusal(result);
     if (!time) return result;

@@ -105,6 +105,8 @@ void record_overrides(const Context& context, State& state, const Restored& rest
     if (lock && lock->owner() == user_of(result.who)) state.note_override(result, {.destination = id}, *lock);
     state.set_lock(id, lock);
   }
+  for (const auto& [name, lock] : restored.overridden_third_parties)
+    state.note_override(result, {.name = name}, lock);
 }
 
 // A sender's version is the time of its value, and must not go back. An empty value stands for none.
@@ -165,7 +167,8 @@ void start_epoch(Context& context, const Restored* restored) {
   State state = salvage(context);
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
-    if (!restored->overridden.empty()) record_overrides(context, state, *restored);
+    if (!restored->overridden.empty() || !restored->overridden_third_parties.empty())
+      record_overrides(context, state, *restored);
     if (restored->library) state.restore_library(*restored->library);
     if (restored->locks) state.set_locks(restored->third_party_locks);
     if (restored->settings) replace_settings(state, *restored->settings, context.time());

@@ -26,7 +26,8 @@ struct Restored {
   std::optional<std::vector<pb::Setting>> settings;
 
   std::string who;
-  std::vector<DestinationId> overridden;  // are locked, and cut all the same
+  std::vector<DestinationId> overridden;                                   // are locked, and cut all the same
+  std::vector<std::pair<std::string, pb::Lock>> overridden_third_parties;  // by name
 };
 
 }  // namespace fabric::registry

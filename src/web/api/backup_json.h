@@ -13,8 +13,9 @@ namespace fabric::api {
 
 struct Backup {
   std::vector<RouteRequest> routes;
-  std::vector<std::string> skipped;  // why, for each route that this plant cannot play
-  registry::Restored rest;           // its locks, saved salvos and settings
+  std::vector<std::string> skipped;   // why, for each route that this plant cannot play
+  registry::Restored rest;            // its locks, saved salvos and settings
+  std::vector<std::string> may_lose;  // of third-party receivers
 };
 
 // As a salvo takes it.

@@ -174,6 +174,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
           "every change to routes, locks, saved salvos and settings since the backup, and every scheduled "
           "take");
       write_lifted_locks(json, plan);
+      for (const std::string& loss : plan.backup->may_lose) json.text(loss);
     }
     json.text(fmt::format(
         "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "

@@ -41,20 +41,26 @@ class Restoring {
     }
   }
 
-  // A backup has no routes of theirs, so they are all left as they play.
-  void leave_third_parties(std::span<const ThirdParty> receivers) {
+  // A backup has no routes of theirs, but it cuts one by changing the sender that it plays.
+  void respect_third_parties(std::vector<ThirdParty> receivers, bool override_locks) {
     if (!backup_.rest.settings) return;
-    for (const ThirdParty& receiver : receivers) {
-      const FlowId flow = receiver.flow;
-      if (flow >= plant_.flows.size() || plant_.flows[flow].removed) continue;
-      const SettingName sender{input_of(flow).first,
-                               setting_key::sender(plant_.source_of(flow).name, plant_.flows[flow].level)};
-      if (!is_changed(sender) && !changing_.contains(flow)) continue;
-      kept_.insert(sender);
-      keep_stream(flow);
+    std::erase_if(receivers, [&](const ThirdParty& each) {
+      return each.flow >= plant_.flows.size() || plant_.flows[each.flow].removed ||
+             (!is_changed(sender_of(each.flow)) && !changing_.contains(each.flow));
+    });
+    for (const ThirdParty& each : receivers) {
+      if (each.lock == nullptr || override_locks) continue;
+      kept_.insert(sender_of(each.flow));
+      keep_stream(each.flow);
+      backup_.rest.third_party_locks[each.id] = registry::third_party_lock(each.id, each.name, *each.lock);
       backup_.skipped.push_back(
-          fmt::format("{}: a third-party receiver, so the sender of \"{}\" stays as it is", receiver.name,
-                      plant_.source_of(flow).name));
+          fmt::format("{}: {}; only an override cuts it", each.name, registry::describe(*each.lock)));
+    }
+    for (const ThirdParty& each : receivers) {
+      if (kept_.contains(sender_of(each.flow))) continue;
+      if (each.lock != nullptr) backup_.rest.overridden_third_parties.emplace_back(each.name, *each.lock);
+      backup_.may_lose.push_back(fmt::format("what {} plays: the sender of \"{}\" is stopped or changed",
+                                             each.name, plant_.source_of(each.flow).name));
     }
   }
 
@@ -104,6 +110,10 @@ class Restoring {
     return {plant_.processes[plant_.flows[flow].node].name, input_key(plant_, flow)};
   }
 
+  SettingName sender_of(FlowId flow) const {
+    return {input_of(flow).first, setting_key::sender(plant_.source_of(flow).name, plant_.flows[flow].level)};
+  }
+
   void find_changing_spares(const std::vector<pb::Setting>& settings) {
     for (const pb::Setting& setting : settings)
       backed_up_[{setting.node(), setting.key()}] = setting.values(0).content();
@@ -151,7 +161,7 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
                      bool override_locks, Backup& backup) {
   Restoring restoring(plant, held, status.time(), backup);
-  restoring.leave_third_parties(status.third_parties());
+  restoring.respect_third_parties(status.third_parties(), override_locks);
   restoring.respect_locks(override_locks);
   restoring.leave_the_rest();
   restoring.finish();

@@ -9,7 +9,7 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 
 // Sets `backup.rest.routes`. A destination that the backup does not fit, or would cut through a lock, is left
 // whole: it keeps its route, its lock, its IS-05 parameters and the streams of the spare inputs that it
-// plays. A third-party receiver keeps the sender that it plays.
+// plays. A locked third-party receiver keeps the sender that it plays.
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
                      bool override_locks, Backup& backup);
 

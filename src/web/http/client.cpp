@@ -50,6 +50,7 @@ struct Client::Origin {
                                     : nullptr),
         token(access.current_token ? access.current_token : [fixed = access.token] { return fixed; }),
         may_send(access.may_send),
+        time_sent(access.time_sent),
         reply_bytes(access.reply_bytes),
         host(url.host_address()),
         port(url.has_port() ? url.port()
@@ -77,6 +78,7 @@ struct Client::Origin {
   const security::Tls tls;
   const std::function<std::string()> token;
   const std::function<bool()> may_send;
+  const std::function<std::string()> time_sent;
   const std::size_t reply_bytes;
   const std::string host;
   const std::string port;
@@ -155,6 +157,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void write() {
     if (origin_->may_send && !origin_->may_send()) return fail("the request was held back");
+    if (origin_->time_sent && request_.count("fabric-sent") != 0)
+      request_.set("fabric-sent", origin_->time_sent());
     sent_ = true;
     beast::http::async_write(socket_, request_, then([this](std::size_t) { read_header(); }));
   }

@@ -30,6 +30,7 @@ struct Access {
   std::size_t reply_bytes = 256 << 20;   // a longer body is an error
   std::function<std::string()> current_token;  // in place of `token`, for one that may be replaced
   std::function<bool()> may_send;              // if set, it is asked just before each request leaves
+  std::function<std::string()> time_sent;  // likewise, for a request that has a Fabric-Sent header to fill in
   bool within_plant =
       false;  // from one of its own processes, which carry on after its certificate has lapsed
 };

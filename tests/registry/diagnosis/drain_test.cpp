@@ -53,7 +53,10 @@ class Draining : public TwoPlanes {
     }
     nmos::stored::Gossip gossip;
     gossip.set_batch(batch.SerializeAsString());
-    on(leader(), [=, this](LocalTime) { annex(leader()).on_message(gossip.SerializeAsString()); });
+    on(leader(), [=, this](LocalTime now) {
+      registry(leader()).wake(now);
+      annex(leader()).on_message(gossip.SerializeAsString());
+    });
     run(100ms);
   }
 
@@ -175,7 +178,8 @@ TEST_F(Draining, SeesAThirdPartysTakeThatCameAfterItWasJudged) {
   run(1s);
   const SalvoRequest early = judged("desk");
   const RouteRequest cue{.refusal = "unknown", .name = "speaker", .asked = R"({"source": "split"})"};
-  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(1h), .routes = {cue}})->outcome, Outcome::accepted);
+  const Answer cued = submit({.id = "cue", .frame = frame_in(1h), .routes = {cue}});
+  ASSERT_EQ(cued->outcome, Outcome::accepted) << cued->routes.at(0).reason;
   ASSERT_THAT(objection("desk", follower()), HasSubstr("would lose a scheduled take"));
   EXPECT_THAT(submit(early)->reason, HasSubstr("would lose a scheduled take"));
 }

@@ -116,7 +116,7 @@ class Waiting(Takes):
         wait_until(lambda: self.plant.call("GET", "/api/v1/salvos/cue")[0] == 200, "it has a quorum again")
         self.assertEqual(self.state_of(salvo), "cancelled")
 
-    def test_a_restore_leaves_a_receiver_the_sender_that_it_plays(self) -> None:
+    def test_a_restore_leaves_a_locked_receiver_the_sender_that_it_plays(self) -> None:
         backup = self.plant.dir / "backup.json"
         wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
         salvo = self.take("cam2")
@@ -124,8 +124,19 @@ class Waiting(Takes):
         self.pass_frame_of(salvo)
         self.beat(self.node)
         preview = self.plant.call("POST", "/api/v1/admin/restore", backup.read_text())[1]
+        self.assertIn("what speaker plays", " ".join(preview["may_lose"]))
+
+        self.assertEqual(self.lock("speaker")[0], 201)
+        preview = self.plant.call("POST", "/api/v1/admin/restore", backup.read_text())[1]
         self.assertEqual(preview["settings"], [])
-        self.assertIn("speaker: a third-party receiver", preview["skipped"][0])
+        self.assertIn("speaker: locked by ada", preview["skipped"][0])
+        self.assertNotIn("speaker", " ".join(preview["may_lose"]))
+
+        epoch = self.plant.get("/api/v1/admin/log")["epoch"]
+        restore = f"/api/v1/admin/restore?confirm={epoch}&override=true"
+        self.beat(self.node)
+        self.assertEqual(self.plant.call("POST", restore, backup.read_text())[0], 201)
+        wait_until(lambda: "speaker" in self.plant.fabric("locks", "--overrides").stdout, "it is on record")
 
     def test_a_forced_recovery_keeps_a_take(self) -> None:
         self.take("mic", frame=self.frame_in(HOUR))
