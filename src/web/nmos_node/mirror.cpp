@@ -14,6 +14,19 @@ using nmos::Kind;
 
 constexpr std::uint32_t kUsualPort = 5004;
 
+// Another plant file numbers the flows differently, while senders keep the groups that they were given. So
+// each file counts from a group of its own, as far as the allowed networks leave room. Empty if they leave
+// none.
+std::string own_group(const Plant& plant, FlowId flow, std::size_t leg) {
+  for (const std::uint64_t room : {0x7'FFFF, 0xFFFF, 0}) {
+    const std::uint64_t number = (plant.edition.digests.front() & room) + flow;
+    std::string group = fmt::format("239.{}.{}.{}", 192 + 8 * leg + (number >> 16U & 7U),
+                                    number >> 8U & 0xFFU, number & 0xFFU);
+    if (may_reach(plant, group)) return group;
+  }
+  return "";
+}
+
 }  // namespace
 
 Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
@@ -110,11 +123,11 @@ std::vector<const End*> Mirror::apply(const Update& update) {
     for (auto [each, end] = by_destination_.equal_range(view.id); each != end; ++each)
       touched.insert(each->second);
   }
-  if (std::ranges::any_of(touched, &End::is_sender)) note_kept_groups();
   std::vector<const End*> changed;
   for (End* end : touched) {
     if (judge(*end, update.now)) changed.push_back(end);
   }
+  if (std::ranges::any_of(touched, &End::is_sender)) note_kept_groups();
   return changed;
 }
 
@@ -142,9 +155,10 @@ void Mirror::note_kept_groups() {
   kept_groups_.clear();
   for (const End& end : ends_) {
     if (!end.is_sender() || end.removed) continue;
-    for (const Record& record : end.records) {
-      for (const pb::Connection::Leg& leg : record.connection.legs()) {
-        if (is_multicast(leg.address())) kept_groups_[leg.address()].insert(&end);
+    for (const Record* record : {&end.active, end.pending ? &*end.pending : &end.active}) {
+      if (record->salvo == 0) continue;
+      for (const pb::Connection::Leg& leg : record->connection.legs()) {
+        if (is_multicast(leg.address())) kept_groups_[leg.address()].insert(end.flow);
       }
     }
   }
@@ -158,7 +172,7 @@ void Mirror::note_kept_groups() {
 
 bool Mirror::is_anothers(const End& sender, const std::string& group) const {
   const auto kept = kept_groups_.find(group);
-  return kept != kept_groups_.end() && !kept->second.contains(&sender);
+  return kept != kept_groups_.end() && !kept->second.contains(sender.flow);
 }
 
 void Mirror::touch_receivers_of(FlowId flow, std::set<End*>& touched) {
@@ -215,15 +229,12 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   usual.set_enabled(true);
   usual.set_port(kUsualPort + 2 * leg);
   if (!end.is_sender()) return usual;
-  // Another plant file numbers the flows differently, while senders keep the groups that they were given. So
-  // each file counts from a group of its own, as far as the allowed networks leave room.
-  for (const std::uint64_t room : {0x7'FFFF, 0xFFFF, 0}) {
-    const std::uint64_t number = (plant().edition.digests.front() & room) + end.flow;
-    usual.set_address(fmt::format("239.{}.{}.{}", 192 + 8 * leg + (number >> 16U & 7U), number >> 8U & 0xFFU,
-                                  number & 0xFFU));
-    if (may_reach(plant(), usual.address()) && !is_anothers(end, usual.address())) return usual;
-  }
-  usual.set_address(leg_address(leg));
+  // Of a group that another sender has kept, it takes that sender's own in exchange, which no other node
+  // gives.
+  std::string group = own_group(plant(), end.flow, leg);
+  for (std::size_t tries = 0; tries < kept_groups_.size() && is_anothers(end, group); ++tries)
+    group = own_group(plant(), *kept_groups_.at(group).begin(), leg);
+  usual.set_address(group.empty() || is_anothers(end, group) ? leg_address(leg) : group);
   return usual;
 }
 

@@ -106,7 +106,7 @@ class Mirror {
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
   std::vector<FlowId> lent_;
-  std::map<std::string, std::set<const End*>> kept_groups_;  // and the senders that have them
+  std::map<std::string, std::set<FlowId>> kept_groups_;  // and the senders that have them
   std::unordered_map<std::string, FlowId> senders_;
 };
 

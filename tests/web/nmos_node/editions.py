@@ -67,17 +67,20 @@ class WithGroups(PlantTest):
     def group_of(self, label: str) -> str:
         return str(self.get(self.sender(label) + "/active")["transport_params"][0]["destination_ip"])
 
-    def assert_another_file_gives_another_group(self) -> None:
-        kept = self.activate("cam1 video")
+    def start_on(self, old: str, new: str) -> None:
         self.plant.up.terminate()
         self.plant.up.wait()
         (self.plant.dir / "plant.json").unlink(missing_ok=True)
         for folder in ("nodes", "rings"):
             shutil.rmtree(self.plant.dir / folder)
         file = self.plant.plant_file
-        file.write_text(file.read_text().replace("cam{1..2}", "cam{0..2}"))
+        file.write_text(file.read_text().replace(old, new))
         self.plant = RunningPlant(file, self.plant.dir)
         self.addCleanup(self.plant.stop)
+
+    def assert_another_file_gives_another_group(self) -> None:
+        kept = self.activate("cam1 video")
+        self.start_on("cam{1..2}", "cam{0..2}")
         self.assertEqual(self.group_of("cam1 video"), kept)
         self.assertNotEqual(self.group_of("cam0 video"), kept)
         self.assertNotEqual(self.activate("cam0 video"), kept)
@@ -93,6 +96,26 @@ class FewGroups(WithGroups):
 
     def test_with_no_room_a_kept_group_is_not_given_again(self) -> None:
         self.assert_another_file_gives_another_group()
+
+
+class NarrowGroups(WithGroups):
+    allowed = "239.192.0.0/24"
+
+    def test_senders_whose_groups_were_kept_get_free_ones(self) -> None:
+        kept = [self.activate(f"cam{number} video") for number in (1, 2)]
+        self.start_on("cam{1..2}", "cam{a,b,1,2}")
+        groups = {*kept, self.activate("cama video"), self.activate("camb video")}
+        self.assertEqual([each[:10] for each in groups], ["239.192.0."] * 4)
+
+
+class GroupsOfTwoNodes(WithGroups):
+    allowed = "239.192.0.0/24"
+
+    @unittest.expectedFailure
+    def test_known_issue_a_group_that_another_node_has_kept_is_given_again(self) -> None:
+        kept = self.activate("cam1 video")
+        self.start_on('{ name = "cam{1..2}"', '{ name = "first" }, { name = "cam{1..2}"')
+        self.assertNotEqual(self.activate("first video"), kept)
 
 
 class FailingBack(PlantTest):
