@@ -9,3 +9,6 @@ Found by a model that tested the clients and connectors and had written none of 
 **Cost.** Data on two like legs is stored twice.
 
 **Test.** `edge.Data.OnTwoLegsWithOneSsrcPlaysWhateverTheirNumbers`.
+
+**What failed first.** A leg's own frame went before the joined one, and a frame that lacked an unnamed second field passed for whole, as a model that tested the fix found.
+The joined frame now goes first, and a frame with fewer ends than the one before needs the next packet's number. See `Data.ThatLacksAFieldWhichItDoesNotName*`.

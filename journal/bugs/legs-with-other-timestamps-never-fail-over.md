@@ -12,3 +12,5 @@ sender, and the stream starts again on it once the first has stopped.
 **Cost.** Bars, tone and silence show nothing, so such a leg stays shut out. The verdict takes about half a second, after a hand-over too.
 
 **Tests.** `edge.Legs.TheSecondTakesOverIfOnlyItsTimestampsDiffer` and `ASecondWithOtherTimestampsIsNotKnownByContentThatNeverChanges`.
+
+**What failed first.** A packet that the first leg had lost counted as a difference, so a leg that was lossy before it died did not fail over.

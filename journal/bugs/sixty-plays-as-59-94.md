@@ -8,6 +8,6 @@ Found by a model that tested the clients and connectors and had written none of 
 
 **Fix.** Within that tolerance, a mean period that fits the rate one in a thousand away is wrong too.
 
-**Cost.** A sender that rounds its timestamps to 1 ms is not timed for long enough to tell these two apart.
+**Cost.** A sender that rounds its timestamps to 1 ms plays for up to 10 s before it is found. The first fix never found it.
 
-**Test.** `edge.WrongRate.OfOneInAThousandIsMarkedAtAnyRate`.
+**Test.** `edge.WrongRate.OfOneInAThousandIsMarkedAtAnyRate` and `OfOneInAThousandIsFoundThoughTimestampsAreRounded`.

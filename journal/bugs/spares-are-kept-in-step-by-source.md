@@ -18,7 +18,8 @@ is connected, or for lack of a free spare, moves for all who play it.
 **Tests.** `Pairs` in `tests/web/nmos_node/pairs.py`.
 
 **Shared sound and a late picture.** If that picture was too late for the buffer, the shared sound was muted for all. Now the sound stays where it is, and the picture
-is held back, so only the destination that has both is marked. `SharedSound.*` in `edge_test` and `Pairs.test_a_late_picture_leaves_*` show it.
+is held back, so only the destination that has both is marked. `SharedSound.*` in `edge_test` and `Pairs.test_a_late_picture_leaves_*` show it. At first a take of sound that was already muted,
+even one scheduled for later, blacked out its picture. Only routes that play count now, and such sound stays muted.
 
 **Still open.** If others play the picture without that sound too, the sound is still muted. `Pairs.test_known_issue_*` shows it. Moving the sound to
 another spare in the picture's salvo would refuse a controller's PATCH of the sound at that moment with 423, or cut over it. A second spare for the picture

@@ -8,12 +8,15 @@ Another model then saw that a stray whose timestamps fit the stream's, as any tw
 
 **Cause.** [The first leg's precedence](second-leg-airs-another-sender.md) needed only two packets, or three that differed.
 
-**Fix.** It needs half a second of steady sending. A new sender that joins a dead first leg is on trial for that long, and loses if the legs differ. It stays on trial while they
-differ, if that leg has had another sender, or if it does not come from the leg's `source_ip`.
+**Fix.** It needs half a second of steady sending. A new sender that joins a dead first leg is on trial for that long, and loses if the legs differ. It stays on trial for as long
+as the second runs, if that leg has had another sender, or if it does not come from the leg's `source_ip`.
 
 **Cost.** A wrong sender that came first on the second leg plays that much longer. A first leg with its own SSRC protects half a second later.
 
 **Tests.** `Legs.AStrayOnAnIdleFirstLegCostsNothing`, `AStrayThatFitsTheTimelineNeverDisplacesTheSecond` and `ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne`.
+
+**What failed first.** A model that tested this found that a shared silence ended the trial, and that pictures at another phase were never compared at all, on either leg. They are now
+compared by the frame that they are filed under. See `Legs.AStrayThatIsAlikeForAWhile*` and `AnotherCameraIsFoundAtAnyPhase`.
 
 **Still open.** With no stated address, a longer stray on a first leg that has never delivered is believed. Its packets are those of a true first leg beside a wrongly patched second, so no
 rule gets both right. `Legs.KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated` is expected to fail.

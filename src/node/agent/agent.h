@@ -67,6 +67,7 @@ class Agent final : public Switcher {
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   const std::vector<std::vector<FlowId>>& lent_together() const { return lent_together_; }  // as in a Grant
+  const std::vector<std::vector<FlowId>>& lent_coming() const { return lent_coming_; }
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
   // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
@@ -166,6 +167,7 @@ class Agent final : public Switcher {
   SettingsByKey settings_;
   std::vector<FlowId> lent_;
   std::vector<std::vector<FlowId>> lent_together_;
+  std::vector<std::vector<FlowId>> lent_coming_;
   AgentWatcher* watcher_ = nullptr;
 
   Era era_;

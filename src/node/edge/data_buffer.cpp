@@ -51,10 +51,13 @@ class DataFrames {
     return size;
   }
 
-  // The sequence number that a frame began with, if it is whole.
-  std::optional<std::uint16_t> first_number(std::int64_t index) const {
-    const auto found = frames_.find(index);
-    return is_whole(found) ? std::optional(found->second.parts.front().sequence) : std::nullopt;
+  // Whether the two number that frame's packets alike. Nothing unless both have it whole.
+  std::optional<bool> numbers_as(const DataFrames& other, std::int64_t index) const {
+    const auto own = frames_.find(index);
+    const auto others = other.frames_.find(index);
+    if (!is_whole(own) || !other.is_whole(others) || own->second.parts.size() != others->second.parts.size())
+      return std::nullopt;
+    return own->second.parts.front().sequence == others->second.parts.front().sequence;
   }
 
  private:
@@ -107,8 +110,11 @@ class DataFrames {
   // A first field ends with a marker too, and some senders have nothing for the second.
   bool may_lack_second_field(Frames::const_iterator frame) const {
     const Part& last = frame->second.parts.back();
-    if (last.field != AncField::first) return false;
     const auto after = std::next(frame);
+    if (last.field == AncField::unstated && frame != frames_.begin() &&
+        frame->second.ends() < std::prev(frame)->second.ends())
+      return after == frames_.end() || gap(last, after->second.parts.front()) != 0;
+    if (last.field != AncField::first) return false;
     return after == frames_.end() ? two_fields_ : gap(last, after->second.parts.front()) != 0;
   }
 
@@ -148,18 +154,16 @@ class DataBuffer final : public Buffer {
       return frames.store(index, packet.header, *anc, frames_kept_, format_.data_bytes);
     };
     const Stored alone = store_in(own.frames);
-    if (joined_ && packet.header.marker) {
-      const auto number = own.frames.first_number(index);
-      if (number && other.frames.first_number(index).value_or(*number) != *number) joined_.reset();
-    }
-    return joined_ ? store_in(*joined_) : alone;
+    if (!joined_) return alone;
+    if (packet.header.marker) alike_ = own.frames.numbers_as(other.frames, index).value_or(alike_);
+    const Stored together = store_in(*joined_);
+    return alike_ ? together : alone;
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
-    for (const Sender& sender : senders_) {
-      if (const std::size_t size = sender.frames.fetch(index, out); size > 0) return size;
-    }
-    return joined_ ? joined_->fetch(index, out) : 0;
+    if (const std::size_t size = joined_ && alike_ ? joined_->fetch(index, out) : 0; size > 0) return size;
+    const std::size_t size = senders_[0].frames.fetch(index, out);
+    return size > 0 ? size : senders_[1].frames.fetch(index, out);
   }
 
   void clear() override {
@@ -177,6 +181,7 @@ class DataBuffer final : public Buffer {
   std::int64_t frames_kept_;
   std::array<Sender, 2> senders_;  // by leg
   std::optional<DataFrames> joined_;
+  bool alike_ = true;  // in their numbers, when that was last seen
 };
 
 }  // namespace

@@ -59,8 +59,10 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
     return Event::none;
   }
   const Identity sender = piece->sender;
-  if (rival_ && !legs_[1].sender && (leg_index == 0 ? leg.sender : rival_->sender) == sender)
+  if (rival_ && !legs_[1].sender && (leg_index == 0 ? leg.sender : rival_->sender) == sender) {
+    if (leg_index == 0 && !leg.sequence.is_next(piece->place.sequence)) kinship_.note_loss();
     kinship_.note(arrived, patience(), leg_index, flow_.format, piece->packet.payload);
+  }
   const bool stranger = active(arrived) && leg.sender.value_or(sender) != sender;
   if (!stranger && !has_right_format(leg_index, *piece)) {
     ++counts_.malformed;

@@ -78,8 +78,7 @@ void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
     return;
   }
   if (now - leg.heard > patience()) trial_->since = now;
-  if (legs_[1].dead || (now - trial_->since > kLongestStray && !(trial_->suspect && likeness_.differ())))
-    trial_.reset();
+  if (legs_[1].dead || (now - trial_->since > kLongestStray && !trial_->suspect)) trial_.reset();
 }
 
 // Of two legs that differ, the first is believed, unless it is on trial. What the other has lately put in the
@@ -88,9 +87,14 @@ bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
   if (legs_.size() == 1) return false;
   const std::size_t index = &leg - legs_.data();
   review_trial(leg, piece.arrived);
-  likeness_.compare(piece.arrived, patience(), index, flow_.format, piece.place.ticks, piece.packet.payload);
+  // Pictures go by where they are filed, since another sender's may be at another phase.
+  const std::int64_t place =
+      framed() ? frame_index(flow_.format, piece.place.ticks - phase_ticks_) : piece.place.ticks;
+  likeness_.compare(piece.arrived, patience(), index, flow_.format, place, piece.packet.payload);
   if (index == 1) rival_.reset();
-  if (!likeness_.differ()) return trial_ && index == 0 && !legs_[1].has_ssrc(piece.sender.ssrc);
+  if (!likeness_.differ())
+    return trial_ && index == 0 && piece.arrived - trial_->since <= kLongestStray &&
+           !legs_[1].has_ssrc(piece.sender.ssrc);
   if (legs_[1].sender && !trial_) {
     rival_ = {*legs_[1].sender, {}, piece.arrived};
     if (kinship_.is_shown()) kinship_ = {};

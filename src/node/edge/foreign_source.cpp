@@ -64,7 +64,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     member.stream->release();
   }
   for (Member& member : members_) {
-    auto& [stream, sync, placed, shielded, apart] = member;
+    auto& [stream, sync, placed, shielded, given_up, apart] = member;
     if (stream == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
@@ -72,7 +72,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
     const PlantTime target =
         flow.locked_within ? locked_place(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
-    if (shielded && stays_apart(now, member, *leader, target)) continue;
+    if (stays_apart(now, member, *leader, target)) continue;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
         abs(target - stream->origin()) < frame_period(flow.format.rate))
@@ -91,7 +91,8 @@ bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& le
   const Nanos later = parted(stream, leader, target);
   const bool holds = later <= std::max(holdable(flow), flow.input_buffer) &&
                      -later <= holdable(flow) + flow.input_buffer / 2;
-  if (holds || flow.locked_within || &leader != members_.front().stream) return false;
+  member.given_up = !holds && (member.given_up || !member.shielded);
+  if (holds || member.given_up || flow.locked_within || &leader != members_.front().stream) return false;
   member.apart = true;
   member.placed = false;
   leader.hold_back(now, -later);

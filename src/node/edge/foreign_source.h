@@ -33,7 +33,8 @@ class ForeignSource {
     LipSync sync;
     bool placed = false;  // against a leader
     bool shielded = false;
-    bool apart = false;  // it is left where it was, and keeps time by itself
+    bool given_up = false;  // it was too far from its leader before it was shielded, and still is
+    bool apart = false;     // it is left where it was, and keeps time by itself
   };
 
   ForeignStream* leader(PlantTime now) const;

@@ -199,9 +199,8 @@ class ForeignStream final : public Input {
 
   // A new sender on the first leg, which fits the timeline that the second has been playing alone.
   struct Trial {
-    PlantTime since;  // it has kept sending
-    bool suspect =
-        false;  // it must also be like the second: that leg had another, or its address is not as stated
+    PlantTime since;       // it has kept sending
+    bool suspect = false;  // it stays on trial: that leg had another sender, or states another address
   };
   std::optional<Trial> trial_;
 

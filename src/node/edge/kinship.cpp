@@ -1,13 +1,14 @@
 #include "node/edge/kinship.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/wire/video.h"
 
 namespace fabric::edge {
 namespace {
 
-constexpr int kWindowsForgiven = 8;  // since a leg often loses packets before it dies
+constexpr int kWindowsForgiven = 8;  // as when a leg stalls
 constexpr int kRowsApart = 8;        // that are looked at
 
 }  // namespace
@@ -40,8 +41,11 @@ void Kinship::judge() {
   const auto is_passing = [&](std::size_t digest) {
     return !before.contains(digest) && !heard_[1][2].contains(digest);
   };
+  const bool blind = std::exchange(blind_for_, std::max(blind_for_ - 1, 0)) > 0;
   if (!std::ranges::all_of(judged, is_on_first)) {
-    credit_ = std::max(credit_ - 1, 0);
+    // Loss does not explain a window that has hardly anything in common.
+    if (!blind || 4 * std::ranges::count_if(judged, is_on_first) < std::ssize(judged))
+      credit_ = std::max(credit_ - 1, 0);
   } else if (!before.empty() && std::ranges::any_of(judged, is_passing)) {
     credit_ = kWindowsForgiven;
   }

@@ -16,6 +16,8 @@ class Kinship {
   // The legs may be up to `window` apart.
   void note(PlantTime now, Nanos window, std::size_t leg, const Format& format, Bytes payload);
 
+  void note_loss() { blind_for_ = 3; }  // on the first leg, which then lacks what the second has
+
   bool is_shown() const { return credit_ > 0; }
 
  private:
@@ -25,6 +27,7 @@ class Kinship {
   std::array<Windows, 2> heard_;                                   // by leg
   PlantTime began_;                                                // the newest
   int credit_ = 0;
+  int blind_for_ = 0;  // windows
 };
 
 }  // namespace fabric::edge

@@ -15,8 +15,8 @@ namespace fabric::edge {
 // A little of each leg is kept until the other brings the same place, so their packets need not be cut alike.
 class Likeness {
  public:
-  // `ticks` is the packet's place in the stream. What the other leg has not brought in `patience` is given
-  // up.
+  // `ticks` is the packet's first sample, or its picture. What the other leg has not brought in `patience` is
+  // given up.
   void compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format, std::int64_t ticks,
                Bytes payload);
 

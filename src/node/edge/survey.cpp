@@ -14,6 +14,9 @@ constexpr int kSureOfRate = 8;
 constexpr int kLongestTiming = 64;                                  // pictures
 constexpr std::int64_t kRoundedTicks = kVideoClockRate / 1000 + 1;  // senders that play a file round to 1 ms
 
+constexpr int kLongestSteady = 2048;  // pictures
+constexpr std::int64_t kEvenTicks = 8;
+
 // Only arrival shows the rate of sound. A sender that stalls or catches up hardly keeps to one of these for
 // so long.
 constexpr std::int64_t kOtherSampleRates[] = {8'000,  11'025, 16'000, 22'050,  24'000, 32'000,
@@ -64,6 +67,8 @@ void Survey::time_sound(PlantTime now, std::uint32_t timestamp) {
 // By the mean of like periods, since each may be rounded.
 void Survey::time_picture(std::uint32_t timestamp) {
   const std::int64_t period = wrapped_lead(timestamp, began_);
+  if (std::abs(period - rates_.value) > kRoundedTicks || steady_.count == kLongestSteady) steady_ = {};
+  steady_ = {steady_.count + 1, steady_.ticks + period};
   if (rates_.length == kLongestTiming) rates_ = {};
   const int count = rates_.add(period, kRoundedTicks);
   if (count == 1) {
@@ -74,21 +79,26 @@ void Survey::time_picture(std::uint32_t timestamp) {
   const std::int64_t mean = (wrapped_lead(timestamp, timed_from_) + count / 2) / count;
   const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
   if (std::abs(mean - usual) <= 2 + 2 * unevenness_ / count) {
-    tell_from_sibling(wrapped_lead(timestamp, timed_from_) / static_cast<double>(count), count);
+    // Periods that are rounded to 1 ms must be timed for longer.
+    steady_unevenness_ = std::max(steady_.count > 1 ? steady_unevenness_ : 0, unevenness_);
+    tell_from_sibling(steady_unevenness_ > kEvenTicks ? steady_
+                                                      : Timed{count, wrapped_lead(timestamp, timed_from_)});
   } else if (count >= kSureOfRate && mean > 0 && std::abs(mean - wrong_rate_) > unevenness_) {
     wrong_rate_ = mean;
   }
 }
 
 // Such as 60 from 59.94, whose periods differ by less than two ticks.
-void Survey::tell_from_sibling(double period, int count) {
+void Survey::tell_from_sibling(Timed timed) {
+  const int count = timed.count;
+  const double period = static_cast<double>(timed.ticks) / count;
   const double usual = static_cast<double>(kVideoClockRate * expected_.rate.den) / expected_.rate.num;
   const double sibling = expected_.rate.den == 1001 ? usual / 1.001 : usual * 1.001;
-  const double doubt = 2.0 * static_cast<double>(unevenness_) / count;
+  const double doubt = 2.0 * static_cast<double>(steady_unevenness_) / count;
   const double off = std::abs(period - sibling);
   if (count >= kSureOfRate && off + doubt < std::abs(usual - sibling) / 3) {
     wrong_rate_ = std::llround(sibling);
-  } else if (wrong_rate_ != std::llround(sibling) || off > std::abs(period - usual)) {
+  } else if (wrong_rate_ != std::llround(sibling) || off > std::abs(period - usual) + doubt) {
     wrong_rate_ = 0;
   }
 }

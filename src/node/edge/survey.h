@@ -43,10 +43,16 @@ class Survey {
     std::optional<wire::RowHeader> previous;  // if nothing has been lost since
   };
 
+  // Of pictures in a row.
+  struct Timed {
+    int count = 0;
+    std::int64_t ticks = 0;
+  };
+
   void check_sound(const wire::RtpPacket& packet);
   void time_sound(PlantTime now, std::uint32_t timestamp);
   void time_picture(std::uint32_t timestamp);
-  void tell_from_sibling(double period, int count);
+  void tell_from_sibling(Timed timed);
   void measure_rows(Bytes payload);
   void end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles);
   SentPicture picture() const;
@@ -64,6 +70,8 @@ class Survey {
   PlantTime timed_since_;
   std::uint32_t timed_from_ = 0;  // the timestamp then
   std::int64_t unevenness_ = 0;   // of pictures' periods since
+  Timed steady_;                  // for longer than `rates_`
+  std::int64_t steady_unevenness_ = 0;
   Extent extent_;
   std::uint32_t began_ = 0;  // the timestamp of that picture
 };

@@ -42,22 +42,22 @@ std::set<FlowId> lent_to_nodes(const Plant& plant, const State& state) {
 Loans::Together lent_together(const Plant& plant, const State& state) {
   Loans::Together together;
   std::set<std::vector<FlowId>> known;
-  const auto note = [&](DestinationId id, const Flows& flows) {
+  const auto note = [&](DestinationId id, const Flows& flows, bool plays) {
     std::map<ProcessId, std::vector<FlowId>> by_node;
     for (const FlowId flow : flows) {
       if (is_loan(plant, id, flow)) by_node[plant.flows[flow].node].push_back(flow);
     }
     for (auto& [node, spares] : by_node) {
-      if (known.insert(spares).second) together.emplace(node, std::move(spares));
+      if (known.insert(spares).second) together.emplace(node, Loans::Spares{std::move(spares), plays});
     }
   };
-  for (DestinationId id = 0; id < plant.destinations.size(); ++id) note(id, state.timeline(id).base);
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id) note(id, state.timeline(id).base, true);
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     if (state.timeline(id).takes.empty()) continue;
     Flows route = state.timeline(id).base;
     for (const Take& take : state.timeline(id).takes) {
       overlay(route, take.flows);
-      note(id, route);
+      note(id, route, take.immediate);
     }
   }
   return together;
@@ -112,11 +112,14 @@ void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
     if (borrowed || lent_.contains(flow)) grant.add_lent(flow);
   }
   if (grant.lent().empty()) return;
-  const auto add = [&](const std::vector<FlowId>& together) {
-    grant.add_lent_together()->mutable_flows()->Add(together.begin(), together.end());
+  const auto add = [&](const std::vector<FlowId>& together, bool plays) {
+    (plays ? grant.add_lent_together() : grant.add_lent_coming())
+        ->mutable_flows()
+        ->Add(together.begin(), together.end());
   };
-  for (auto [each, end] = together_.equal_range(node); each != end; ++each) add(each->second);
-  for (const auto& [source, together] : of_third_parties) add(together);
+  for (auto [each, end] = together_.equal_range(node); each != end; ++each)
+    add(each->second.flows, each->second.play);
+  for (const auto& [source, together] : of_third_parties) add(together, true);
 }
 
 }  // namespace fabric::registry

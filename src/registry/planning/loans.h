@@ -19,7 +19,11 @@ std::string check_adoptions(const Context& context, const SalvoRequest& request)
 
 class Loans {
  public:
-  using Together = std::multimap<ProcessId, std::vector<FlowId>>;
+  struct Spares {
+    std::vector<FlowId> flows;
+    bool play = false;  // or else they are scheduled to
+  };
+  using Together = std::multimap<ProcessId, Spares>;
 
   // The state's ids must be the plant's.
   void tell(const Context& context, ProcessId node, pb::Grant& grant);

@@ -15,7 +15,8 @@ using Leaders = std::map<FlowId, FlowId>;  // by each spare that follows one, wh
 // that it had for as long as some route has both, and otherwise takes that of its first route.
 Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before);
 
-// Whether some route has the spare without its leader, and none has the leader without it.
+// Of the routes that play now: whether one has the spare without its leader, and none has the leader without
+// it.
 bool is_shielded(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId leader);
 
 }  // namespace fabric::nmos_node

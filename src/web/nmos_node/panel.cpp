@@ -197,12 +197,15 @@ void Panel::keep_spares_in_step() {
     }
   }
   for (const std::vector<FlowId>& flows : agent_.lent_together()) note(flows, routes);
+  for (const std::vector<FlowId>& flows : agent_.lent_coming()) note(flows, coming);
+  const std::size_t playing = routes.size();
   std::ranges::move(coming, std::back_inserter(routes));
   leaders_ = pair_spares(routes, leaders_);
   for (const auto& [flow, binding] : spares_) {
     if (!is_open(flow)) continue;
     const FlowId leader = leaders_.contains(flow) ? leaders_.at(flow) : flow;
-    edges_.inputs().pair(flow, leader, leader != flow && is_shielded(routes, flow, leader));
+    edges_.inputs().pair(flow, leader,
+                         leader != flow && is_shielded(std::span(routes).first(playing), flow, leader));
   }
 }
 

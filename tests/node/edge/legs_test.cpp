@@ -195,6 +195,34 @@ TEST(Legs, AStrayThatFitsTheTimelineNeverDisplacesTheSecond) {
   }
 }
 
+TEST(Legs, AnotherCameraIsFoundAtAnyPhase) {
+  for (const bool on_first : {true, false}) {
+    Studio studio;
+    bind_two_legs(studio);
+    const Stretch other{.from = 1500ms, .phase = 5ms, .ssrc = 9, .peer = 2, .other_sound = 7};
+    studio.both({.until = on_first ? 1s : 6s, .delay = 20ms});
+    on_first ? studio.both(other) : void();
+    send_second(studio, on_first ? Stretch{.delay = 20ms} : other);
+    studio.play(1900ms);
+    const std::vector<Played> frames = studio.play(5s);
+    expect_only_the_true_sender(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, AStrayThatIsAlikeForAWhileStillLosesOnceTheyDiffer) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 1s});
+  studio.both({.from = 1500ms, .until = 3s, .ssrc = 9, .peer = 2});
+  studio.both({.from = 3s, .ssrc = 9, .peer = 2, .other_sound = 7});
+  send_second(studio, {.delay = 5ms});
+  studio.play(3500ms);
+  const std::vector<Played> frames = studio.play(5s);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
 TEST(Legs, AFirstThatComesLateProtectsAndIsThenBelieved) {
   Studio studio;
   bind_two_legs(studio);
@@ -242,8 +270,11 @@ TEST(Legs, TheSecondTakesOverIfOnlyItsTimestampsDiffer) {
     bind_two_legs(studio);
     studio.both({.until = 3s, .delay = 40ms});
     send_second(studio, {.until = 8s, .clock = 5s, .delay = 40ms + skew, .ssrc = 9});
-    studio.play(2900ms);
+    studio.play(900ms);
     EXPECT_EQ(studio.trouble(0).fault, InputFault::unlike_legs);
+    std::erase_if(studio.arrivals, [](const auto& each) {
+      return each.second.first < kSecond && wire::rtp_sequence(each.second.second.data()) % 7 == 0;
+    });
     studio.play(4s);
     const std::vector<Played> frames = studio.play(7s);
     expect_nothing_wrong(frames);

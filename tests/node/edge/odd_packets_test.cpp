@@ -228,6 +228,23 @@ TEST(Data, OnTwoLegsWithOneSsrcPlaysWhateverTheirNumbers) {
   }
 }
 
+TEST(Data, ThatLacksAFieldWhichItDoesNotNameIsMendedOrNotPlayed) {
+  for (const int legs : {1, 2}) {
+    DataSender sender;
+    sender.parts = 2;
+    sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+    for (std::size_t packet = 0; packet < 2 * 40UL; ++packet) {
+      for (int leg = packet == 41 ? 1 : 0; leg < legs; ++leg) {
+        sender.socket = DataSender::kData + leg * kSecond;
+        sender.sequence = packet;
+        sender.send(packet / 2, true);
+      }
+    }
+    sender.play_until(43);
+    EXPECT_EQ(sender.played, legs == 2 ? 40 : 38);
+  }
+}
+
 TEST(Step, OfDataPlaysNothingInAnotherFrame) {
   for (const std::size_t parts : {1, 3}) {
     for (std::int64_t ms = -90; ms <= 90; ++ms) {

@@ -158,6 +158,32 @@ TEST(SharedSound, StaysWhereItIsIfItsPictureIsTooFarFromIt) {
   }
 }
 
+TEST(SharedSound, ThatWasMutedBeforeItWasSharedLeavesThePictureOnAir) {
+  Studio studio;
+  studio.edges.inputs().pair(0, 0, false);
+  studio.edges.inputs().pair(1, 0, false);
+  studio.video({});
+  studio.audio({.delay = 600ms});
+  studio.play(2s);
+  studio.edges.inputs().pair(1, 0, true);
+  for (const Played& frame : studio.play(5s)) EXPECT_TRUE(frame.picture);
+}
+
+TEST(WrongRate, OfOneInAThousandIsFoundThoughTimestampsAreRounded) {
+  for (const Rate sent : {Rate{60, 1}, Rate{60'000, 1001}}) {
+    Studio studio("", "59.94");
+    studio.sent_format.rate = sent;
+    studio.video({.until = 50s});
+    for (auto& [time, each] : studio.arrivals) {
+      const std::uint32_t since =
+          wire::get32(&each.second[4]) - static_cast<std::uint32_t>(epoch_ns(kBegin) / 1'000'000 * 90);
+      wire::put32(&each.second[4], since / 90 * 90);
+    }
+    studio.play(10s);
+    for (const Played& frame : studio.play(49s)) ASSERT_EQ(frame.picture.has_value(), sent.den == 1001);
+  }
+}
+
 TEST(Spare, OfSoundIsKeptInStepWithAPictureOfAnotherRate) {
   for (const Nanos buffer : {100ms, 120ms, 140ms}) {
     SCOPED_TRACE(buffer / 1ms);
