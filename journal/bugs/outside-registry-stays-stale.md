@@ -8,6 +8,9 @@ Found by a model that tested the NMOS connectors and had written none of them.
 
 **Fix.** A node that moves to another registry sends it everything again, and deletes what has been removed.
 
-**Cost.** One request for each resource at each move.
+**What failed.** At first it did so at every move, and AMWA's IS-04-01 failed `test_16`: a node that fails over must send only a heartbeat. It now sends everything only if it has
+registered afresh with more than one registry and something has changed, or within 12 s of its start.
 
-**Tests.** `FailingBack.test_a_registry_that_the_node_returns_to_is_told_what_it_missed` in `tests/web/nmos_node/editions.py`.
+**Cost.** One request for each resource at such a move.
+
+**Tests.** `FailingBack.test_a_registry_that_the_node_returns_to_is_told_what_it_missed` in `tests/web/nmos_node/editions.py`, and `Clustered` there.

@@ -14,6 +14,7 @@ namespace {
 using nmos::Kind;
 
 constexpr Nanos kHeartbeat = 5s;
+constexpr Nanos kUsualLease = 12s;
 constexpr auto kTimeout = 3s;
 constexpr Nanos kBackOff = 2s;  // once every registry has failed
 constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
@@ -25,6 +26,7 @@ Registrar::Registrar(Service& service) : service_(service), timer_(service.surro
 void Registrar::start() {
   service_.on_change(std::bind_front(&Registrar::on_change, this));
   service_.on_edition([this](const auto& gone) {
+    has_changed_ = true;
     removed_.insert(removed_.end(), gone.begin(), gone.end());
     if (!registered_) return;
     gone_.insert(gone_.end(), gone.begin(), gone.end());
@@ -42,6 +44,7 @@ void Registrar::start() {
 
 void Registrar::on_change(const End& end) {
   changed_.insert(&end);
+  has_changed_ = has_changed_ || !registered_with_.empty();
   if (!registered_) return;
   // A version goes back in a change that is about to remove it, or in a restore that knew nothing of it. A
   // registry takes that only as a new resource.
@@ -93,6 +96,7 @@ void Registrar::on_node(int status) {
   }
   registered_ = true;
   deleted_ = false;
+  used_several_ = used_several_ || (!registered_with_.empty() && registered_with_ != url_);
   told_ = registered_with_ = url_;
   fixed_.clear();
   versions_.clear();
@@ -145,10 +149,15 @@ void Registrar::beat() {
   call({"POST", "/health/nodes/" + mirror.resources().node_id(mirror.self())}, &Registrar::on_beat);
 }
 
-// A registry that knows the node may share the last one's store, or hold what it was told long ago.
+// A registry that knows the node shares the last one's store, and IS-04 wants it sent nothing. But it may
+// hold what it was told before some change, if the node has used several stores, or in its last run.
+bool Registrar::may_be_stale() const {
+  return (used_several_ && has_changed_) || std::chrono::steady_clock::now() - started_ < kUsualLease;
+}
+
 void Registrar::on_beat(int status) {
   if (status != 200) return register_node();
-  if (std::exchange(told_, url_) != url_) {
+  if (std::exchange(told_, url_) != url_ && may_be_stale()) {
     gone_ = removed_;
     fixed_.clear();
     list_all(Kind::node);

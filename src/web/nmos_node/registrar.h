@@ -31,6 +31,7 @@ class Registrar {
   void on_change(const End& end);
   void on_found(const std::vector<std::string>& urls);
   bool is_attached() const { return client_ && told_ == url_; }
+  bool may_be_stale() const;
   void fail_over();
   void move_on(Nanos pause);
   void after(Nanos time, void (Registrar::*step)());
@@ -40,12 +41,15 @@ class Registrar {
   std::set<std::string> tried_;          // each has its turn before any has a second
   std::string url_;                      // empty while there is none
   std::string registered_with_;          // the last that was sent the node itself
-  std::string told_;                     // the last that was sent everything under it
+  std::string told_;                     // the last that is known to have everything under it
   std::optional<http::Client> client_;
   std::size_t failures_ = 0;  // in a row
   std::uint64_t round_ = 0;   // replies to an earlier one are ignored
   boost::asio::steady_timer timer_;
   bool registered_ = false;
+  bool used_several_ = false;  // it has registered afresh with more than one
+  bool has_changed_ = false;   // since it first did
+  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   bool sending_ = false;
   bool deleted_ = false;                                          // its record from an earlier run
   std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first

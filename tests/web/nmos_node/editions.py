@@ -118,14 +118,22 @@ class GroupsOfTwoNodes(WithGroups):
         self.assertNotEqual(self.activate("first video"), kept)
 
 
-class FailingBack(PlantTest):
+class WithTwoRegistries(PlantTest):
     outside: list[Device]
     working = 0
+    share_a_store = False
 
     @classmethod
     def setUpClass(cls) -> None:
+        known: set[int] = set()
+
         def answer(index: int, _: str, path: str) -> tuple[int, str]:
-            return 500 if index != cls.working else 200 if "/health/" in path else 201, "{}"
+            if index != cls.working:
+                return 500, "{}"
+            if "/health/" in path:
+                return 200 if cls.share_a_store or index in known else 404, "{}"
+            known.add(index)
+            return 201, "{}"
 
         cls.outside = [cls.enterClassContext(Device(functools.partial(answer, index))) for index in (0, 1)]
         cls.registries = [each.url for each in cls.outside]
@@ -138,6 +146,22 @@ class FailingBack(PlantTest):
             "the registry has the receiver as it is",
         )
 
+
+class Clustered(WithTwoRegistries):
+    share_a_store = True
+
+    def test_a_node_that_fails_over_sends_only_heartbeats(self) -> None:
+        def beats(index: int) -> int:
+            return sum("/health/" in path for _, path, _ in self.outside[index].heard)
+
+        self.wait_until_told()
+        wait_until(lambda: beats(0) >= 10, "no record of an earlier run can be left")
+        type(self).working = 1
+        wait_until(lambda: beats(1) >= 4, "both nodes have moved")
+        self.assertEqual([path for _, path, _ in self.outside[1].heard if "/health/" not in path], [])
+
+
+class FailingBack(WithTwoRegistries):
     def test_a_registry_that_the_node_returns_to_is_told_what_it_missed(self) -> None:
         self.wait_until_told()
         type(self).working = 1
