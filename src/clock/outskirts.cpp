@@ -12,7 +12,7 @@ constexpr Nanos kUsualShowing = kMessagesToShow * kShortestBlip;
 
 bool has_offset_under(const Plant& plant, ProcessId node, Nanos offset) {
   return std::ranges::any_of(plant.processes[node].destinations, [&](DestinationId id) {
-    return plant.destinations[id].link_offset < offset && plant.destinations[id].levels.size() > 1;
+    return plant.destinations[id].link_offset < offset && plant.destinations[id].has_several_levels();
   });
 }
 

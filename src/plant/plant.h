@@ -161,9 +161,11 @@ struct Destination {
   Nanos link_offset{0};
   PlaneSet planes;
   bool removed = false;
-  SharedList<Level> levels;  // video first, then audio, then data
-  Route first_route;         // used when the registry has nothing stored
+  SharedList<Level> levels;        // video first, then audio, then data
+  Route first_route;               // used when the registry has nothing stored
+  bool pruned_of_several = false;  // see prune.h: it stands for one with several levels
 
+  bool has_several_levels() const { return levels.size() > 1 || pruned_of_several; }
   bool operator==(const Destination&) const = default;
 };
 

@@ -36,7 +36,10 @@ void prune_destinations(Plant& plant, ProcessId self) {
   const auto outline = [self](const Destination& whole) -> std::optional<Destination> {
     if (whole.removed) return whole;
     if (whole.node == self) return std::nullopt;
-    return Destination{.node = whole.node, .rate = whole.rate, .link_offset = whole.link_offset};
+    return Destination{.node = whole.node,
+                       .rate = whole.rate,
+                       .link_offset = whole.link_offset,
+                       .pruned_of_several = whole.has_several_levels()};
   };
   share_rows(plant.destinations, outline);
   plant.destination_ids = decltype(plant.destination_ids)();  // with its buckets
