@@ -14,9 +14,10 @@ its blank frames carry on from the ring's last number, unless the gap is under 2
 
 **Tried.** Starting again at the plant's frame whenever the pause would be over 5 s mended the output, but the judge rightly refused the frame numbers going back. The first fix let a node take its routes at once, and the
 registry is heard 0.6 s before the clocks meet, so a local source played by the wrong date. It also believed any replica with a quorum, and the room's own has the room's date.
+A model that tested the second fix restarted the node again, once its blank frames had passed the date at which the room's time began, and they were believed. A frame with no routes now dates nothing.
 
 **What is left.** If the registry itself has run by the wrong date, and then meets an older part, both have played by their own frames. Whichever time is kept, one part is then ahead of it, or the whole plant
 takes the wrong date. That part's numbers go back once, since its only other course is to stay dead for as long as the date was wrong.
 
-**Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
+**Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date`, `restarts-twice-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
 `WrongDate.KnownIssueOfTheRegistryItselfSendsNumbersBack` is expected to fail.

@@ -154,7 +154,7 @@ FrameNumber Playout::number_in_ring(std::size_t index, const Group& group) {
     return group.frame;
   const FrameNumber last = ring_.last_frame(index);
   std::optional<FrameNumber>& found = outputs_[index].found_in_ring;
-  if (!found) found = last;
+  if (!found) found = ring_.last_dated_frame(index);
   const bool founded_since = founded_ > frame_start(*found, group.rate);
   const bool far_ahead = founded_since && group.start - frame_start(last, group.rate) > kShortGap;
   return far_ahead || group.frame <= last ? last + 1 : group.frame;

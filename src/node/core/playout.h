@@ -57,7 +57,7 @@ class Playout {
     Nanos comes_after{0};
     Nanos told_after{0};                       // and testimony about its clocks, as of its last try
     bool was_whole = false;                    // its last frame
-    std::optional<FrameNumber> found_in_ring;  // the last, when this process first wrote
+    std::optional<FrameNumber> found_in_ring;  // the last dated one, when this process first wrote
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.

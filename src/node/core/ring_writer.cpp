@@ -140,6 +140,13 @@ FrameNumber RingWriter::last_frame(std::size_t index) const {
   return FrameNumber{last.head-- == 0 ? 0 : at<SlotHeader>(slot(last))->frame};
 }
 
+FrameNumber RingWriter::last_dated_frame(std::size_t index) const {
+  Place last = places_[index];
+  if (last.head-- == 0) return {};
+  const auto mark = static_cast<Mark>(at<SlotLevel>(slot(last), sizeof(SlotHeader))->mark);
+  return mark == Mark::no_routes_yet ? FrameNumber{} : last_frame(index);
+}
+
 void RingWriter::expect(std::size_t index) const {
   constexpr std::uint32_t kLongest = 3328;
   prefetch<true>(slot(places_[index]), std::min(places_[index].slot_bytes, kLongest));

@@ -25,6 +25,9 @@ class RingWriter {
   // The last frame that was written for the destination, by this process or the one before it.
   FrameNumber last_frame(std::size_t index) const;
 
+  // The same, unless its process had no routes, and so may not have known the date.
+  FrameNumber last_dated_frame(std::size_t index) const;
+
   // Takes the destination's next slot from its readers, or one after that, and returns the room for the
   // levels' bytes.
   MutableBytes begin(std::size_t index, std::uint32_t ahead = 0);
