@@ -42,7 +42,10 @@ void Punctuality::note(PlantTime now, const Need& need) {
   if (need.output >= outputs_.size()) outputs_.resize(need.output + 1);
   Level& level = outputs_[need.output][need.level];
   if (level.flow != need.flow) level = {need.flow};
+  // Packets that came on time are no evidence that word does.
+  const bool word_is_new = !std::exchange(level.needs_word, need.word.has_value()) && need.word;
   for (const Plane plane : kPlanes) {
+    if (word_is_new) level.planes[static_cast<int>(plane)].has_been_on_time = false;
     if (is_met(now, need, plane)) {
       level.planes[static_cast<int>(plane)].has_been_on_time = true;
     } else if (feeds_.is_delivering(need.flow, plane, now)) {
@@ -61,7 +64,7 @@ PlantTime Punctuality::review(PlantTime now) {
     if (level.flow != need.flow || feeds_.find(need.flow) == nullptr) continue;
     Record& record = level.planes[static_cast<int>(plane)];
     if (is_met(now, need, plane)) {
-      record.has_been_on_time = true;
+      record.has_been_on_time |= need.word || !level.needs_word;
       continue;
     }
     const bool only_word = feeds_.has_brought(need.flow, plane, need.packets.end);

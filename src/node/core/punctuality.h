@@ -49,6 +49,7 @@ class Punctuality {
 
   struct Level {
     FlowId flow = kNoFlow;
+    bool needs_word = false;
     std::array<Record, std::size(kPlanes)> planes{};
   };
 
