@@ -64,6 +64,25 @@ TEST(Creep, KnownIssueAlikeBothWaysMutes) {
   }
 }
 
+TEST(Creep, OnOnePathOfTwoCostsNothing) {
+  Network network(parse_plant(R"(
+    house_rate = 50
+    tick = "2ms"
+    defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
+    registry = [{ name = "registry" }]
+    router = [{ name = "{home,away,home2,away2}" }]
+    node = [{ name = "{desk,camera}" }]
+    source = [{ name = "mic{1..2}", node = "{desk,camera}", audio = true }]
+    link = [
+      { a = "home", b = "{registry,desk}", plane = "red" }, { a = "away", b = "camera", plane = "red" },
+      { a = "home2", b = "desk", plane = "blue" }, { a = "away2", b = "camera", plane = "blue" },
+      { a = "home", b = "away", plane = "red", delay = "2ms" }, { a = "home2", b = "away2", plane = "blue", delay = "2ms" },
+      { a = "home", b = "home2", media = false },
+    ])"));
+  creep(network, 30, 500ms, 1us, 1us);
+  expect_clean(network.run(10s));
+}
+
 TEST(Creep, InOneDirectionStaysWithinTheBound) {
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     for (const Nanos pause : {100ms, 500ms, 2000ms}) {
