@@ -1,8 +1,8 @@
 # Two-clock audio was muted for a few frames with no need
 
-Found by the seeded search, and on real processes by a model that tested the media path and had written none of it. Some causes are fixed, and three are **open**.
+Found by the seeded search, and on real processes by a model that tested the media path and had written none of it.
 
-## Fixed
+## First causes
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -13,17 +13,23 @@ The other seeds on record for these mutes now pass: 121014869, 120010889, 120027
 after a take, with a link cut in one plane and loss in the other. Each rests on a coincidence of noise, which moves whenever the traffic changes, so that does not show their causes to be gone.
 Those that lasted seconds look like [a link that kept a wrong rate](link-keeps-a-wrong-rate.md).
 
-## Open
+## Late messages taken for steps
 
-**Two equally late messages, while a router is down** (seeds 120037121, 120072779). They are just what a short step forward of the far side would give, and the dead router leaves no other link to say otherwise.
-We built the withdrawal of such a slip once an outward message from between the two had arrived on time. It cleared neither seed: the two came under 1 ms apart, with nothing between. To accept outward messages
-from either side of them would have let a short blip play misaligned, so the attempt was taken out.
+We replayed each with every late message printed.
 
-**Noise in both planes at a frame's end** (seed 122098547). Word rides on media, and the next slot came 1 ms after the wait had ended.
+| Case | Cause | Fix |
+|---|---|---|
+| seeds 120037121, 120072779 | Two equally late messages were testified while a router was down. They are just what a short step forward gives. | The testimony is withdrawn once the outward messages from that time, under 8 ms apart, have all come on time. |
+| seed 122098547 | A message 12 us late kept one plane's word thin for a round trip, and the other plane objected. | A late message is overlooked if those around it were on time and under 8 ms apart, and it was late by less than the bounds may sum to. |
+| a router's step beside a link of 280 ms | A third of the time some late message was waiting to be cleared, and after any slip it might have been the same step. | Long links are crossed at every beat. Such a lone message is overlooked if it was late by under half of the slip. Noise only adds, so it cannot be that step. |
 
-**A router's step beside a long link.** On a link of 280 ms, a late message is cleared only a round trip later, so a third of the time one is waiting. While any link has slipped, that message may be the same step, and the
-sound plane's word is thin. A stall does the same. Over 12 simulated runs, eight steps muted 2 to 28 frames, where they had muted 6 to 44. Comparing the lateness with the slip's size would clear most of them, but would pass a step that noise had added to.
-So would ignoring a router whose links have all slipped, if a second step hid behind it. Neither was built.
-On real processes twelve steps muted up to 4 frames each in one run, and up to 27 in another on a fuller host. The mutes of 70 frames did not come again, and were not traced.
+We had thought that comparing sizes would pass a step that noise had added to. That holds only of a test for equal sizes, and not of one for a smaller.
 
-**Tests.** `drills.KnownIssue.` with `seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away` are expected to fail.
+**Cost.** A long link has about 200 more datagrams a second each way. Pairs of late messages would then be commoner, so it takes three there, if they are late by under 50 us. They come sooner than two did.
+
+**What it lets through.** A blip of under 8 ms, which is outside the assumptions, may now be overlooked where chance had caught it. We drew 1,200 blips of groups of clocks, on links of 3 to 238 ms, some beside a cut link or
+a router's step. The 600 of 8 to 20 ms misaligned nothing, before or after. The 600 shorter ones misaligned 28 frames before and 16 after, since long links are crossed more often.
+
+**What is left.** Noise of over half a step's size, within a round trip of it, still mutes a few frames. So can noise in both planes at once, on a link offset with no slot to spare.
+
+**Tests.** `drills.seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away`. The three seeds have no long link, so their traffic and noise are as they were.

@@ -48,9 +48,11 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
     if (!joins_sources(plant, ranking, plant.links[ports[port].link])) continue;
     watched_ |= std::uint64_t{1} << port;
     if (is_brisk(plant, ranking, plant.links[ports[port].link])) tight_ = brisk_ |= std::uint64_t{1} << port;
-    if (duty_ == Duty::router && plant.processes[ports[port].peer].role == Role::router &&
-        leads_to_outputs(plant, self, ports[port]))
-      gated_ |= std::uint64_t{1} << port;
+    if (duty_ != Duty::router || plant.processes[ports[port].peer].role != Role::router) continue;
+    if (leads_to_outputs(plant, self, ports[port])) gated_ |= std::uint64_t{1} << port;
+    const Link& link = plant.links[ports[port].link];
+    if (link.a_to_b.steady_delay() + link.b_to_a.steady_delay() >= kShortTrip)
+      dense_ |= ~brisk_ & std::uint64_t{1} << port;
   }
   if (duty_ != Duty::source && watched_ == 0) return;
   rates_ = {plant.house_rate};
@@ -70,6 +72,7 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     const Nanos since = abs(now - neighbour.asked());
     const bool last_beat =
         since + tick_ > kInnerPeriod && since + std::max(to_beat, tick_ / 2) > kInnerPeriod;
+    const bool each_beat = ((brisk_ | dense_) >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
     if (neighbour.answers()) {
       // A source that steps back asks late, and it is the answers that would show the step.
       if (neighbour.is_source() && last_beat && abs(now - neighbour.heard()) < kLinkTimeout)
@@ -77,15 +80,15 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     } else if ((tight_ >> port & 1) != 0) {
       // Twice after a frame's end, and again after its middle, in case noise spoils one.
       const Nanos period = since_end < 2 * kToRead ? kToRead * 3 / 4 : kTightPeriod;
-      const bool brisk = (brisk_ >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
-      if (!neighbour.followed_up() || since >= period || brisk || is_before_end(now, since_end, neighbour))
+      if (!neighbour.followed_up() || since >= period || each_beat ||
+          is_before_end(now, since_end, neighbour))
         neighbour.send_sync(now, Neighbour::Haste::follow_up);
     } else if (watched && duty_ == Duty::router && is_before_end(now, since_end, neighbour)) {
       // Word of the frame goes no further until this has agreed.
       neighbour.send_sync(now,
                           (gated_ >> port & 1) != 0 ? Neighbour::Haste::follow_up : Neighbour::Haste::none);
     } else if (watched || duty_ == Duty::source
-                   ? last_beat
+                   ? last_beat || each_beat
                    : due(now, neighbour.asked(), outer_period(now, neighbour, hurry))) {
       neighbour.send_sync(now);
     }
@@ -146,7 +149,7 @@ Nanos Asker::until_due(LocalTime now, PlantTime time, std::span<const Neighbour>
     if ((watched_ >> port & 1) != 0)
       due = std::min(due, beats_.latest_by(time - abs(now - neighbours[port].asked()) + kInnerPeriod));
   }
-  return std::max(tight_ != 0 ? time : due, beats_.next_after(time)) - time;
+  return std::max((tight_ | dense_) != 0 ? time : due, beats_.next_after(time)) - time;
 }
 
 // An end counts once it has plainly passed.

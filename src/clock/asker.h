@@ -30,6 +30,10 @@ class Asker {
   Duty duty() const { return duty_; }
   bool has_brisk_link() const { return brisk_ != 0; }
 
+  // A long link is crossed at every beat, so that a late message can be told from a step without a round
+  // trip.
+  bool is_dense(PortId port) const { return (dense_ >> port & 1) != 0; }
+
   // Whether the end or the middle of a frame lies between the two.
   bool is_awaited(PlantTime before, PlantTime time) const;
 
@@ -52,6 +56,7 @@ class Asker {
   std::uint64_t watched_ = 0;
   std::uint64_t gated_ = 0;  // of those, where the far end holds media's word back
   std::uint64_t brisk_ = 0;  // of those, which are always tight
+  std::uint64_t dense_ = 0;  // and of the others, which are long
   std::uint64_t tight_ = 0;
   bool awaits_middles_ = false;
   std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs

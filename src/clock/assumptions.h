@@ -24,6 +24,9 @@ inline constexpr Nanos kGuess = 4ms;
 // A step that lasts this long is always seen, since a link that a proof rests on is crossed more often.
 inline constexpr Nanos kShortestBlip = 8ms;
 
+// On a link with a shorter round trip, a late message is soon shown to be noise.
+inline constexpr Nanos kShortTrip = 30ms;
+
 // Each way. A link that has grown is borne with up to this.
 inline constexpr Nanos kLongestLink = 300ms;
 

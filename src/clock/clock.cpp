@@ -137,7 +137,8 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
   if (verdict == discarded && neighbour.is_router() && asker_.duty() == Duty::router && !on_hosts()) {
-    if (const auto late = neighbour.vigil().steadily_late(link)) note_slip(now, port, *late, false);
+    if (const auto late = neighbour.vigil().steadily_late(link, asker_.is_dense(port)))
+      note_slip(now, port, *late, false);
     if (neighbour.vigil().alike(link)) witness_.excuse(port, link, false);
   }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))

@@ -8,9 +8,6 @@ using namespace clock;
 
 namespace {
 
-// On a link this short, a late message is soon shown to be noise.
-constexpr Nanos kShortTrip = 30ms;
-
 // A link that says nothing for this long is dead, and a site that is cut off plays on.
 constexpr Nanos kDeadLink = 50ms;
 
@@ -91,9 +88,11 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   const Nanos bound = held_bound(now);
   // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
   const Nanos trip = to_nanos(2 * neighbour.link().one_way());
-  const bool wary = trip < kShortTrip || vigil.long_late() ||
-                    rifts_.heard_lately(now - trip - kShortTrip, PlantTime::max());
-  const LocalTime sure = wary ? vigil.surely_through() : vigil.through();
+  const std::optional<Nanos> slip = rifts_.least_slip_heard(now - trip - kShortTrip);
+  const bool wary = trip < kShortTrip || vigil.long_late() || slip;
+  // A message that was far less late than that slip is not the same step.
+  const Nanos negligible = std::max(ClockStamp::budget(), slip.value_or(0ns) / 2);
+  const LocalTime sure = wary ? vigil.surely_through(negligible) : vigil.through();
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);
   const PlantTime further = std::min(plant_time(vigil.through_barring_noise()) - bound, limit);

@@ -110,6 +110,15 @@ bool Rifts::heard_lately(LocalTime since, PlantTime end) const {
          std::ranges::any_of(records_, [&](const Record& record) { return record.is_news(since, end); });
 }
 
+std::optional<Nanos> Rifts::least_slip_heard(LocalTime since) const {
+  std::optional<Nanos> least;
+  for (const Record& record : records_) {
+    if (record.is_news(since, PlantTime::max()))
+      least = std::min(least.value_or(kLargestSlip), record.testimony.size);
+  }
+  return least;
+}
+
 bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) const {
   if (!heard_lately(since, end)) return false;
   const auto slipped = [&](ProcessId witness, PortId port) {

@@ -52,7 +52,10 @@ class Rifts {
   // Whether a slip from before `end` was first heard of after `since`.
   bool heard_lately(LocalTime since, PlantTime end) const;
 
-  // Likewise, but on a link by which that clock's media may come here.
+  // The smallest that was, from any time.
+  std::optional<Nanos> least_slip_heard(LocalTime since) const;
+
+  // Like heard_lately(), but on a link by which that clock's media may come here.
   bool heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) const;
 
  private:

@@ -13,6 +13,9 @@ constexpr int kTooManyForNoise = 4;
 // A step while a link warms up can blunt it for a moment.
 constexpr Nanos kLastingNoise = 1s;
 
+// Two messages in a row are equally late by less than this about once an hour.
+constexpr Nanos kCommonNoise = 50us;
+
 }  // namespace
 
 void Vigil::on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
@@ -44,7 +47,8 @@ bool Vigil::can_judge(LocalTime now, const LinkFilter& link) {
   if (objects(now)) objects_until_ = LocalTime::max();
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
-  doubt_.reset();
+  doubts_.clear();
+  flawed_at_ = now;
   late_ = false;
   unexplained_ = 0;
   return false;
@@ -66,43 +70,45 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
       std::max(std::abs(least + excess), std::abs(most + excess)) < 2 * tolerance)
     broken_until_ = objects_until_ = {};
   if (!alike && excess < -link.blind_spot()) break_off(now, -excess);
-  unexplained_ = std::abs(excess) <= 2 * tolerance || alike ? 0 : unexplained_ + 1;
+  unexplained_ =
+      std::abs(excess) <= 2 * tolerance || alike ? 0 : unexplained_ + (way.is_held_up_by(before) ? 0 : 1);
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
   if (std::abs(excess - before.excess) < tolerance) way.level = excess;
-  if (direction == inward) as_before_ = way.level == excess;
+  if (direction == inward) as_before_ = way.level == excess ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
     thin_until_ = now + assumed_.frame_life;
   steady_ = std::max(std::min(steady_, now), steady);
-  doubt_this_clock(link, direction, before.here, on_time || alike);
+  doubt_this_clock(now, link, direction, before, on_time || alike);
   if (direction == inward) late_ = !on_time;
   if (direction == inward && on_time) through_ = at;
   if (direction == inward && (on_time || alike)) on_time_at_ = latest.here;
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 
-std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link) const {
+std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) const {
   const double excess = ways_[inward].excess;
-  const bool plain = late_ && as_before_ && excess > 4 * link.blind_spot();
+  const bool plain = late_ && as_before_ > (dense && excess < to_double(kCommonNoise) ? 1 : 0) &&
+                     excess > 4 * link.blind_spot();
   return plain && std::abs(ways_[outward].excess) <= link.tolerance() ? std::optional(to_nanos(excess))
                                                                       : std::nullopt;
 }
 
-void Vigil::doubt_this_clock(const LinkFilter& link, Direction direction, LocalTime before, bool steady) {
+void Vigil::doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
+                             bool steady) {
   const Way& way = ways_[direction];
   if (long_late() && alike(link) && ways_[outward].excess > 2 * link.blind_spot()) {
-    doubt_.reset();  // the path has grown
+    doubts_.clear();  // the path has grown
   } else if (direction == inward && way.excess > 2 * link.blind_spot() && !alike(link)) {
-    if (!doubt_) doubt_ = {.cleared = before};
-    doubt_->until = way.here;
-    doubt_->lasted = doubt_->lasted || ++doubt_->run >= kTooManyForNoise - 1;
-  } else if (doubt_ && direction == inward) {
-    doubt_->run = 0;
-  } else if (doubt_ && steady) {
-    doubt_->cleared = std::max(doubt_->cleared, way.here);
-    if (way.here >= doubt_->until) doubt_.reset();
+    doubts_.on_late(before.here, way.here, way.excess, way.is_held_up_by(before));
+  } else if (direction == inward) {
+    doubts_.on_inward(steady ? std::optional(abs(way.here - on_time_at_)) : std::nullopt);
+  } else if (steady) {
+    doubts_.clear_through(way.here);
   }
+  if (direction == outward && steady && abs(way.here - std::exchange(steady_out_, way.here)) > kShortestBlip)
+    flawed_at_ = now;
 }
 
 // On a path that has just grown, a step makes neither way early. But one loses what the other gains.
@@ -114,6 +120,7 @@ bool Vigil::shows_opposite_changes(const LinkFilter& link) const {
 }
 
 void Vigil::break_off(LocalTime now, double early_by) {
+  flawed_at_ = now;
   if (now >= broken_until_) early_by_ = {early_by, early_by};
   early_by_ = {std::min(early_by_.first, early_by), std::max(early_by_.second, early_by)};
   objects_until_ = broken_until_ = std::max(broken_until_, now + assumed_.frame_life);

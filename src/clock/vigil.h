@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "clock/doubts.h"
 #include "clock/link_filter.h"
 
 namespace fabric::clock {
@@ -51,18 +52,23 @@ class Vigil {
 
   // How late the last two inward messages were, if by the same plain amount that the outward ones are not. A
   // step forward of this clock looks like that for a round trip. So does a path that has grown.
-  std::optional<Nanos> steadily_late(const LinkFilter& link) const;
+  // On a `dense` link it takes three, if they are as little late as noise often is.
+  std::optional<Nanos> steadily_late(const LinkFilter& link, bool dense) const;
   bool alike(const LinkFilter& link) const {
     return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
   }
 
-  // A late inward message may mean that this clock was out, and with it others that it confirms. The outward
-  // ones from that time tell, a round trip later. The second figure takes one or two late ones for noise.
-  bool long_late() const { return doubt_ && doubt_->lasted; }
-  LocalTime surely_through() const { return doubt_ ? std::min(through_, doubt_->cleared) : through_; }
-  LocalTime through_barring_noise() const {
-    return doubt_ && doubt_->lasted ? std::min(steady_, doubt_->cleared) : steady_;
+  // See doubts.h.
+  bool long_late() const { return doubts_.since_barring_noise().has_value(); }
+  LocalTime surely_through(Nanos negligible) const {
+    return std::min(through_, doubts_.since(negligible).value_or(through_));
   }
+  LocalTime through_barring_noise() const {
+    return std::min(steady_, doubts_.since_barring_noise().value_or(steady_));
+  }
+
+  // Whether the outward messages have shown that no blip made any inward one late since then.
+  bool only_noise_since(LocalTime time) const { return !late_ && doubts_.empty() && flawed_at_ < time; }
 
  private:
   enum Direction : std::uint8_t { inward, outward };
@@ -72,17 +78,17 @@ class Vigil {
     LocalTime here;
     double excess = 0;
     double level = 0;  // the latest excess that two in a row have had
-  };
 
-  struct Doubt {
-    LocalTime cleared;
-    LocalTime until;
-    int run = 0;  // of late messages
-    bool lasted = false;
+    // It caught up with that one in a short queue, which no step can do.
+    bool is_held_up_by(const Way& before) const {
+      return excess > 0 && before.excess < to_double(kShortestBlip) &&
+             2 * (before.excess - excess) > to_double(abs(at - before.at));
+    }
   };
 
   void on_crossing(LocalTime now, const LinkFilter& link, Direction direction, const Way& latest);
-  void doubt_this_clock(const LinkFilter& link, Direction direction, LocalTime before, bool steady);
+  void doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
+                        bool steady);
   bool can_judge(LocalTime now, const LinkFilter& link);
   bool shows_opposite_changes(const LinkFilter& link) const;
   void break_off(LocalTime now, double early_by);
@@ -92,13 +98,15 @@ class Vigil {
   LocalTime through_;  // by inward messages
   LocalTime steady_;   // by either direction
   LocalTime on_time_at_;
-  std::optional<Doubt> doubt_;
+  LocalTime steady_out_;  // when the latest outward message left that was on time
+  LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
+  Doubts doubts_;
   bool compared_ = false;
   bool blunt_ = false;
   LocalTime sharp_at_;  // or not ready
   bool late_ = false;
-  bool as_before_ = false;  // the latest inward message was as late as the last
-  int unexplained_ = 0;     // crossings in a row
+  int as_before_ = 0;    // inward messages in a row that were as late as the last
+  int unexplained_ = 0;  // crossings in a row
   LocalTime broken_until_;
   LocalTime objects_until_;
   LocalTime thin_until_;

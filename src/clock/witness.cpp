@@ -42,8 +42,20 @@ bool Witness::sees(LocalTime now, const Neighbour& neighbour) const {
   return link.ready() && abs(now - link.ready_since()) > assumed_.reconciling() && neighbour.agrees(now);
 }
 
+// A blip would have made an outward message early, or have been too short to meet one.
+std::optional<Testimony> Witness::withdraw(LocalTime now, std::span<const Neighbour> neighbours) {
+  if (!unsure_ || !slips_.empty()) return std::nullopt;
+  Testimony testimony = unsure_->testimony;
+  const bool noise = neighbours[unsure_->port].vigil().only_noise_since(unsure_->from);
+  if (noise || abs(now - unsure_->closed) > assumed_.frame_life) unsure_.reset();
+  ++testimony.serial;
+  testimony.slipped = 0;
+  return noise ? std::optional(testimony) : std::nullopt;
+}
+
 std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
                                          const Charge& charge) {
+  if (std::optional<Testimony> withdrawal = withdraw(now, neighbours)) return withdrawal;
   Testimony next{.witness = self_, .from = testimony_ ? testimony_->from : time, .age = kOldestSlip};
   bool any_over = false;
   for (Slip& slip : slips_) {
@@ -82,6 +94,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   next.serial = testimony_ ? testimony_->serial + 1 : 0;
   if (!next.open && slips_.size() == 1 && !slips_.front().plain_since) {
     if (const auto units = abs(time - next.from) / kLastedUnit + 1; units <= UINT8_MAX) next.lasted = units;
+    unsure_ = {next, slips_.front().port, now - abs(time - next.from), now};
   }
   testimony_ = next.open ? std::optional(next) : std::nullopt;
   std::erase_if(slips_, [](const Slip& slip) { return slip.over; });

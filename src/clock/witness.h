@@ -35,7 +35,7 @@ class Witness {
   std::optional<Testimony> review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
                                   const Charge& charge);
 
-  bool busy() const { return testimony_ || !slips_.empty(); }
+  bool busy() const { return testimony_ || unsure_ || !slips_.empty(); }
 
  private:
   struct Slip {
@@ -50,6 +50,15 @@ class Witness {
     bool over = false;
   };
 
+  // A closed testimony whose one slip may have been noise.
+  struct Unsure {
+    Testimony testimony;
+    PortId port;
+    LocalTime from;
+    LocalTime closed;
+  };
+
+  std::optional<Testimony> withdraw(LocalTime now, std::span<const Neighbour> neighbours);
   bool sees(LocalTime now, const Neighbour& neighbour) const;
 
   const Assumptions& assumed_;
@@ -58,6 +67,7 @@ class Witness {
   std::vector<Slip> slips_;
   std::optional<Testimony> testimony_;  // as last sent
   Repeats repeats_;
+  std::optional<Unsure> unsure_;
 };
 
 }  // namespace fabric::clock
