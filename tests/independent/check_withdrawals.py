@@ -19,6 +19,15 @@ def is_unheard(record: Record, node: str, start: int, end: int) -> bool:
     )
 
 
+def lost_a_witness(record: Record, due: int, by: int) -> bool:
+    """Whether a replica that might have heard of a cut on that frame was away at some time since."""
+    replicas = set(record.named("registry"))
+    return due < by and any(
+        fault.kind in CUTS + HALTS and not replicas.isdisjoint(fault.targets)
+        for fault in record.during(due, by)
+    )
+
+
 def check_cancel(record: Record, salvo: Salvo, name: str, take: Take, verdict: Verdict) -> None:
     """From the first answer that shows a cancel to be in the log."""
     destination = record.destinations[name]
@@ -40,9 +49,12 @@ def check_cancel(record: Record, salvo: Salvo, name: str, take: Take, verdict: V
     )
     # Its node has been silent since before the take was sent, so nothing can be known of it.
     if is_unheard(record, destination.node, take.sent, first.done):
+        # If a replica is lost too, the answer is "unknown" until the node says whether it cut on its frame.
+        left_open = first.status == 504 and lost_a_witness(record, destination.due(take.place), first.done)
+        settled = take.state == "cancelled" or take.replaced or take.cuts == [take.place]
         verdict.expect(
             "cancel cut_off",
-            route["state"] == "cancelled" and route.get("unconfirmed"),
+            (route["state"] == "cancelled" and route.get("unconfirmed")) or (left_open and settled),
             lambda: f"{name}: {told(record, first)}",
         )
 
