@@ -92,7 +92,7 @@ TEST_F(Order, TakesThatAReplicaHoldsThroughAFailoverKeepTheirs) {
     for (int i = 0; i < 8; ++i) post(by("ada", {route("mon1", i % 2 == 0 ? "cam2" : "cam3")}), via);
     post(by("ada", {route("mon1", last)}), via);
     run(2s);
-    EXPECT_EQ(playing("mon1"), last + " " + last);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", last));
     sim.start(lost);
     run(4s);
   }
