@@ -23,7 +23,7 @@ written off as silent and then passed its request on. So only nodes are ever wri
 more. While a replica is down, every 404 takes 2.5 s.
 
 **What the wait broke.** The command line gave a replica 1 s, and each new try began the wait again. `save` and `drain` look their id up before they
-refuse a name, so a typing mistake ended as "unknown". A look-up or cancel now gives a replica 4 s, and such a refusal does not wait for other
+refuse a name, so a typing mistake ended as "unknown". A look-up or cancel now gives a replica 4 s in its second round (4 s in the first let two frozen replicas hold a cancel for 8 s), and such a refusal does not wait for other
 processes. `cli.TrueAnswers.WithAReplicaDown` shows both.
 
 **Tests.** `registry.LateRequests.NoLookUpMisses*` and `ACancelThatOvertakesItsSalvoStopsIt`.

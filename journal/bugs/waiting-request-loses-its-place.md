@@ -18,4 +18,8 @@ does an undo of the same user. Replicas forward in the order of arrival.
 waited behind it while a cue cut. An undo now skips a silent node at once, and a lock waits behind takes for 100 ms at most. Two takes also swapped if
 the first one's forwarding was lost. Each request now names the one before it, and the leader keeps one that is early.
 
+**What a third model found.** A lock's 100 ms counted from its arrival, so an election used them up, and it passed a take that waited only for a
+commit. It now passes only what waits for a node. A fire whose saved salvo had just been edited is read again by its replica, and came back as a new
+request. The leader now holds its place for 300 ms.
+
 **Tests.** `registry.Order.*`.

@@ -182,7 +182,7 @@ http::Result Replicas::attempt_two(const web::Request& request, milliseconds tim
     pass_on();
     return finish(second);
   }
-  in_doubt |= may_act(**second) && request.method != "GET";
+  in_doubt |= may_act(**second);
   return finish(first);
 }
 
@@ -194,7 +194,7 @@ http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeou
     return hurried_ && replicas_.size() > 1 ? attempt_two(request, timeout, in_doubt)
                                             : attempt(request, timeout);
   };
-  if (request.method == "GET") return seeking_ ? send() : attempt(request, timeout);
+  if (request.method == "GET") return attempt(request, timeout);
   if (!plant_started_) {
     request.headers["fabric-sent"] = "";  // filled in once it is connected
     http::Result result = send();
@@ -236,7 +236,7 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
     reached = false;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
       const milliseconds patience =
-          std::min({left(), seeking_ ? kLastPatience : round * kFirstPatience, kLastPatience});
+          std::min({left(), seeking_ && round > 1 ? kLastPatience : round * kFirstPatience, kLastPatience});
       const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       reached |= result.sent;

@@ -43,7 +43,7 @@ class Replicas {
   // From now on, a change that one replica is slow to answer is sent to the next as well.
   void hurry() { hurried_ = true; }
 
-  // The same for a look-up or cancel. Each is given the time that it takes to be sure of an unknown id.
+  // The same for a look-up or cancel. A second round gives each replica the time to be sure of an unknown id.
   void seek() { hurried_ = seeking_ = true; }
 
   // For what must not be repeated: asks the first replica, once.

@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::size_t kRecentCancels = 4096;
 constexpr std::size_t kMostDeferred = 4096;
-constexpr Nanos kLockPatience = 100ms;  // behind takes
+constexpr Nanos kLockPatience = 100ms;  // behind takes that wait for a node
+constexpr Nanos kPlaceHeld = 300ms;
 
 void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
   for (const SettingChange& change : request.settings)
@@ -55,22 +56,29 @@ void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
     return courier_.revoke_hints(proposed->second->result);
   if (context_.state.history().knows(key)) return;
-  if (is_stale(context_, *errand.request)) return;  // its replica sees that too, once it has caught up
+  using enum WaitingLine::Awaits;
+  const SteadyTime now = context_.steady();
+  const Nanos waited = now - asked.lined_up.value_or(now);
+  const auto wait = [&](WaitingLine::Awaits awaits) { line_.add(asked, *errand.request, now, awaits); };
+  if (is_stale(context_, *errand.request)) {  // its replica reads it again, once it has caught up
+    if (waited < kPlaceHeld + context_.transit.longest_round_trip()) wait(reading);
+    return;
+  }
+  if (line_.renew(asked)) return void(next_try_ = {});
   const Intent& intent = errand.request->intent;
   const auto* edition = std::get_if<ask::NewEdition>(&intent);
   if (verb_of(intent) == Verb::drain || (edition != nullptr && !edition->catalog.empty())) {
     if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
     return;
   }
-  const auto wait = [&] { line_.add(asked, *errand.request); };
   // A cue could cut while its lock waited.
-  const bool urgent =
-      verb_of(intent) == Verb::lock && errand.asked && context_.time() - *errand.asked > kLockPatience;
-  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request)) return wait();
-  if (awaits_earlier(*errand.request)) return wait();
+  const bool urgent = verb_of(intent) == Verb::lock && line_.awaits_node() && waited > kLockPatience;
+  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request)) return wait(entry);
+  if (awaits_earlier(*errand.request)) return wait(entry);
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   errand.request = resolve(context_, under_way_, errand.request);
-  if (line_.blocks(*errand.request) || awaits_reports(errand)) return wait();
+  if (line_.blocks(*errand.request)) return wait(entry);
+  if (awaits_reports(errand)) return wait(node);
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (verb_of(errand.request->intent) == Verb::undo) {
     plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
@@ -79,7 +87,7 @@ void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
   }
   if (plan.undecided) {
     under_way_.release(*errand.request, plan);
-    return wait();
+    return wait(under_way_.is_locking_any() ? entry : node);
   }
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(key, *errand.request, plan);
@@ -149,7 +157,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
 void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   if (proposed_cancels_.contains(errand.call) || std::ranges::count(recent_cancels_, errand.call) != 0)
     return;
-  if (line_.has_salvo(key)) return line_.add(errand, *errand.request);
+  if (line_.has_salvo(key)) return line_.add(errand, *errand.request, context_.steady());
   const auto record = context_.state.history().record(key);
   const SalvoResult* salvo = record ? &record->result : nullptr;
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())

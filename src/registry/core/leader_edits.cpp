@@ -60,7 +60,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
     } else if (auto target = find_target(context_, route.name)) {
       // A take that is on its way is not yet among those that wait for the receiver.
       if (std::ranges::any_of(proposed_, [](const auto& each) { return !each.second->orders.empty(); }))
-        return line_.add(errand, request);
+        return line_.add(errand, request, context_.steady());
       target->set_route(plan.result.routes.size());
       *salvo.add_third_parties() = std::move(*target);
       plan.result.routes.push_back({.name = route.name});

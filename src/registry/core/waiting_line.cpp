@@ -32,14 +32,24 @@ bool WaitingLine::has(const Errand& errand) const { return calls_.contains(erran
 bool WaitingLine::blocks(const SalvoRequest& request) const {
   if (empty()) return false;
   return shares_any(request, concerns_) ||
-         (!is_edit(verb_of(request.intent)) &&
-          (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who))));
+         (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who)));
 }
 
 bool WaitingLine::has_edit_of(const SalvoRequest& request) const { return shares_any(request, edited_); }
 
-void WaitingLine::add(const Errand& errand, const SalvoRequest& resolved) {
+bool WaitingLine::renew(const Errand& read_again) {
+  const auto place = places_.extract(digest(read_again.request->id));
+  if (!place) return false;
+  errands_[place.mapped()] = read_again;
+  calls_.insert(read_again.call);
+  return true;
+}
+
+void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime now, Awaits awaits) {
   if (errands_.size() == kMostWaiting) return;
+  if (awaits == Awaits::reading) places_[digest(resolved.id)] = errands_.size();
+  awaits_node_ = awaits_node_ || awaits == Awaits::node;
+  if (!errand.lined_up || (awaits == Awaits::entry && !awaits_node_)) errand.lined_up = now;
   errands_.push_back(errand);
   calls_.insert(errand.call);
   const std::vector<std::uint64_t> concerns = concerns_of(resolved);

@@ -10,17 +10,21 @@ namespace fabric::registry {
 
 class WaitingLine {
  public:
+  enum class Awaits : std::uint8_t { entry, node, reading };  // the last is out of date, and holds a place
+
   bool empty() const { return errands_.empty(); }
   bool has(const Errand& errand) const;
   bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
 
   // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
-  // concerns all of its user's takes.
+  // concerns all of its user's requests.
   bool blocks(const SalvoRequest& request) const;
   bool has_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
 
   // `resolved` is its request with an undo's routes.
-  void add(const Errand& errand, const SalvoRequest& resolved);
+  void add(Errand errand, const SalvoRequest& resolved, SteadyTime now, Awaits awaits = Awaits::entry);
+  bool renew(const Errand& read_again);  // false if no request holds its place
+  bool awaits_node() const { return awaits_node_; }
   std::vector<Errand> take_all();
   std::size_t routes() const { return routes_; }
 
@@ -31,7 +35,9 @@ class WaitingLine {
   boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits
   boost::unordered_flat_set<std::uint64_t> users_;
   boost::unordered_flat_set<std::uint64_t> undoing_;  // users
+  std::map<SalvoKey, std::size_t> places_;            // that are held
   std::size_t routes_ = 0;
+  bool awaits_node_ = false;
 };
 
 }  // namespace fabric::registry

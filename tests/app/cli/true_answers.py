@@ -202,6 +202,14 @@ class OnAPlant(unittest.TestCase):
 
 
 class WithAReplicaDown(unittest.TestCase):
+    def test_a_look_up_soon_passes_one_that_is_frozen(self) -> None:
+        plant = RunningPlant()
+        self.addCleanup(plant.stop)
+        plant.fabric("take", "mon1", "cam2", "--frame", "1", "--id", "past")
+        os.kill(plant.processes["reg1"]["pid"], signal.SIGSTOP)
+        self.addCleanup(os.kill, plant.processes["reg1"]["pid"], signal.SIGCONT)
+        self.assertEqual(plant.fabric("lookup", "past", "--timeout", "3.9").returncode, 4)
+
     def test_unknown_ids_and_names_are_still_said_to_be(self) -> None:
         plant = RunningPlant()
         self.addCleanup(plant.stop)

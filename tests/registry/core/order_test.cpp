@@ -72,6 +72,38 @@ TEST_F(Order, AnUndoAtADeadNodeHoldsUpNoLock) {
   }
 }
 
+TEST_F(Order, ALockStaysBehindATakeOrUndoHoweverSlowTheCommits) {
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 120ms});
+  submit(lock("ada", "mon1"));
+  for (const bool undoes : {false, true}) {
+    submit(overriding(by("ada", {route("mon1", undoes ? "cam3" : "cam4")})));
+    run(3s);
+    const SalvoRequest between = undoes ? by("ada", {}, ask::Undo{}) : by("ada", {route("mon1", "cam2")});
+    post(lock("ada", "mon1", Verb::unlock));
+    post(between);
+    post(lock("ada", "mon1"));
+    run(4s);
+    EXPECT_EQ(lookup(between.id)->outcome, Outcome::accepted) << lookup(between.id)->reason;
+  }
+}
+
+TEST_F(Order, AFireThatMustBeReadAgainKeepsItsPlace) {
+  const auto save = [&] { return by("bob", {}, ask::Save{.name = "wall", .routes = "[]"}); };
+  const auto revision = [&] { return registry(leader()).library()->find("wall")->revision(); };
+  submit(leader(), save());
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
+  SalvoRequest fire =
+      by("ada", {route("mon1", "cam2")}, ask::Fire{.name = "wall", .revision = revision(), .latest = true});
+  post(save());
+  post(fire);
+  post(by("ada", {route("mon1", "cam3")}));
+  run(100ms);
+  std::get<ask::Fire>(fire.intent).revision = revision();
+  EXPECT_EQ(submit(leader(), fire)->outcome, Outcome::accepted);
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
 TEST_F(Order, ATakeWhoseForwardingIsLostKeepsItsPlace) {
   const ProcessId via = follower();
   tap = [via](ProcessId from, ProcessId, std::string_view) { return from != via; };
