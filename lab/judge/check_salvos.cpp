@@ -33,8 +33,12 @@ bool may_await_a_write(const Hearing& hearing, Window window) {
   });
 }
 
+bool is_starved(const Hearing& hearing, Window window) {
+  return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window);
+}
+
 // A take that missed its frame is dropped if later ones claim its levels before it is renamed.
-bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
+bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool or_while_starved) {
   const Tape& tape = hearing.tapes[id];
   const auto shown = tape.route(*tape.known_from(take.named.back()));
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
@@ -47,7 +51,8 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
       return !other->precedes(take) &&
              (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
               hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
-              may_await_a_write(hearing, before));
+              may_await_a_write(hearing, before) ||
+              (or_while_starved && is_starved(hearing, {tape.due(take.named.back()), before.until})));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
   }
@@ -65,7 +70,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
         fmt::format("on frame {} only some essences of salvo {} cut", *take.fired, take.salvo->id));
   }
   const TrueTime settled = hearing.finished - kRenameWithin;
-  if (due > settled || take.salvo->may_be_cancelled() || overtaken(hearing, take, id)) return;
+  if (due > settled || take.salvo->may_be_cancelled() || overtaken(hearing, take, id, false)) return;
   if (hearing.faults.any({settled, hearing.finished}) &&
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
@@ -74,6 +79,12 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
     return hearing.accuse(
         "drill", "still_waiting", where, due,
         fmt::format("salvo {} had not cut, and the plant was still overloaded", take.salvo->id));
+  }
+  if (take.replaced && overtaken(hearing, take, id, true)) {
+    return hearing.accuse(
+        "drill", "replaced_late", where, due,
+        fmt::format("salvo {} waited over 2 s on a starved host, and a later take then replaced it",
+                    take.salvo->id));
   }
   hearing.accuse_on_record(
       take, std::max(take.salvo->sought, due + kRenameWithin), "P1", "lost_change", due,

@@ -156,6 +156,20 @@ TEST(Takes, ATakeThatIsReplacedTooLateIsLostAndTheVerdictSaysHow) {
   EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as replaced"));
 }
 
+TEST(Takes, OneThatAStarvedHostReplacesLateFailsTheDrillButIsNotCalledLost) {
+  const auto judged = [](std::int64_t stall, bool later_take) {
+    Stage stage;
+    stage.judge().note_host_stalls({{stage.due(stall), stage.due(stall + 1)}});
+    stage.post("a", 10, "accepted", 10, kOne);
+    if (later_take) stage.post("b", 200, "accepted", 200, {{"mon1", "cam3"}});
+    stage.ask("GET", "a", 220, "accepted", 10, {{.destination = "mon1", .source = "cam2", .replaced = true}});
+    return kinds(play(stage, std::vector<CutAt>(later_take ? 1 : 0, {200, "mon1", "cam3"})));
+  };
+  EXPECT_THAT(judged(50, true), ElementsAre("replaced_late"));
+  EXPECT_THAT(judged(210, true), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(50, false), ElementsAre("lost_change"));
+}
+
 TEST(Takes, ATakeMayBeReplacedWhileASlowDisksLastWriteLasts) {
   const auto judged = [](Nanos slower_by) {
     Stage stage;
