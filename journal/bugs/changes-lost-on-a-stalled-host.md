@@ -1,21 +1,25 @@
-# The judge reported lost changes, and `live` outputs that were losing frames, on a stalled host (open)
+# The judge reported lost changes on a stalled host
 
-Seen twice by the judge, on real processes. Neither report was kept, and it has not come again.
+Seen twice by the judge, on real processes. Neither report was kept. A model then provoked it with the records kept.
 
-**How it showed.** With the host stalled for 27 s of a run, 18 takes were rescheduled, never cut, and were on record as `replaced`. 201 readings said `live`
-of outputs that had lost frames in each of the last 4 s.
+**How it showed.** With the host stalled for 27 s of a run, 18 takes were rescheduled, never cut, and were on record as `replaced`. The judge called
+that `lost_change`.
 
-**Tried.** None of these showed either kind, on release 0.5.0 or on this code:
+**What repeats it.** The plant of `many-nodes-quarter` at 900 changes a second, on 8 CPUs of a busy host, squeezed to two or stalled for 40% to 65%
+of the time. Four of five such runs had 66 to 295 of those reports. Earlier tries had too few takes for one to follow another to the same destination.
+Eleven simulated runs had none.
 
-- 45 simulated runs of the small plant on each, with all or only the replicas stalled for 50% to 90% of the time, for up to 1.5 s, or short of CPU;
-- two real runs of the small plant on each, stopped and continued from outside, so that the judge knew of no fault;
-- one real run of `match-day` on this code, stopped 70 times with its judge, for 11 s in all. It rescheduled 405 takes, after 1.3 s at the median.
+**Cause.** No change was lost. The replicas were starved, and in two runs had no leader for 24 s, so missed takes waited for their new frames. Later
+takes then set the same levels and cut first, which the promise allows and the record said. The judge allowed that only within 2 s, or near a fault that it had
+injected. In the one run that was checked for this, each of the 260 had such a later take. [One seed](slow-write-outlasts-its-fault.md) gave the same words under slow disks.
 
-**What reading suggests.** The judge accepts `replaced` only if the later take came within 2 s of the missed frame, or a fault that it injected could have
-delayed the new one. It accepts an old `live` only behind such a fault too. A stall of the host excuses neither. So a take that waited over 2 s for its
-frame, and was then truly replaced, is reported as lost. Likewise a report may be 2 s old, and from before an output's third lost frame. Both would be true
-answers, given late. That is not shown, so the judge is unchanged.
+One fault of the product could make such a wait longer. The leader reschedules 32 salvos at a time, and chose them by their keys, so some could wait for as
+long as others kept missing.
 
-One thing can make such a wait longer: the leader reschedules 32 salvos at a time, in the order of their keys and not of their age.
+**Fix.** The leader takes those that missed earliest first. The judge reports such a take as `replaced_late` if the host was starved meanwhile, and that still
+fails the drill.
 
-**No test shows it** under stalls. [One fresh seed](three-fresh-seeds.md) gives the first of the two reports under slow disks, and is the place to start.
+**Not repeated.** The same run had 201 readings of `live` for outputs that had lost frames in each of the last 4 s. None of eight real runs or eleven simulated
+ones had any. A report may be 2 s old, and so from before an output's third lost frame. That would be a true answer, given late. It is not shown, so that check is unchanged.
+
+**Tests.** `registry.ManyMisses.GetTheirNewFramesInTheOrderInWhichTheyMissed` and `judge.Takes.OneThatAStarvedHostReplacesLateFailsTheDrillButIsNotCalledLost`.

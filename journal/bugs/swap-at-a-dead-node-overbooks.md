@@ -12,7 +12,13 @@ take, or still counted, and so in its way. A flow that two outputs shared was ne
 **Fix.** A take that needs the room of what it replaces takes that flow out of the accounts of the mended plant, for as long as the take is under way
 or waiting. So do the salvo's other routes that replace the same flow. If one of those is then rejected, the salvo is checked again without it.
 
-**What is left.** If such a take fails after another has been given the room that it freed, the link is overbooked once the node is back.
+**What a second model found.** It tested that fix, and had written none of it. Another output could take the new source for free while the swap had
+yet to cut, and a cancel of the swap then overbooked the link. Such a route must now fit with the swap called off, too. And a route was refused the room that an
+earlier route of its salvo freed, if that one had not needed it. It now gets it.
 
-**Tests.** `registry.FullLinks.ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother`, `OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll` and
+**What is left.** If only some takes of such a salvo cut, or one is called off after another salvo was given the rest of the room that it freed, the link
+can be overbooked once the node is back.
+
+**Tests.** `registry.FullLinks.NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled`, `ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees`,
+`registry.FullLinks.ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother`, `OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll` and
 `SeveralOutputsLeaveTheirOwnDeadSources`.

@@ -35,6 +35,10 @@ constexpr std::int64_t kLaterJoinsOneIn = 4;
 // hold up only later salvos.
 constexpr int kCopies = 2;
 
+// A flow may play nearby in one plane alone. A take waits for the other, unless that follows within this
+// time.
+constexpr Nanos kLongestUnprotected = 20ms;
+
 bool has_two_clocks(const Plant& plant, const Route& route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
@@ -126,7 +130,8 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
                          slot_transit(plant_, flow, destination.rate, two_clocks, {}) + survey->journey >
                              destination.link_offset;
     const FlowTrees::Stretch& way = hurried ? survey->to_source : survey->to_playing;
-    fetches[static_cast<int>(plane)] = {way.round_trip, way.hops, plane, hurried};
+    fetches[static_cast<int>(plane)] = {way.round_trip, way.hops, plane, hurried,
+                                        survey->to_source.round_trip - way.round_trip};
   }
 }
 
@@ -138,6 +143,9 @@ std::optional<Fetch> Admission::fastest_fetch(std::size_t flow, PlaneSet late) c
   const Fetch& usual = fetches_[flow][static_cast<int>(*fastest)];
   const int other = 1 - static_cast<int>(*fastest);
   if (!transits.in_plane[other] || late.has(static_cast<Plane>(other))) return usual;
+  const auto [quick, slow] = std::ranges::minmax(usual, fetches_[flow][other], {}, &Fetch::round_trip);
+  if (std::min(quick.spared - slow.spared, slow.round_trip - quick.round_trip) > kLongestUnprotected)
+    return slow;
   return std::ranges::min(usual, fetches_[flow][other], {}, [](const Fetch& fetch) {
     return std::pair{fetch.round_trip, fetch.hops};
   });

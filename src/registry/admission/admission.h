@@ -17,6 +17,7 @@ struct Fetch {
   std::uint32_t hops = 0;    // links to that hop; 0 if the node has the flow already
   Plane plane = Plane::red;  // for one flow
   bool hurried = false;      // so word must reach the source, though the flow plays nearer
+  Nanos spared{0};           // of the round trip to the source, by its playing nearer
 };
 
 // What one route must fetch of the past.

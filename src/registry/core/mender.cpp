@@ -43,7 +43,7 @@ bool Mender::is_present(FlowId flow) const {
 }
 
 // A miss of the frame that is named now is final: without another entry, that take can never fire.
-std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
+std::vector<std::pair<SalvoKey, Mender::Misses>> Mender::open_misses() const {
   std::map<SalvoKey, Misses> open;
   const PlantTime soon = context_.time() + timing::kMissGather;
   for (const auto& [node, said] : context_.evidence.takes().troubled()) {
@@ -60,7 +60,11 @@ std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
       open[key][id] = &report;
     }
   }
-  return open;
+  std::vector<std::pair<SalvoKey, Misses>> in_order(std::move_iterator(open.begin()),
+                                                    std::move_iterator(open.end()));
+  std::ranges::stable_sort(in_order, {},
+                           [](const auto& each) { return each.second.begin()->second->miss().due(); });
+  return in_order;
 }
 
 NodeWord Mender::word_on(DestinationId destination, const Take& take) const {

@@ -33,8 +33,8 @@ class Mender {
   };
 
   bool is_current(ProcessId node) const;
-  bool is_present(FlowId flow) const;  // as far as its own node has said
-  std::map<SalvoKey, Misses> open_misses() const;
+  bool is_present(FlowId flow) const;                            // as far as its own node has said
+  std::vector<std::pair<SalvoKey, Misses>> open_misses() const;  // those that have waited longest first
   void mend_misses();
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
   NodeWord word_on(DestinationId destination, const Take& take) const;

@@ -134,6 +134,31 @@ void Reservations::keep(DestinationId destination, FlowId flow) {
   if (leaving_.erase({destination, flow}) != 0) admission_.keep(destination, flow);
 }
 
+std::string Reservations::check_prospects(DestinationId destination, const Route& route) {
+  std::string refusal = admission().check_prospects(destination, route);
+  std::set<std::pair<DestinationId, FlowId>> old_flows;
+  std::set<std::pair<DestinationId, FlowId>> new_flows;
+  for (const auto& [other, old] : leaving_) {
+    for (const Claim claim : claims_[other]) {
+      const FlowId flow = claim.flow;
+      if (other == destination || std::ranges::count(route, flow) == 0 || leaving_.contains({other, flow}) ||
+          std::ranges::count(state_.timeline(other).base, flow) != 0)
+        continue;
+      old_flows.emplace(other, old);
+      new_flows.emplace(other, flow);
+    }
+  }
+  if (!refusal.empty() || new_flows.empty()) return refusal;
+  const auto exchange = [&](const auto& kept, const auto& let_go) {
+    for (const auto& [other, flow] : kept) admission_.keep(other, flow);
+    for (const auto& [other, flow] : let_go) admission_.let_go(other, flow);
+  };
+  exchange(old_flows, new_flows);
+  refusal = admission_.check_prospects(destination, route);
+  exchange(new_flows, old_flows);
+  return refusal;
+}
+
 void Reservations::keep_unless_replaced(DestinationId destination) {
   const Timeline& timeline = state_.timeline(destination);
   for (auto next = leaving_.lower_bound({destination, 0});

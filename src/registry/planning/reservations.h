@@ -48,6 +48,10 @@ class Reservations {
   bool let_go(DestinationId destination, FlowId flow);
   void keep(DestinationId destination, FlowId flow);
 
+  // As Admission's. But such a take may yet be called off, so no other destination shares its new flows for
+  // free.
+  std::string check_prospects(DestinationId destination, const Route& route);
+
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
   // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
   bool catch_up(PlantTime now);

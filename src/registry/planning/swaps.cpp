@@ -5,7 +5,7 @@ namespace fabric::registry {
 std::string Swaps::check(std::size_t place, const Route& whole, std::span<const RouteResult> earlier) {
   Reservations& reservations = context_.reservations;
   const DestinationId destination = request_.routes[place].destination;
-  std::string refusal = reservations.admission().check_prospects(destination, whole);
+  std::string refusal = reservations.check_prospects(destination, whole);
   if (refusal.empty() || request_.frame) return refusal;
 
   const std::size_t before = let_go_.size();
@@ -19,10 +19,23 @@ std::string Swaps::check(std::size_t place, const Route& whole, std::span<const 
         let_go(other, flow);
     }
   }
-  refusal = reservations.admission().check_prospects(destination, whole);
+  refusal = reservations.check_prospects(destination, whole);
+  if (!refusal.empty() && let_go_of_earlier(earlier.first(place)))
+    refusal = reservations.check_prospects(destination, whole);
   for (; !refusal.empty() && let_go_.size() > before; let_go_.pop_back())
     reservations.keep(request_.routes[let_go_.back().first].destination, let_go_.back().second);
   return refusal;
+}
+
+// They fitted beside their old flows, and are accepted whatever becomes of this route.
+bool Swaps::let_go_of_earlier(std::span<const RouteResult> earlier) {
+  bool any = false;
+  for (; freed_ < earlier.size(); ++freed_) {
+    if (earlier[freed_].state != TakeState::accepted) continue;
+    for (const FlowId flow : replaced_by(freed_))
+      any = context_.reservations.let_go(earlier[freed_].destination, flow) || any;
+  }
+  return any;
 }
 
 bool Swaps::counted_on_any_rejected(std::span<const RouteResult> results) const {

@@ -19,6 +19,7 @@ class Swaps {
   bool counted_on_any_rejected(std::span<const RouteResult> results) const;
 
  private:
+  bool let_go_of_earlier(std::span<const RouteResult> earlier);
   Route replaced_by(std::size_t place) const;
   std::vector<std::size_t> take_sharers(FlowId flow);
 
@@ -27,6 +28,7 @@ class Swaps {
   const std::vector<bool>& doubted_;                                   // by route; empty if none is
   std::optional<std::map<FlowId, std::vector<std::size_t>>> sharers_;  // the routes that replace each flow
   std::vector<std::pair<std::size_t, FlowId>> let_go_;
+  std::size_t freed_ = 0;  // the accepted routes before this one have let go
 };
 
 }  // namespace fabric::registry

@@ -106,6 +106,25 @@ TEST(FullLinks, ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother) {
   }
 }
 
+TEST(FullLinks, NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled) {
+  FullWithADeadSource rig("cam1");
+  rig.tap = [node = rig.process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  ASSERT_EQ(rig.submit({.id = "swap", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
+  EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
+  rig.tap = {};
+  rig.run(2s);
+  EXPECT_EQ(rig.submit(rig.cameras(2, 2))->outcome, Outcome::accepted);
+}
+
+TEST(FullLinks, ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees) {
+  Narrow rig(kRoomForTwo);
+  rig.sim.kill(rig.process("in1"), true);
+  rig.run(2s);
+  const SalvoRequest request{
+      .id = "rescue", .require_all = true, .routes = {rig.route("pgm", "cam1"), rig.route("mon2", "cam2")}};
+  EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted);
+}
+
 TEST(FullLinks, OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll) {
   FullWithADeadSource rig("first");
   SalvoRequest request{.id = "one", .routes = {rig.route("pgm", "cam2")}};

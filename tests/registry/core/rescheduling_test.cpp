@@ -33,5 +33,35 @@ TEST_F(Rescheduling, ATakeThatAnEarlierRunMayHaveFiredIsNotFiredAgain) {
   }
 }
 
+// More miss than can be rescheduled at once.
+TEST(ManyMisses, GetTheirNewFramesInTheOrderInWhichTheyMissed) {
+  constexpr int kTakes = 80;
+  Rig rig(R"(
+    source = [{ name = "cam{1,2}" }]
+    destination = [{ name = "mon{1..80}", node = "out1", route = "cam1" }]
+  )");
+  rig.start();
+  const ProcessId node = rig.process("out1");
+  const FrameNumber first = rig.frame_in(400ms);
+  rig.tap = [&](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  for (int i = 1; i <= kTakes; ++i) {
+    const SalvoRequest request{
+        .id = std::to_string(i), .frame = first + i, .routes = {rig.route(fmt::format("mon{}", i), "cam2")}};
+    rig.on(rig.leader(), [&rig, request](LocalTime now) {
+      rig.registry(rig.leader()).submit(now, request, [](const Answer&) {});
+    });
+  }
+  rig.run(2500ms);
+  rig.sim.inject(
+      {.kind = FaultKind::disk_slow, .start = rig.sim.now(), .targets = rig.plant.replicas, .amount = 20ms});
+  rig.tap = {};
+  rig.run(3s);
+  std::vector<FrameNumber> frames;
+  for (int i = 1; i <= kTakes; ++i) frames.push_back(rig.lookup(std::to_string(i))->routes.at(0).frame);
+  EXPECT_GT(frames.front(), first + kTakes);
+  EXPECT_LT(frames.front(), frames.back());
+  EXPECT_TRUE(std::ranges::is_sorted(frames));
+}
+
 }  // namespace
 }  // namespace fabric::test
