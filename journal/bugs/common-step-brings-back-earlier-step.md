@@ -12,3 +12,5 @@ Found by a model that tested the clients and connectors and had written none of 
 stays off through the other stream's restart. Arrival alone failed to choose, since a stream can start on a packet from the middle of a picture, so it is given a frame's doubt.
 
 **Tests.** `edge.Step.OfBothStreamsBringsBackNoEarlierStepOfOne` and `OfOneStreamStaysOffThroughARestartOfTheOther`.
+
+**What failed first.** A step under a second before the common one had not been noted yet. Arrival now weighs that too.

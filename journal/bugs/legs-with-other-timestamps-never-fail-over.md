@@ -14,3 +14,5 @@ sender, and the stream starts again on it once the first has stopped.
 **Tests.** `edge.Legs.TheSecondTakesOverIfOnlyItsTimestampsDiffer` and `ASecondWithOtherTimestampsIsNotKnownByContentThatNeverChanges`.
 
 **What failed first.** A packet that the first leg had lost counted as a difference, so a leg that was lossy before it died did not fail over.
+
+A pause on both legs restarted the stream on whichever came back first. The second must now have kept sending.

@@ -9,3 +9,5 @@ Found by a model that tested the clients and connectors and had written none of 
 **Cost.** Eight more bytes a former label. Labels that changed under 0.6.0 stay barred.
 
 **Test.** `nmos_registry.Orders.GoToAReceiverByItsOwnFormerSpelling`.
+
+**What failed first.** Any former bearer answered, even after another device had borne the label and left. Now only the last does.

@@ -11,3 +11,8 @@ and a buffer is rounded to its source's.
 **Fix.** A grant lists the spares that each other destination plays together. Sound follows a picture of any rate, and waits as long as that does.
 
 **Tests.** `Pairs.test_they_play_in_step_at_a_destination_on_another_node` in `tests/web/nmos_node/pairs.py`, and `edge.Spare.OfSoundIsKeptInStepWithAPictureOfAnotherRate`.
+
+**What failed first.** A take an hour ahead paired its spares at once, and so could mute sound that was on air. Spares are now paired from 3 s before their take.
+
+**Still open.** Sound that is played with two foreign pictures is kept in step with only the first. Joining the second picture to them would move a picture that is on air, and
+could not remove the difference of the two pictures' phases. It was not built. `Pairs.test_known_issue_sound_is_kept_in_step_with_only_one_of_its_pictures` is expected to fail.

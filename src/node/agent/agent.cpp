@@ -187,21 +187,14 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
       contacts_.is_of_one_date(now, grant, clock_.plant_time(now)))
     dated_ = clock_.founded();
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
-  const auto lists_in = [](const auto& given) {
-    std::vector<std::vector<FlowId>> lists;
-    for (const auto& each : given) lists.emplace_back(each.flows().begin(), each.flows().end());
-    return lists;
-  };
-  auto together = lists_in(grant.lent_together());
-  auto coming = lists_in(grant.lent_coming());
-  if (!grant.lease() ||
-      (std::ranges::equal(lent_, grant.lent()) && together == lent_together_ && coming == lent_coming_))
-    return;
+  Together together;
+  for (const auto& each : grant.lent_together())
+    together.emplace_back(decode_time(each.from()), std::vector(each.flows().begin(), each.flows().end()));
+  if (!grant.lease() || (std::ranges::equal(lent_, grant.lent()) && together == lent_together_)) return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;
   lent_.assign(grant.lent().begin(), grant.lent().end());
   lent_together_ = std::move(together);
-  lent_coming_ = std::move(coming);
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 

@@ -66,8 +66,8 @@ class Agent final : public Switcher {
   bool is_informed() const { return revision_ > 0 || nothing_stored_; }  // of its routes and settings
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
-  const std::vector<std::vector<FlowId>>& lent_together() const { return lent_together_; }  // as in a Grant
-  const std::vector<std::vector<FlowId>>& lent_coming() const { return lent_coming_; }
+  using Together = std::vector<std::pair<PlantTime, std::vector<FlowId>>>;  // as in a Grant
+  const Together& lent_together() const { return lent_together_; }
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
   // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
@@ -166,8 +166,7 @@ class Agent final : public Switcher {
 
   SettingsByKey settings_;
   std::vector<FlowId> lent_;
-  std::vector<std::vector<FlowId>> lent_together_;
-  std::vector<std::vector<FlowId>> lent_coming_;
+  Together lent_together_;
   AgentWatcher* watcher_ = nullptr;
 
   Era era_;

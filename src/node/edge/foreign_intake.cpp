@@ -59,10 +59,7 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
     return Event::none;
   }
   const Identity sender = piece->sender;
-  if (rival_ && !legs_[1].sender && (leg_index == 0 ? leg.sender : rival_->sender) == sender) {
-    if (leg_index == 0 && !leg.sequence.is_next(piece->place.sequence)) kinship_.note_loss();
-    kinship_.note(arrived, patience(), leg_index, flow_.format, piece->packet.payload);
-  }
+  compare_with_rival(leg, *piece);
   const bool stranger = active(arrived) && leg.sender.value_or(sender) != sender;
   if (!stranger && !has_right_format(leg_index, *piece)) {
     ++counts_.malformed;
@@ -95,7 +92,7 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
 bool ForeignStream::has_right_format(std::size_t leg_index, const Piece& piece) {
   Survey& survey = surveys_[leg_index];
   const bool passes = survey.check(piece.arrived, piece.packet, troubles_);
-  if (!running_ || legs_[leg_index].sender != piece.sender) return passes;
+  if (!running_ || legs_[leg_index].sender != piece.sender || is_outvoted(legs_[leg_index])) return passes;
   if (survey.last_width() == Survey::Width::wrong) {
     buffer_->drop_from(surveyed_to_);
     return false;
@@ -195,7 +192,7 @@ void ForeignStream::forget_content() {
 }
 
 bool ForeignStream::start(Leg& leg, Piece piece) {
-  if (piece.second_field || (&leg != legs_.data() && impostor() == piece.sender)) {
+  if (piece.second_field || (&leg != legs_.data() && is_barred(piece))) {
     ++counts_.stray;
     return false;
   }
@@ -209,6 +206,8 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   phase_ticks_ = flow_.locked_within && framed() ? off_grid(stamped) : 0;
   first_timestamp_ = header.timestamp - static_cast<std::uint32_t>(phase_ticks_);
   if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+  if (&leg == legs_.data()) lost_first_.reset();
+  if (&leg != legs_.data() && legs_[0].sender && legs_[0].dead && !trial_) lost_first_ = legs_[0].sender;
   forget_content();
   join(leg, piece.sender);
   locate(piece, leg);

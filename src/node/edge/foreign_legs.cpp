@@ -32,8 +32,9 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
     if (&leg != legs_.data()) {
       trial_.reset();
     } else if (leg.dead && (trial_ || !likeness_.differ())) {
-      trial_ = {.suspect =
-                    leg.address.belies(sender.peer) || (trial_ ? trial_->suspect : former.has_value())};
+      trial_ = {.suspect = leg.address.belies(sender.peer) ||
+                           (trial_ ? trial_->suspect
+                                   : former.has_value() || lost_first_.value_or(sender) != sender)};
     }
     likeness_ = {};
     leg.origin.reset();
@@ -46,6 +47,7 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
 bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
   if (&leg != legs_.data() || leg.sender || flow_.locked_within || leg.address.belies(piece.sender.peer))
     return false;
+  if (lost_first_.value_or(piece.sender) != piece.sender) return false;
   if (!claimant_ || claimant_->sender != piece.sender ||
       abs(piece.arrived - claimant_->last) > patience() + frame())
     claimant_ = {piece.sender, piece.arrived};
@@ -71,6 +73,32 @@ std::optional<Identity> ForeignStream::impostor() const {
   return has_rival() && !kinship_.is_shown() ? std::optional(rival_->sender) : std::nullopt;
 }
 
+// A like sender that has paused may be back on the second leg a moment before the first.
+bool ForeignStream::is_barred(const Piece& piece) const {
+  return has_rival() && rival_->sender == piece.sender &&
+         (!kinship_.is_shown() || piece.arrived - rival_resumed_ <= patience());
+}
+
+void ForeignStream::compare_with_rival(const Leg& leg, const Piece& piece) {
+  const std::size_t index = &leg - legs_.data();
+  if (!rival_ || legs_[1].sender || (index == 0 ? leg.sender : rival_->sender) != piece.sender) return;
+  if (index == 0 && !leg.sequence.is_next(piece.place.sequence)) kinship_.note_loss();
+  if (index == 1 && piece.arrived - std::exchange(rival_heard_, piece.arrived) > patience() - frame() / 2)
+    rival_resumed_ = piece.arrived;
+  kinship_.note(piece.arrived, patience(), index, flow_.format, piece.packet.payload);
+}
+
+// Such a leg changes nothing of the stream's timing.
+bool ForeignStream::is_outvoted(const Leg& leg) const {
+  return &leg == legs_.data() ? trial_.has_value() : !trial_ && likeness_.differ();
+}
+
+// Data is never compared, so only its SSRC can speak for a sender on trial.
+bool ForeignStream::keeps_data_out() const {
+  return trial_ && flow_.format.essence == Essence::data && legs_[0].sender &&
+         !legs_[1].has_ssrc(legs_[0].sender->ssrc);
+}
+
 void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
   if (!trial_) return;
   if (&leg != legs_.data()) {
@@ -92,6 +120,7 @@ bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
       framed() ? frame_index(flow_.format, piece.place.ticks - phase_ticks_) : piece.place.ticks;
   likeness_.compare(piece.arrived, patience(), index, flow_.format, place, piece.packet.payload);
   if (index == 1) rival_.reset();
+  if (keeps_data_out()) return index == 0;
   if (!likeness_.differ())
     return trial_ && index == 0 && piece.arrived - trial_->since <= kLongestStray &&
            !legs_[1].has_ssrc(piece.sender.ssrc);

@@ -88,7 +88,7 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece co
   Event event = Event::stepped;
   if (own && !is_step(*stray)) {
     event = follow(leg, *stray);
-  } else if (!own || !bridge(leg, *stray)) {
+  } else if (!own || is_outvoted(leg) || !bridge(leg, *stray)) {
     note_rival(leg, confirming);
     if (!(may_restart(leg, confirming) || outranks(leg, confirming)) || !start(leg, *stray))
       return std::nullopt;
@@ -127,6 +127,10 @@ void ForeignStream::note_step(PlantTime now) {
 ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
   leg.stray.bytes.clear();
   leg.stranger.bytes.clear();
+  if (is_outvoted(leg) && (framed() || std::abs(piece.jump) > 1)) {
+    take(leg, piece);
+    return Event::none;
+  }
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
   if (!framed() && piece.jump != 0 && piece.jump == -leg.sequence.odd_excess()) {
     buffer_->drop_from(piece.place.ticks);

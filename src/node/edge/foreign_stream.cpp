@@ -36,6 +36,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   rival_.reset();
   claimant_.reset();
   trial_.reset();
+  lost_first_.reset();
   kinship_ = {};
   held_back_ = false;
   troubles_ = {};
@@ -52,7 +53,8 @@ bool ForeignStream::assumed() const {
 }
 
 bool ForeignStream::unprotected(PlantTime now) const {
-  return legs_.size() > 1 && (likeness_.differ() || legs_[0].weak(now) || legs_[1].weak(now));
+  return legs_.size() > 1 &&
+         (likeness_.differ() || keeps_data_out() || legs_[0].weak(now) || legs_[1].weak(now));
 }
 
 InputTrouble ForeignStream::trouble(PlantTime now) const {

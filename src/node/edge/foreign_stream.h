@@ -115,6 +115,10 @@ class ForeignStream final : public Input {
   std::optional<Identity> impostor() const;
   void close_leg_windows(PlantTime now);
   bool has_rival() const { return rival_ && rival_->last - rival_->first > patience(); }
+  bool is_barred(const Piece& piece) const;
+  bool is_outvoted(const Leg& leg) const;
+  bool keeps_data_out() const;
+  void compare_with_rival(const Leg& leg, const Piece& piece);
   void review_trial(const Leg& leg, PlantTime now);
   bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
@@ -203,6 +207,10 @@ class ForeignStream final : public Input {
     bool suspect = false;  // it stays on trial: that leg had another sender, or states another address
   };
   std::optional<Trial> trial_;
+  std::optional<Identity>
+      lost_first_;  // the first leg's sender, if that leg was dead when the stream started
+  PlantTime rival_heard_;
+  PlantTime rival_resumed_;  // after its last pause
 
   std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;

@@ -86,8 +86,10 @@ PlantTime LipSync::despite_steps(const ForeignStream& stream, const ForeignStrea
   const bool leaders_start = leader.started() > calm_->time;
   Nanos off = calm_->overruled;
   Nanos benefit{0};
+  const Nanos since = stepped(stream, calm_->own) - stepped(leader, calm_->leaders);
+  if (!own_start && !leaders_start && misfit(off + since) + kSudden < misfit(off)) off += since;
   if (own_start || leaders_start) {
-    off += stepped(stream, calm_->own) - stepped(leader, calm_->leaders);
+    off += since;
     // A first packet may be from anywhere in its picture. In doubt, a step ends with the stream that made it.
     const bool made_it =
         (own_start && (leaders_start || calm_->own != 0ns)) || (leaders_start && calm_->leaders != 0ns);

@@ -38,26 +38,24 @@ std::set<FlowId> lent_to_nodes(const Plant& plant, const State& state) {
   return lent;
 }
 
-// By the node that lends them: the spares of each route that plays, and then of each that is to come.
 Loans::Together lent_together(const Plant& plant, const State& state) {
   Loans::Together together;
-  std::set<std::vector<FlowId>> known;
-  const auto note = [&](DestinationId id, const Flows& flows, bool plays) {
+  const auto note = [&](DestinationId id, const Flows& flows, PlantTime from) {
     std::map<ProcessId, std::vector<FlowId>> by_node;
     for (const FlowId flow : flows) {
       if (is_loan(plant, id, flow)) by_node[plant.flows[flow].node].push_back(flow);
     }
-    for (auto& [node, spares] : by_node) {
-      if (known.insert(spares).second) together.emplace(node, Loans::Spares{std::move(spares), plays});
+    for (const auto& [node, spares] : by_node) {
+      PlantTime& first = together[node].try_emplace(spares, from).first->second;
+      first = std::min(first, from);
     }
   };
-  for (DestinationId id = 0; id < plant.destinations.size(); ++id) note(id, state.timeline(id).base, true);
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
-    if (state.timeline(id).takes.empty()) continue;
     Flows route = state.timeline(id).base;
+    note(id, route, {});
     for (const Take& take : state.timeline(id).takes) {
       overlay(route, take.flows);
-      note(id, route, take.immediate);
+      note(id, route, frame_start(take.frame, plant.destinations[id].rate));
     }
   }
   return together;
@@ -112,14 +110,13 @@ void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
     if (borrowed || lent_.contains(flow)) grant.add_lent(flow);
   }
   if (grant.lent().empty()) return;
-  const auto add = [&](const std::vector<FlowId>& together, bool plays) {
-    (plays ? grant.add_lent_together() : grant.add_lent_coming())
-        ->mutable_flows()
-        ->Add(together.begin(), together.end());
+  const auto add = [&](const std::vector<FlowId>& spares, PlantTime from) {
+    pb::Grant::Together& together = *grant.add_lent_together();
+    together.mutable_flows()->Add(spares.begin(), spares.end());
+    together.set_from(epoch_ns(from));
   };
-  for (auto [each, end] = together_.equal_range(node); each != end; ++each)
-    add(each->second.flows, each->second.play);
-  for (const auto& [source, together] : of_third_parties) add(together, true);
+  for (const auto& [spares, from] : together_[node]) add(spares, from);
+  for (const auto& [source, spares] : of_third_parties) add(spares, {});
 }
 
 }  // namespace fabric::registry

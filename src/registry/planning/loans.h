@@ -19,11 +19,8 @@ std::string check_adoptions(const Context& context, const SalvoRequest& request)
 
 class Loans {
  public:
-  struct Spares {
-    std::vector<FlowId> flows;
-    bool play = false;  // or else they are scheduled to
-  };
-  using Together = std::multimap<ProcessId, Spares>;
+  // By the node that lends them: the spares of each route, and when it first plays.
+  using Together = std::map<ProcessId, std::map<std::vector<FlowId>, PlantTime>>;
 
   // The state's ids must be the plant's.
   void tell(const Context& context, ProcessId node, pb::Grant& grant);

@@ -10,6 +10,7 @@ namespace fabric::nmos_node {
 namespace {
 
 constexpr Nanos kBindAgain = 1s;
+constexpr Nanos kPairAhead = 3s;  // of a take, for its streams to have settled
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
   DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
@@ -169,11 +170,11 @@ void Panel::bind_spares(PlantTime now) {
       next_binding_ = now + kBindAgain;
     }
   }
-  if (!spares_.empty()) keep_spares_in_step();
+  if (!spares_.empty()) keep_spares_in_step(now);
 }
 
 // What plays comes before what is to come.
-void Panel::keep_spares_in_step() {
+void Panel::keep_spares_in_step(PlantTime now) {
   const auto is_open = [&](FlowId flow) { return spares_.contains(flow) && plant_->is_open_spare(flow); };
   std::vector<std::vector<FlowId>> routes;
   std::vector<std::vector<FlowId>> coming;
@@ -181,6 +182,11 @@ void Panel::keep_spares_in_step() {
     std::vector<FlowId> open;
     std::ranges::copy_if(flows, std::back_inserter(open), is_open);
     if (!open.empty()) list.push_back(std::move(open));
+  };
+  const auto is_near = [&](PlantTime captured) {
+    const PlantTime from = captured - kPairAhead;
+    if (from > now) next_binding_ = std::min(next_binding_, from);
+    return from <= now;
   };
   for (const DestinationId destination : node_->destinations) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
@@ -193,11 +199,13 @@ void Panel::keep_spares_in_step() {
       for (std::size_t level = 0; level < route.size(); ++level) {
         if (takes[take].flows[level] != kKeepFlow) route[level] = takes[take].flows[level];
       }
-      note(route, coming);
+      const Destination& spec = plant_->destinations[destination];
+      if (is_near(frame_start(takes[take].frame, spec.rate))) note(route, coming);
     }
   }
-  for (const std::vector<FlowId>& flows : agent_.lent_together()) note(flows, routes);
-  for (const std::vector<FlowId>& flows : agent_.lent_coming()) note(flows, coming);
+  for (const auto& [from, flows] : agent_.lent_together()) {
+    if (is_near(from)) note(flows, from == PlantTime{} ? routes : coming);
+  }
   const std::size_t playing = routes.size();
   std::ranges::move(coming, std::back_inserter(routes));
   leaders_ = pair_spares(routes, leaders_);

@@ -80,7 +80,7 @@ class Panel final : private AgentWatcher {
   void set_sender(FlowId flow, const pb::Setting& setting, PlantTime now);
   void set_delay(FlowId flow, const pb::Setting& setting);
   void bind_spares(PlantTime now);
-  void keep_spares_in_step();
+  void keep_spares_in_step(PlantTime now);
   bool is_routed(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();

@@ -410,6 +410,11 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
     if (!held && former.size() >= 2 * limits_.resources) former.erase_least();
     held ? former.erase(key) : former.insert(key);
   }
+  // Only its last bearer answers to a former label.
+  const std::string folded = fold_name(resource.label());
+  if (Record other = held ? nullptr : only_with(folded_labels_, kind, folded);
+      other && other->id() != resource.id())
+    former.erase(label_key(kind, resource.label(), other->id()));
   if (kind != Kind::receiver) return;
   const stored::Routing& routing = resource.routing();
   for (const std::string* sender :

@@ -223,6 +223,64 @@ TEST(Legs, AStrayThatIsAlikeForAWhileStillLosesOnceTheyDiffer) {
   EXPECT_EQ(marked(frames), 0);
 }
 
+TEST(Legs, AStepOfOneThatIsShutOutMovesNothing) {
+  for (const Nanos step : {-80ms, 30ms, 80ms}) {
+    SCOPED_TRACE(step / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.delay = 5ms});
+    send_second(studio, {.from = 500ms, .until = 3s, .phase = 5ms, .ssrc = 9, .other_sound = 7});
+    send_second(studio, {.from = 3s, .clock = step, .phase = 5ms, .ssrc = 9, .other_sound = 7});
+    studio.play(2s);
+    const std::vector<Played> frames = studio.play(5s);
+    expect_only_the_true_sender(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, AStrayOnADeadFirstLosesThoughTheSenderHasRestartedOnTheSecond) {
+  for (const std::uint32_t offset : {0, 0x4000'0000}) {
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 1s});
+    send_second(studio, {.until = 2s});
+    send_second(studio, {.from = 2s, .until = 7s, .ssrc = 2});
+    studio.both(
+        {.from = 3s, .until = 7s, .offset = offset, .phase = 5ms, .ssrc = 9, .peer = 2, .other_sound = 7});
+    studio.play(4s);
+    const std::vector<Played> frames = studio.play(6s);
+    expect_only_the_true_sender(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, APauseOnBothIsNoReasonToTakeOneWithOtherTimestamps) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.video({});
+  for (const auto& [from, until] : {std::pair(0ms, 3000ms), {3200ms, 6000ms}}) {
+    studio.audio({.from = from, .until = until, .delay = 6ms});
+    studio.audio({.from = from + (from == 0ms ? 100ms : 0ms),
+                  .until = until,
+                  .clock = 5s,
+                  .ssrc = 9,
+                  .socket = Studio::kAudio + kSecond});
+  }
+  studio.play(1s);
+  expect_nothing_wrong(studio.play(5s));
+  EXPECT_EQ(studio.count("edge_stream_starts"), 2);
+}
+
+TEST(Legs, KnownIssueAnotherSenderOnTheSecondWithTimestampsNearbyPlaysOnceTheFirstStops) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 3s});
+  send_second(studio, {.from = 500ms, .clock = -300ms, .phase = 5ms, .ssrc = 9, .other_sound = 7});
+  studio.play(3300ms);
+  EXPECT_TRUE(std::ranges::none_of(studio.play(5s),
+                                   [](const Played& frame) { return frame.picture || frame.sound; }));
+}
+
 TEST(Legs, AFirstThatComesLateProtectsAndIsThenBelieved) {
   Studio studio;
   bind_two_legs(studio);

@@ -245,6 +245,25 @@ TEST(Data, ThatLacksAFieldWhichItDoesNotNameIsMendedOrNotPlayed) {
   }
 }
 
+TEST(Data, OfAStrayOnTheFirstLegDoesNotReplaceTheSeconds) {
+  DataSender sender;
+  sender.parts = 1;
+  sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+  const Packet nothing(8);
+  for (std::uint32_t frame = 0; frame < 80; ++frame) {
+    for (const int leg : {0, 1}) {
+      sender.socket = DataSender::kData + leg * kSecond;
+      sender.sequence = frame;
+      if (leg == 1 || frame < 10) sender.send(frame, true);
+    }
+    const wire::RtpHeader stray{true, 98, static_cast<std::uint16_t>(frame), frame * 3600, 9};
+    if (frame > 20)
+      sender.edges.on_packet(kBegin + frame * 40ms, DataSender::kData, rtp_packet(stray, nothing));
+  }
+  sender.play_until(83);
+  EXPECT_EQ(sender.played, 80);
+}
+
 TEST(Step, OfDataPlaysNothingInAnotherFrame) {
   for (const std::size_t parts : {1, 3}) {
     for (std::int64_t ms = -90; ms <= 90; ++ms) {

@@ -134,6 +134,21 @@ TEST(Step, OfBothStreamsBringsBackNoEarlierStepOfOne) {
   }
 }
 
+TEST(Step, OfBothStreamsSoonAfterOneOfTheSoundLeavesThatOff) {
+  for (const Nanos later : {200ms, 800ms}) {
+    Studio studio;
+    studio.video({.until = 3s + later, .clock = 777s});
+    studio.video({.from = 3s + later, .until = 8s, .clock = 837s});
+    studio.audio({.until = 3s, .clock = 777s});
+    studio.audio({.from = 3s, .until = 3s + later, .clock = 777s - 45ms});
+    studio.audio({.from = 3s + later, .until = 8s, .clock = 837s - 45ms});
+    studio.play(6s);
+    const std::vector<Played> frames = studio.play(7500ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
 TEST(Step, OfOneStreamStaysOffThroughARestartOfTheOther) {
   for (const Nanos step : {-150ms, -45ms, 30ms, 150ms}) {
     for (const Nanos at : {2000ms, 4800ms, 5100ms, 5300ms, 5700ms}) {

@@ -125,14 +125,40 @@ class Pairs(PlantTest):
     def test_known_issue_a_late_picture_that_is_shared_too_mutes_shared_sound(self) -> None:
         self.assert_shared_sound_outlasts_a_late_picture("mon2 video")
 
+    def spare_of(self, destination: str, level: str) -> str:
+        wait_until(lambda: "spare" in str(self.plant.wanted()[destination][level]), "the replica shows it")
+        return str(self.plant.wanted()[destination][level])
+
+    def test_a_take_that_is_far_ahead_mutes_nothing_yet(self) -> None:
+        port, leg = free_port(), ("127.0.0.1", free_port())
+        with pictures(port, 15), tone(0x66, leg):
+            self.connect("show audio", audio_sdp(leg))
+            self.connect("mon2 video", VIDEO_SDP.format(port))
+            route = {"audio": self.spare_of("show", "audio"), "video": self.spare_of("mon2", "video")}
+            routes = [{"destination": name, **route} for name in ("away", "mon1")]
+            frame = self.plant.get("/api/v1/plant")["frame"] + 25 * 3600
+            self.addCleanup(self.plant.call, "DELETE", "/api/v1/salvos/far")
+            self.plant.post({"id": "far", "force": True, "frame": frame, "routes": routes})
+            heard = itertools.islice(packets(self.outputs["audio"]), 3000, 3500)
+            self.assertIn(0x66, {each[-1] for each in heard})
+
+    @unittest.expectedFailure
+    def test_known_issue_sound_is_kept_in_step_with_only_one_of_its_pictures(self) -> None:
+        first, second, leg = free_port(), free_port(), ("127.0.0.1", free_port())
+        with pictures(first, 0), pictures(second, 6), counting(leg):
+            self.connect("mon1 video", VIDEO_SDP.format(first))
+            self.connect("mon1 audio", audio_sdp(leg))
+            self.connect("show video", VIDEO_SDP.format(second))
+            route = {"destination": "show", "audio": self.spare_of("mon1", "audio")}
+            self.plant.post({"id": "both", "force": True, "routes": [route]})
+            self.assertTrue(any(self.is_in_step() for _ in range(100)))
+
     def test_they_play_in_step_at_a_destination_on_another_node(self) -> None:
         port, leg = free_port(), ("127.0.0.1", free_port())
         with pictures(port, 2), counting(leg):
             self.connect("mon1 audio", audio_sdp(leg))
             self.connect("mon2 video", VIDEO_SDP.format(port))
-            wait_until(lambda: "spare" in str(self.plant.wanted()["mon2"]["video"]), "the replica shows it")
-            wanted = self.plant.wanted()
-            route = {"audio": wanted["mon1"]["audio"], "video": wanted["mon2"]["video"]}
+            route = {"audio": self.spare_of("mon1", "audio"), "video": self.spare_of("mon2", "video")}
             self.assertNotEqual(route["audio"], route["video"])
             self.addCleanup(self.plant.post, {"id": "back", "routes": [{"destination": "away", "source": None}]})
             self.plant.post({"id": "away", "force": True, "routes": [{"destination": "away", **route}]})

@@ -309,6 +309,11 @@ TEST_F(Orders, GoToAReceiverByItsOwnFormerSpelling) {
   EXPECT_EQ(ledger.named(Kind::receiver, "Booth"), ledger.find("booth"));
   const auto rows = list_receivers(names, ledger.freeze(), ledger.departed(), now);
   EXPECT_NE(find_third_party(rows, "Booth"), nullptr);
+
+  add_receiver("another", "Booth");
+  *change.mutable_remove() = *ledger.find("another");
+  commit(change);
+  EXPECT_EQ(ledger.named(Kind::receiver, "Booth"), nullptr);
 }
 
 TEST_F(Orders, AreNotUndoneOverAStreamThatTheDeviceCannotName) {
