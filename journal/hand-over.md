@@ -44,7 +44,7 @@ on a later commit, so the cause is by reasoning. One seed in ten now draws a han
 On a quiet 8-core virtual machine, two real runs of the `hand-over` drill made 16 hand-overs and lost none of 38,400 frames. One take in the second was renamed, as its entry left the registry late.
 Plain RTP through two nodes kept every sample, picture and sequence number across a hand-over of both.
 
-**A quarter of Larkspur on that machine still loses frames.** Each run is 21 s, with nine nodes restarted in turn and 2,362,500 frames. Every hand-over succeeded, and nothing was misaligned.
+**A quarter of Larkspur on that machine lost frames.** Each run is 21 s, with nine nodes restarted in turn and 2,362,500 frames. Every hand-over succeeded, and nothing was misaligned.
 
 | Run | Frames not clean | Salvos failed, of 11 | Withheld CPU |
 |---|---|---|---|
@@ -55,7 +55,7 @@ Plain RTP through two nodes kept every sample, picture and sequence number acros
 | the same, and the successor starts on the disk's CPU (later again; dropped) | 30,048; 27,222 | 0; 0 | 0.04; 0.08 s |
 
 A 40 s run with fifteen hand-overs lost 1.9%, and one salvo of 20. The losses fall on all nine output nodes, and processes that have no part in a hand-over report stalls of up to 107 ms. So the whole
-host is held up, and it is not the switch that loses them. I guessed that taking and freeing a process's memory did it, but neither remedy in the table helped. **The cause is not traced.**
+host is held up, and it is not the switch that loses them. I guessed that taking and freeing a process's memory did it, but neither remedy in the table helped. The cause was [in the lab](bugs/hand-over-on-a-busy-host.md).
 
 ## Left open
 

@@ -10,4 +10,5 @@ Found by a model that tested the operator's tools and had written none of them.
 
 **Rejected.** An entry of its own, which would have moved the timing of every simulated run. Believing only the leader: a change of leader splits it again.
 
-**Test.** `Names.test_hosts_that_have_the_file_under_different_names_settle_on_one` in `tests/app/launch/several_hosts.py`.
+**Tests.** `editions.OtherFile.AReplicaThatHasItUnderAnotherNameConfirmsThePlants`, and, though the bug showed there only by chance,
+`Names.test_hosts_that_have_the_file_under_different_names_settle_on_one` in `tests/app/launch/several_hosts.py`.

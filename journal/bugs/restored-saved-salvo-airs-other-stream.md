@@ -8,4 +8,7 @@ Found by a model that tested the operator's tools and had written none of them.
 
 **Fix.** A restore makes the log count on from the latest revision in the backup. That also keeps a later save from getting a revision that a client has seen.
 
-**Test.** `editions.NodeSettings.ASalvoThatWasSavedInALongerLogStillSkipsASpareWithAnotherStream`.
+**A second way.** The guard also compares times, and a spare that a lock kept on its present stream kept that stream's older time. It is now dated at the restore.
+
+**Tests.** `editions.NodeSettings.ARestoredSalvoSkipsASpareThatALockHasKeptOnAnOlderStream` and
+`editions.NodeSettings.ASalvoThatWasSavedInALongerLogStillSkipsASpareWithAnotherStream`.

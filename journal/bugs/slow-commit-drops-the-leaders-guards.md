@@ -12,8 +12,7 @@ plant change, and the routes' capacity. Later takes were planned without the ent
 edition from outside its log. A new leader fails any stored take that names a removed source, so a folder that holds one plays again.
 Requests behind a stalled lock or plant change now wait for it, and end `unknown` after 2.5 s.
 
-**Tests.** `editions.SlowCommit.*`. Four of the five failed without the fix. The one for a removed destination passed either way, so only the
-tester's script has shown the abort, and that it is gone.
+**Tests.** `editions.SlowCommit.*`. Only the tester's script has shown the abort itself, and that it is gone.
 
 **A wrong guess.** The first tests sent their take 1 s into a stall of 4 s, and passed on the old code: the request was proposed a second time,
 which renewed the guards until 4 s.

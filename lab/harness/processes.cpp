@@ -88,14 +88,23 @@ bool PlantProcesses::found() {
 void PlantProcesses::start(ProcessId process) {
   Child& child = processes_[process];
   const std::string& name = plant_.processes[process].name;
-  if (child.pid == 0) child.pid = children_.start(name, child.argv, runtime::log_path(dir_, name));
+  if (child.pid == 0) child.pid = start_as_up_would(name, child.argv);
 }
 
 pid_t PlantProcesses::start_successor(ProcessId node) {
   const std::string& name = plant_.processes[node].name;
   std::vector<std::string> argv = processes_[node].argv;
   argv.emplace_back("--take-over");
-  return children_.start(name, argv, runtime::log_path(dir_, name));
+  return start_as_up_would(name, argv);
+}
+
+// The lab has moved to the spare CPUs. A process that began there would take them for the whole host.
+pid_t PlantProcesses::start_as_up_would(const std::string& name, const std::vector<std::string>& argv) {
+  const std::vector<int> own = runtime::allowed_cpus();
+  runtime::keep_self_to(plants_cpus_);
+  const pid_t pid = children_.start(name, argv, runtime::log_path(dir_, name));
+  runtime::keep_self_to(own);
+  return pid;
 }
 
 void PlantProcesses::kill(ProcessId process) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "app/launch/children.h"
+#include "host/runtime/pin.h"
 #include "lab/harness/harness.h"
 
 namespace fabric::lab {
@@ -43,7 +44,10 @@ class PlantProcesses {
     std::string url;
   };
 
+  pid_t start_as_up_would(const std::string& name, const std::vector<std::string>& argv);
+
   const Plant& plant_;
+  std::vector<int> plants_cpus_ = runtime::allowed_cpus();
   std::filesystem::path dir_;
   bool temporary_;
   launch::Children children_;  // `up`, and those started again

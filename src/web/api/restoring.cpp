@@ -12,7 +12,7 @@ using SettingName = std::pair<std::string, std::string>;  // its node and key
 class Restoring {
  public:
   Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
-      : plant_(plant), held_(held), backup_(backup) {
+      : plant_(plant), held_(held), now_(now), backup_(backup) {
     for (const SettingPtr& setting : held.settings) {
       for (const pb::Setting::Value& value : setting->values()) {
         if (is_input(*setting) || value.time() <= epoch_ns(now))
@@ -97,6 +97,8 @@ class Restoring {
       setting.set_node(name.first);
       setting.set_key(name.second);
       *setting.add_values() = *in_force_.at(name);
+      // To the backup's saved salvos it is a new stream.
+      if (is_input(setting)) setting.mutable_values(0)->set_time(epoch_ns(now_));
     }
   }
 
@@ -143,6 +145,7 @@ class Restoring {
 
   const Plant& plant_;
   const registry::Salvaged& held_;
+  PlantTime now_;
   Backup& backup_;
   std::map<SettingName, const pb::Setting::Value*> in_force_;
   std::map<SettingName, std::string_view> backed_up_;

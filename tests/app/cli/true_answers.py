@@ -22,7 +22,9 @@ def fabric(*arguments: str) -> "subprocess.CompletedProcess[str]":
     return subprocess.run([FABRIC, *arguments], capture_output=True, text=True, timeout=PATIENCE_S)
 
 
-def serve(test: unittest.TestCase, script: Callable[[str, str, bytes, dict[str, str]], tuple[int, str]]) -> str:
+def serve(
+    test: unittest.TestCase, script: Callable[[str, str, bytes, dict[str, str]], tuple[int, str]]
+) -> str:
     class Handler(BaseHTTPRequestHandler):
         def answer(self) -> None:
             body = self.rfile.read(int(self.headers["content-length"] or 0))
@@ -155,7 +157,8 @@ class OnAPlant(unittest.TestCase):
             return 504, "the upstream server is slow"
 
         url = serve(self, hold)
-        self.assertEqual(fabric("take", "mon1", "cam2", "--id", "held", "--timeout", "1", "--url", url).returncode, 5)
+        taken = fabric("take", "mon1", "cam2", "--id", "held", "--timeout", "1", "--url", url)
+        self.assertEqual(taken.returncode, 5)
         time.sleep(0.6)
         self.assertEqual(self.relayed(*held[-1])[0], 503)
 

@@ -108,9 +108,9 @@ class Hosts(unittest.TestCase):
         where = [] if "--dir" in words else ["--url", self.url(via)]
         return subprocess.run([FABRIC, *words, *where], text=True, capture_output=True, timeout=PATIENCE_S)
 
-    def must(self, *words: str) -> None:
+    def must(self, *words: str, via: str = "r1") -> None:
         """A busy machine may rightly refuse for a moment."""
-        wait_until(lambda: self.fabric(*words).returncode == 0, f"`{' '.join(words)}` succeeds")
+        wait_until(lambda: self.fabric(*words, via=via).returncode == 0, f"`{' '.join(words)}` succeeds")
 
     def apply(self, text: str, *options: str) -> None:
         self.file.write_text(text)
@@ -497,10 +497,12 @@ class Commands(Hosts):
 
     def test_a_replica_that_a_change_removes_answers_though_its_vote_is_still_needed(self) -> None:
         self.start(PLANT, "main")
+        listed = self.listed()
         leader = self.get("/api/v1/admin/log")["leader"]
-        frozen, leaver = (name for name in ("r1", "r2", "r3") if name != leader)
-        body = json.dumps({"id": "change", "toml": PLANT.replace(leaver, "r4")}).encode()
-        os.kill(self.listed()[frozen]["pid"], signal.SIGSTOP)
+        dead, leaver, *_ = (name for name in ("r1", "r2", "r3") if name != leader)
+        text = on_host("off", "r4", text=PLANT.replace(leaver, "r4"))
+        body = json.dumps({"id": "change", "toml": text}).encode()
+        os.kill(listed[dead]["pid"], signal.SIGKILL)
         try:
             urlopen(self.url(leaver) + "/api/v1/admin/plant", body, 20).close()
         except HTTPError:
@@ -513,16 +515,16 @@ class Commands(Hosts):
         taken = self.enterContext(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
         taken.bind(("127.0.0.2", self.port + 3 * len(ROLES) + 3))
         self.file.write_text(with_cam0(text).replace("link = [", 'link = [{ a = "hub", b = "r1" }, '))
-        wait_until(lambda: self.fabric("apply", str(self.file), "--no-wait", via="r2").returncode == 0, "applied")
+        self.must("apply", str(self.file), "--no-wait", via="r2")
         wait_until(lambda: "cannot take up" in (self.folder / "away/logs/r1.log").read_text(), "r1 is behind")
         backup = self.folder / "backup.json"
-        wait_until(lambda: self.fabric("backup", str(backup), via="r2").returncode == 0, "it is backed up")
+        self.must("backup", str(backup), via="r2")
 
         with self.assertRaises(HTTPError) as refusal:
             urlopen(self.url() + "/api/v1/admin/restore?confirm=0", backup.read_bytes(), PATIENCE_S)
         self.assertIn(b"has not taken up", refusal.exception.read())
         self.must("restore", str(backup), "--confirm")
-        wait_until(lambda: self.fabric("take", "mon1", "cam0", via="r2").returncode == 0, "cam0 is still there")
+        self.must("take", "mon1", "cam0", via="r2")
 
     def test_a_second_start_on_a_folder_leaves_the_first_its_rings(self) -> None:
         self.file.write_text(PLANT)
@@ -535,7 +537,8 @@ class Commands(Hosts):
         self.assertEqual(ring.stat().st_ino, memory)
 
         self.file = self.folder / "draft.toml"
-        self.file.write_text(PLANT.replace('{ name = "in" }', '{ name = "in" }, { name = "van" }').replace("in,out}", "in,van,out}"))
+        draft = PLANT.replace('{ name = "in" }', '{ name = "in" }, { name = "van" }')
+        self.file.write_text(draft.replace("in,out}", "in,van,out}"))
         self.launch("stray", "main", "node", "--name", "out")
         self.assertEqual(self.running["stray"].wait(PATIENCE_S), 1)
         self.assertIn("already running", self.said("stray"))

@@ -118,7 +118,7 @@ class TwoNetworks(unittest.TestCase):
             return str(self.destinations()["mon1"]["protection"])
 
         def hands_over() -> bool:
-            return subprocess.run([FABRIC, "restart", "out", "--dir", self.work / "gallery"]).returncode == 0
+            return subprocess.run([FABRIC, "restart", "in", "--dir", self.work / "studio"]).returncode == 0
 
         for _ in range(3):  # it looks once a second
             self.eventually(lambda: protection() == "both")

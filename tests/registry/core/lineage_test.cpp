@@ -55,6 +55,21 @@ TEST_F(EarlierLife, ItsLogIsNeverTheFullerOne) {
   EXPECT_EQ(registry(odd).fuller_replica(), good);
 }
 
+// Its term is the latest, so it would win the election.
+TEST_F(EarlierLife, OneThatEndedBeforeItsFirstCommitOverwritesNothing) {
+  live_twice();
+  pb::Entry first;
+  first.set_format(registry::kStoredFormat);
+  first.mutable_catalog()->set_lineage(7);
+  restart_replicas([&] {
+    sim.disk(odd).erase();
+    sim.disk(odd).write({.ballot = log::Ballot{0, 99},
+                         .first = 1,
+                         .entries = {{99, std::make_shared<const std::string>(first.SerializeAsString())}}});
+  });
+  EXPECT_EQ(real_lock_at(good), Outcome::accepted);
+}
+
 TEST_F(EarlierLife, ItIsKeptOutWhileTheOthersServe) {
   live_twice();
   sim.kill(odd, true);

@@ -1,6 +1,7 @@
 // Five replicas, and changes of which replicas vote.
 #include <gmock/gmock.h>
 
+#include "registry/log/peer.pb.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -101,6 +102,39 @@ TEST(Seats, SoDoesASecondThatComesBeforeTheFirstHasAMajority) {
     cluster.run(2s);
     EXPECT_THAT(voters(cluster), ElementsAre(0, 1, 2)) << restarts;
   }
+}
+
+TEST(Seats, NoChangeRestsOnAVoterWhoseDiskHasJustFilled) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  const Replica full = (leader + 1) % 3;
+  cluster.commit(leader, 10);
+  cluster.run(100ms);
+  cluster.disk(full).set_full(true);
+  cluster.commit(leader, 1);  // as the entry that changes the plant
+  change(cluster, {std::min(leader, full), std::max(leader, full)});
+  ASSERT_TRUE(cluster.propose(leader));
+  cluster.run(1s);
+  EXPECT_EQ(cluster.acknowledged.size(), 12);
+}
+
+TEST(Seats, AVoterWhoseDiskHangsDoesNotStand) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  const Replica hung = (leader + 1) % 3;
+  cluster.commit(leader, 1);
+  cluster.slow_disk(hung, 1h);
+  cluster.commit(leader, 1);
+  cluster.run(2s);
+  int canvasses = 0;
+  cluster.lose = [&](Replica from, Replica, const std::string& bytes) {
+    pb::Message message;
+    canvasses += from == hung && message.ParseFromString(bytes) && message.has_canvass() ? 1 : 0;
+    return false;
+  };
+  cluster.stop(leader);
+  cluster.run(2s);
+  EXPECT_EQ(canvasses, 0);
 }
 
 TEST(Seats, ALeaderThatLeavesHandsOverFirst) {

@@ -32,6 +32,19 @@ TEST(SlowLink, ASnapshotGetsThroughWhileTheQuorumNeedsIt) {
   }
 }
 
+TEST(SlowLink, AFollowerThatHearsOfCommitsButLacksThemDoesNotKeepUp) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  const Replica far = (leader + 1) % 3;
+  cluster.commit(leader, 1);
+  cluster.run(100ms);
+  ASSERT_TRUE(cluster.log(far).keeps_up());
+  cluster.per_byte[far] = 20us;
+  fill(cluster, leader, 100, 10'000, 10ms);
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.log(far).keeps_up(); }, 30s));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.log(far).keeps_up(); }, 120s));
+}
+
 TEST(SlowLink, ALargeEntryCausesNoElection) {
   Cluster cluster(1);
   const Replica leader = cluster.await_leader();

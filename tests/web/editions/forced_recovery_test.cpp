@@ -112,6 +112,22 @@ TEST_F(ForcedRecovery, KeepsWhatPlaysThoughTheSurvivorHoldsMoreEntriesThanTheNod
   EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
 }
 
+TEST_F(ForcedRecovery, KeepsAnAcknowledgedTakeThatHasFallenDueUnreceived) {
+  tap = [&](ProcessId, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    return to != process("out1") || !message.parse(bytes) || !message->has_push();
+  };
+  submit({.id = "soon", .frame = frame_in(4s), .routes = {route("mon1", "cam2")}});
+  run(100ms);
+  lose_survivor();
+  lose_the_others();
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  tap = {};
+  ASSERT_EQ(verdict(await(send(survivor, "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  run(5s);
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
+}
+
 TEST_F(ForcedRecovery, KeepsAnAcknowledgedTakeThatItsNodeHasNotReceived) {
   tap = [&](ProcessId, ProcessId to, std::string_view bytes) {
     Pooled<pb::Control> message;

@@ -30,6 +30,20 @@ class OtherFile : public Apply {
   std::list<Plant> files_;
 };
 
+TEST_F(OtherFile, AReplicaThatHasItUnderAnotherNameConfirmsThePlants) {
+  const Plant renamed = parse_plant(plant.edition.text.toml, "monday.toml");
+  const ProcessId odd = follower();
+  sim.kill(odd, false);
+  other_files[odd] = &renamed;
+  sim.start(odd);
+  run(4s);
+  const json::value lineage = await(send(odd, "GET", "/api/v1/admin/plant/lineage"));
+  sim.kill(odd, false);
+  ASSERT_NE(renamed.name, plant.name);
+  EXPECT_FALSE(lineage.at("confirmed_ns").is_null());
+  EXPECT_EQ(lineage.at("name"), json::string(plant.name));
+}
+
 TEST_F(OtherFile, AScheduledSalvoKeepsItsTimecodeAtAnotherHouseRate) {
   submit({.id = "news", .frame = frame_in(600s), .routes = {route("mon1", "cam2")}});
   const json::value before = get("/api/v1/salvos/news");

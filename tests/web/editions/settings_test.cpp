@@ -157,6 +157,24 @@ TEST_F(NodeSettings, ASalvoThatWasSavedInALongerLogStillSkipsASpareWithAnotherSt
   EXPECT_THAT(fire("after"), HasSubstr("another stream since"));
 }
 
+TEST_F(NodeSettings, ARestoredSalvoSkipsASpareThatALockHasKeptOnAnOlderStream) {
+  connect("mon1", "spare1", "B");
+  const json::value older = get("/api/v1/admin/backup");
+  connect("mon1", "spare1", "A");
+  await(send(leader(), "PUT", "/api/v1/saved/tx",
+             json::parse(R"({"id": "save", "routes": [{"destination": "mon2", "source": "spare1"}]})")));
+  const json::value newer = get("/api/v1/admin/backup");
+  restore(older);
+  lock("mon1");
+  const std::string epoch = serialize(get("/api/v1/admin/log").at("epoch"));
+  ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/admin/restore?confirm=" + epoch, newer))),
+            "\"accepted\"");
+  run(3s);
+  const json::object fire{{"id", "fire"}, {"force", true}};
+  EXPECT_THAT(serialize(await(send(leader(), "POST", "/api/v1/saved/tx/fire", fire))),
+              HasSubstr("another stream since"));
+}
+
 TEST_F(NodeSettings, ASourceThatIsAddedAgainHasNoneOfItsOldSettings) {
   set("out2", setting_key::sender("guest", "audio"), connection(true));
   set("out2", setting_key::delay("guest"), "480");

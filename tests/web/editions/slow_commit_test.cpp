@@ -58,7 +58,10 @@ TEST_F(SlowCommit, NoTakeNamesADestinationThatItRemoves) {
   stall_followers_disks();
   order(leader(), {kFewerMonitors}, {{"force", true}});
   run(3s);
-  EXPECT_EQ(take_later("mon1", "cam4").at("outcome"), "rejected");
+  const json::value answer = take_later("mon1", "cam4");
+  EXPECT_EQ(answer.at("outcome"), "rejected");
+  EXPECT_THAT(serialize(answer),
+              HasSubstr("unknown destination"));  // and not void, as it is if it was planned
   EXPECT_EQ(get("/api/v1/plant").at("edition"), 1);
 }
 
