@@ -30,6 +30,8 @@ We had thought that comparing sizes would pass a step that noise had added to. T
 **What it lets through.** A blip of under 8 ms, which is outside the assumptions, may now be overlooked where chance had caught it. We drew 1,200 blips of groups of clocks, on links of 3 to 238 ms, some beside a cut link or
 a router's step. The 600 of 8 to 20 ms misaligned nothing, before or after. The 600 shorter ones misaligned 28 frames before and 16 after, since long links are crossed more often.
 
-**What is left.** Noise of over half a step's size, within a round trip of it, still mutes a few frames. So can noise in both planes at once, on a link offset with no slot to spare.
+**What is left** is **open**. On real processes on an overloaded host, five of twelve steps beside the long link still muted 2 to 42 frames. That was not traced. In simulation a stall of the other plane does
+the same: its word is thin until the frames from then have played, and the stepped plane objects meanwhile (`drills.KnownIssue.router-steps-beside-a-stall`).
+Noise of over half a step's size, within a round trip of it, still mutes a few frames. So can noise in both planes at once, on a link offset with no slot to spare (`drills.KnownIssue.seed-610073669`).
 
 **Tests.** `drills.seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away`. The three seeds have no long link, so their traffic and noise are as they were.

@@ -30,7 +30,8 @@ comes on time or the root would be given up. A router with dead uplinks holds wo
 **Cost.** A site that loses both planes mutes its own two-clock routes for 0.44 s. A dead uplink is testified four times a second. Signaling messages are 6 bytes longer.
 
 **Missed at first.** A model that tested the fix found that it did nothing on real processes, and nor had the faster exchanges above. Real routers keep no levels of other nodes' destinations, and simulated ones do, so no
-router knew that it guarded a site. The outline of a destination now says whether it has several. `Outskirts.ARouterThatHasPrunedItsPlantStillGuardsItsSite` tests that.
+router knew that it guarded a site. The outline of a destination now says whether it has several. `Outskirts.ARouterThatHasPrunedItsPlantStillGuardsItsSite` tests that. The same model saw that an uplink with 7 ms of stated jitter
+passed for silent, which muted the room with no fault. The wait now allows for it (`drills.room-behind-jitter`).
 
 **Not built.** To hold word at the site's routers until an uplink has agreed would delay every route that leaves the site. A chain of positive word from the middle lags by an exchange at each hop, and would mute
 tight routes two routers out for good.

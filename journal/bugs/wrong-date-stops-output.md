@@ -17,7 +17,7 @@ registry is heard 0.6 s before the clocks meet, so a local source played by the 
 A model that tested the second fix restarted the node again, once its blank frames had passed the date at which the room's time began, and they were believed. A frame with no routes now dates nothing.
 
 **What is left.** If the registry itself has run by the wrong date, and then meets an older part, both have played by their own frames. Whichever time is kept, one part is then ahead of it, or the whole plant
-takes the wrong date. That part's numbers go back once, since its only other course is to stay dead for as long as the date was wrong.
+takes the wrong date. That part's numbers go back once, since its only other course is to stay dead for as long as the date was wrong. A registry that restarts at an earlier date does the same at once, since no node can tell that from its own ring being wrong.
 
 **Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date`, `restarts-twice-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
 `WrongDate.KnownIssueOfTheRegistryItselfSendsNumbersBack` is expected to fail.

@@ -65,7 +65,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
 void Clock::look_around(const Plant& plant) {
   beside_ = outputs_ ? sources_beside(plant, follower_.ranking(), self_)
                      : std::vector<bool>(plant.processes.size());
-  showing_around_ = showing_around(plant, assumed_, self_);
+  showing_around_ = showing_around(plant, follower_.ranking(), assumed_, self_);
   lookout_.take_edition(plant, follower_.ranking());
 }
 

@@ -13,7 +13,8 @@ void Lookout::take_edition(const Plant& plant, const Ranking& ranking) {
     if (!joins_sources(plant, ranking, link) || !guards_a_site(plant, ranking, self_, ports[port])) continue;
     const auto known = std::ranges::find(before, port, &Post::port);
     posts_.push_back(known != before.end() ? *known : Post{port});
-    posts_.back().patience = is_brisk(plant, ranking, link) ? kBriskSilence : kUsualSilence;
+    posts_.back().patience =
+        (is_brisk(plant, ranking, link) ? kBriskSilence : kUsualSilence) + stated_spread(link);
   }
 }
 

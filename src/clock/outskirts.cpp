@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plant/timing.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -72,9 +74,25 @@ bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process
   });
 }
 
-Nanos showing_around(const Plant& plant, const Assumptions& assumed, ProcessId node) {
-  if (!has_offset_under(plant, node, kUsualShowing)) return kUsualShowing;
-  return std::max(kMessagesToShow * assumed.tick, kShortestBlip);
+Nanos stated_spread(const Link& link) {
+  return std::max(worst_delay(link.a_to_b) - link.a_to_b.steady_delay(),
+                  worst_delay(link.b_to_a) - link.b_to_a.steady_delay());
+}
+
+Nanos showing_around(const Plant& plant, const Ranking& ranking, const Assumptions& assumed, ProcessId node) {
+  Nanos spread{0};
+  for (std::vector<ProcessId> inward{node}; !inward.empty();) {
+    const ProcessId at = inward.back();
+    inward.pop_back();
+    for (const Port& port : plant.processes[at].ports) {
+      if (ranking.reach(port.peer) >= ranking.reach(at) || plant.processes[port.peer].role != Role::router)
+        continue;
+      spread = std::max(spread, stated_spread(plant.links[port.link]));
+      if (std::ranges::count(inward, port.peer) == 0) inward.push_back(port.peer);
+    }
+  }
+  if (!has_offset_under(plant, node, kUsualShowing)) return kUsualShowing + spread;
+  return std::max(kMessagesToShow * assumed.tick, kShortestBlip) + spread;
 }
 
 }  // namespace fabric::clock

@@ -24,7 +24,10 @@ bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process
 inline constexpr Nanos kBriskSilence = 5300us;
 inline constexpr Nanos kUsualSilence = 26ms;
 
+// And for so much longer, which is how far its stated jitter and clumps can hold a message up.
+Nanos stated_spread(const Link& link);
+
 // After a frame's end, until the links around `node` have shown a step within it, or been called silent.
-Nanos showing_around(const Plant& plant, const Assumptions& assumed, ProcessId node);
+Nanos showing_around(const Plant& plant, const Ranking& ranking, const Assumptions& assumed, ProcessId node);
 
 }  // namespace fabric::clock
