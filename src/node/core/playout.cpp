@@ -1,7 +1,6 @@
 #include "node/core/playout.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
@@ -164,9 +163,10 @@ FrameNumber Playout::number_in_ring(std::size_t index, const Group& group) {
 bool Playout::awaits_date(LocalTime now) {
   if (shares_time_ || groups_.front().frame != FrameNumber{}) return false;
   if (!timed_since_) timed_since_ = now;
-  const auto is_new = [&](std::size_t index) { return ring_.last_frame(index) == FrameNumber{}; };
-  return abs(now - *timed_since_) < kDateWait &&
-         std::ranges::all_of(std::views::iota(std::size_t{0}, outputs_.size()), is_new);
+  for (std::size_t index = 0; index < outputs_.size(); ++index) {
+    if (ring_.last_frame(index) != FrameNumber{}) return false;
+  }
+  return abs(now - *timed_since_) < kDateWait;
 }
 
 const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed& feed) {
