@@ -176,3 +176,8 @@ would lose the shared clock, and giving every interface the plant's value would 
 The way out was to stop calling the clock local. The plant does run PTP, so SDPs now say `ptp=IEEE1588-2008:ID:127`, and each node's IS-04 clock is `ptp` with
 that `gmid`. The identity is the plant's and not the leader's of the moment: the time runs on through a change of leader, and thousands of SDPs would
 otherwise change with it. IS-05-02 then passed all 56. `locked` is a constant, since the resources follow from the plant alone; a node in holdover still says true.
+
+### Again after 0.6.0
+
+The same commit of the suite, with three replicas and a two-leg node of 24 senders and 6 receivers on loopback, and new stand-ins. IS-04-02, IS-05-01 and IS-05-02 gave 74, 62 and 56
+passes. IS-04-01 gave 55, since [a fix in 0.6.0](bugs/outside-registry-stays-stale.md) made a node register everything again after failing over. With that mended it gave 57.

@@ -262,9 +262,12 @@ class FractionalRate(WithConsole):
         self.open("salvos")
         for n in range(8):
             time.sleep(0.37)
-            self.change("POST", "salvos", routes=[{"destination": "mon1", "source": f"cam{2 + n % 2}"}])
+            routes = [{"destination": "mon1", "source": f"cam{2 + n % 2}"}]
+            salvo = self.change("POST", "salvos", routes=routes)["id"]
             self.plant.wait_for("mon1", video=f"cam{2 + n % 2}")
-            line = self.plant.get("/api/v1/as-run?destination=mon1&limit=1")[0]
+            newest = "/api/v1/as-run?destination=mon1&limit=1"
+            wait_until(lambda: self.plant.get(newest)[0]["salvo"] == salvo, "its frame has come")
+            line = self.plant.get(newest)[0]
             self.page.driver.refresh()
             self.page.see(".facts", line["salvo"])
             self.page.see(named(".routes", "mon1") + " time", line["local_time"].split()[1])

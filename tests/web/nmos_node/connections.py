@@ -1,7 +1,6 @@
 """The Node API and the Connection API, as a controller uses them."""
 import os
 import signal
-import unittest
 from typing import Any
 
 from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, free_port, request, with_file

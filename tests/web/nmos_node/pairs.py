@@ -57,7 +57,8 @@ class Pairs(PlantTest):
     def edited(cls, plant: str) -> str:
         cls.away = {level: cls.enterClassContext(listener()) for level in ("video", "audio")}
         ports = ", ".join(f"{level}.output = {port_of(udp)}" for level, udp in cls.away.items())
-        plant = plant.replace("\ndestination = [", f'\ndestination = [{{ name = "away", node = "in", {ports} }},')
+        away = f'{{ name = "away", node = "in", {ports} }},'
+        plant = plant.replace("\ndestination = [", "\ndestination = [" + away)
         plant = plant.replace('"spare{1..2}", spare = true, video = false', '"spare{1..2}", spare = true')
         plant = "\n".join(line for line in plant.splitlines() if '"locked"' not in line)
         output = f"video.output = {port_of(cls.outputs['video'])},"
@@ -160,7 +161,8 @@ class Pairs(PlantTest):
             self.connect("mon2 video", VIDEO_SDP.format(port))
             route = {"audio": self.spare_of("mon1", "audio"), "video": self.spare_of("mon2", "video")}
             self.assertNotEqual(route["audio"], route["video"])
-            self.addCleanup(self.plant.post, {"id": "back", "routes": [{"destination": "away", "source": None}]})
+            back = {"id": "back", "routes": [{"destination": "away", "source": None}]}
+            self.addCleanup(self.plant.post, back)
             self.plant.post({"id": "away", "force": True, "routes": [{"destination": "away", **route}]})
             wait_until(lambda: self.is_in_step(self.away), "they are in step")
 
