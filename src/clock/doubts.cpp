@@ -6,7 +6,7 @@
 namespace fabric::clock {
 namespace {
 
-constexpr int kTooManyForNoise = 3;
+constexpr int kLastingRun = 3;  // messages
 
 }  // namespace
 
@@ -41,7 +41,7 @@ std::optional<LocalTime> Doubts::since(Nanos negligible) const {
 }
 
 std::optional<LocalTime> Doubts::since_barring_noise() const {
-  return since_first([](const Run& run) { return run.messages >= kTooManyForNoise; });
+  return since_first([](const Run& run) { return run.messages >= kLastingRun; });
 }
 
 }  // namespace fabric::clock
