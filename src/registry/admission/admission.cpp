@@ -308,13 +308,13 @@ void Admission::respect_guards(FlowTrees::Way way) {
 
 // A router answers joins in the order that they came. A salvo that waits to join is given the time to do
 // without backfill, so that none waits behind it in turn.
-void Admission::start_backfill(Nanos guarded) {
+void Admission::start_backfill(Nanos guarded, Nanos fetch) {
   for (const FlowTrees::Way way : joined_) {
     Queue& queue = queues_[way];
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.busy_until = began_ + std::max(ahead, std::min(ahead + kCopies * queue.own, kCopies * deepest_));
     std::erase_if(queue.guards, [&](const Guard& guard) { return guard.until <= began_; });
-    if (guarded > 0ns && wait_to_join_ == 0ns && ahead + queue.own < deepest_)
+    if (guarded > 0ns && guarded - fetch < deepest_ && wait_to_join_ == 0ns && ahead + queue.own < deepest_)
       queue.guards.push_back({began_ + guarded, queue.room});
   }
 }

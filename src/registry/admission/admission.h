@@ -69,8 +69,9 @@ class Admission {
   // frame rests on, they must not be joined for this long.
   Nanos wait_to_join() const { return wait_to_join_; }
 
-  // The salvo's joins are leaving, and later salvos' queue behind them. Its room is kept for `guarded`.
-  void start_backfill(Nanos guarded);
+  // The salvo's joins are leaving, and later salvos' queue behind them. Its room is kept for `guarded`,
+  // unless that leaves the time, after `fetch`, to do without backfill.
+  void start_backfill(Nanos guarded, Nanos fetch);
 
   // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
   // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.

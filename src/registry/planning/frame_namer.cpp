@@ -331,7 +331,8 @@ void FrameNamer::note_proposed(const SalvoRequest& request, const Plan& plan) {
   }
   if (plan.result.outcome != Outcome::accepted || !joins_at_once(context_, request)) return;
   const bool may_split = std::ranges::count(plan.result.routes, TakeState::accepted, &RouteResult::state) > 1;
-  context_.reservations.admission().start_backfill(may_split ? plan.result.time - context_.time() : 0ns);
+  context_.reservations.admission().start_backfill(may_split ? plan.result.time - context_.time() : 0ns,
+                                                   may_split ? std::ranges::max(plan.fetch) : 0ns);
 }
 
 // One stall delays every entry that is under way, so commits that overlap count as one.

@@ -347,6 +347,19 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
   }
 }
 
+TEST(FullLinks, AScheduledSalvoThatNeedsNoBackfillHoldsNoOtherUp) {
+  Narrow rig("14.2Mbit/s");
+  SalvoRequest first = rig.cameras(1, 2);
+  first.frame = rig.frame_in(490ms);
+  ASSERT_EQ(rig.submit(first)->outcome, Outcome::accepted);
+  SalvoRequest second = rig.cameras(3, 12);
+  second.frame = rig.frame_in(400ms);
+  EXPECT_EQ(rig.submit(second)->outcome, Outcome::accepted);
+  rig.run(2s);
+  for (const std::string& id : {first.id, second.id})
+    EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::renamed), 0) << id;
+}
+
 // A big salvo that every link has room for is hinted before anyone has looked at its backfill.
 TEST(FullLinks, ASalvoCutsWholeThoughABigOneFillsItsLink) {
   constexpr std::string_view kMany = R"(
