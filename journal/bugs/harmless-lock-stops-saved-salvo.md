@@ -9,4 +9,8 @@ the same befell a salvo whose entry was still being stored.
 
 **Fix.** A saved salvo that is far enough off is judged when the lock is applied, on the destinations that it really locks.
 
+**What a second model found.** The lock then named a salvo only for the first destination that spoilt it, so another looked safe though its node was
+cut off. Nor did it name one that was spoilt later, when a take that the lock had met was withdrawn. It names both now
+(`registry.SavedSalvo.IsNamed*`).
+
 **Tests.** `registry.SavedSalvo.IsNotStoppedByThePartOfALockThatIsRefused` and `PassesAHarmlessLockThatComesJustBehindIt`.

@@ -56,6 +56,7 @@ class TakeChanges {
   void spoil(Record& record, RouteResult& route);
   void set_barred(DestinationId destination, std::size_t take, bool barred);
   void name_spoilt(SalvoResult& cause);
+  void name_spoilt_in_locks(const Record& withdrawn);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(const Record& record);

@@ -9,7 +9,6 @@ Changed TakeChanges::follow_takes(std::span<const DestinationId> locked, SalvoRe
   changed_.assign(locked.begin(), locked.end());
   stop_false_restatements();
   name_spoilt(added);
-  std::ranges::stable_sort(added.stopped, {}, &Stoppage::route);
   return commit();
 }
 
@@ -23,8 +22,18 @@ void TakeChanges::name_spoilt(SalvoResult& cause) {
     const auto place = places.find(destination);
     if (place == places.end()) continue;
     stoppage.route = place->second;
-    drafts_.record(digest(stoppage.salvo))->locks.push_back(digest(cause.id));
+    auto& locks = drafts_.record(digest(stoppage.salvo))->locks;
+    if (std::ranges::count(locks, digest(cause.id)) == 0) locks.push_back(digest(cause.id));
     cause.stopped.push_back(std::move(stoppage));
+  }
+  std::ranges::stable_sort(cause.stopped, {}, &Stoppage::route);
+}
+
+// They were spoilt when a take that those locks had met was withdrawn.
+void TakeChanges::name_spoilt_in_locks(const Record& withdrawn) {
+  stop_false_restatements();
+  for (const SalvoKey key : std::vector(withdrawn.locks.begin(), withdrawn.locks.end())) {
+    if (!spoilt_.empty() && history_.record(key)) name_spoilt(history_.edit(key)->result);
   }
 }
 
@@ -68,11 +77,17 @@ void TakeChanges::spoil(Record& record, RouteResult& route) {
   withdraw(record, route, cause);
   if (rules_ < 2) return;
   const bool whole = follows_lock_ && salvo.require_all && !has_partly_aired(salvo);
-  const auto place = static_cast<std::uint32_t>(&route - salvo.routes.data());
-  spoilt_.push_back({route.destination, {0, salvo.id, salvo.who, place, whole}});
+  const auto note = [&](const RouteResult& stopped) {
+    const auto place = static_cast<std::uint32_t>(&stopped - salvo.routes.data());
+    spoilt_.push_back({stopped.destination, {0, salvo.id, salvo.who, place, whole}});
+  };
+  note(route);
   if (!whole) return;
   const std::string for_all = cause_for_all(route, cause);
-  for (RouteResult& other : salvo.routes) stop(record, other, for_all, false);
+  for (RouteResult& other : salvo.routes) {
+    if (is_pending(other.state)) note(other);
+    stop(record, other, for_all, false);
+  }
 }
 
 // Its node's word from before this says nothing of it.

@@ -178,7 +178,10 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   if (rules_ > 1) {
     stop_false_restatements();
     name_spoilt(result);
-    for (const auto& [destination, each] : spoilt_) following.add(drafts_.record(digest(each.salvo))->result);
+    std::set<std::string_view> spoilt;
+    for (const auto& [destination, each] : spoilt_) {
+      if (spoilt.insert(each.salvo).second) following.add(drafts_.record(digest(each.salvo))->result);
+    }
   }
   following.update(result);
   std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
@@ -198,7 +201,6 @@ void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) 
     if (first == nullptr) first = route;
   }
   if (first == nullptr) return;
-  follows_lock_ = true;
   if (entry.whole()) {
     const std::string cause = cause_for_all(*first, first->reason);
     for (RouteResult& route : record.result.routes) {
@@ -207,6 +209,8 @@ void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) 
     }
   }
   drop_settings_if_void(record);
+  follows_lock_ = !record.locks.empty();
+  if (rules_ > 1 && follows_lock_) name_spoilt_in_locks(record);
 }
 
 void TakeChanges::stop(Record& record, RouteResult& route, const std::string& cause, bool near) {

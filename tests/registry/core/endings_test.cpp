@@ -335,6 +335,25 @@ TEST_F(SavedSalvo, IsStoppedWholeByALockJustBehindATakeThatSpoilsIt) {
   EXPECT_EQ(playing("mon2"), "cam1 cam1");
 }
 
+TEST_F(SavedSalvo, IsNamedForEachDestinationOfTheLockThatStopsIt) {
+  submit(later(fire("cam3")));
+  SalvoRequest both = lock("bob", "mon1");
+  both.routes.push_back(lock("bob", "mon2").routes.at(0));
+  EXPECT_THAT(submit(both)->stopped,
+              testing::ElementsAre(testing::Field(&Stoppage::route, 0), testing::Field(&Stoppage::route, 1)));
+}
+
+TEST_F(SavedSalvo, IsNamedByALockThatWithdrawsTheTakeWhichItRestates) {
+  SalvoRequest salvo = fire("cam3");
+  salvo.frame = frame_in(1h);
+  submit(salvo);
+  take("cam3");
+  cut_off("out1");
+  const Answer answer = submit(lock("bob", "mon1"));
+  EXPECT_EQ(std::ranges::count(answer->stopped, salvo.id, &Stoppage::salvo), 1);
+  EXPECT_TRUE(is_called_off(state(salvo.id, 1)));
+}
+
 TEST_F(SavedSalvo, StandsUnderALockJustAfterItHasCutThoughItOncePassedAnother) {
   const Answer salvo = submit(later(fire("cam1")));
   submit(lock("bob", "mon1"));
