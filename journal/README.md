@@ -106,6 +106,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Plants drawn from a seed](drawn-plants.md)
 - [The independent check](independent-check.md)
 - [Tracing what the independent check found](independent-findings.md)
+- [Trials for the kinds of bug that it missed](independent-trials.md)
+- [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)

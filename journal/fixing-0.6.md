@@ -26,10 +26,24 @@ Every tester found something, most within 15 minutes. So more remain.
 - **Drills at a margin fail by chance.** `starved-node` failed twice after changes that only moved its timing, and each time there was a real bug behind it.
   An expected failure that rests on one coincidence of noise can pass in the same way, and must then be replaced.
 
+## The second pass
+
+It began from the expected-to-fail tests, with new testers beside the fixers, and then gave each group of fixes to another tester, up to three times over.
+
+| Testers | Bugs | Made by a fix of this pass |
+|---|---|---|
+| Three, on the first pass's code | 35 | |
+| Four, on the first fixes | 35 | 12 |
+| One, on the fixes of those | 6 | 4 |
+
+- **The simulator hid that a fix did nothing.** Real processes prune the plant, and the guard for a site's silent uplinks read what was pruned. Its drills passed.
+- **Order took three tries.** Each rule for who waits behind whom was right for its script and wrong beside an undo, an election or a lock.
+- **A slower true answer broke its callers.** The final 404 outlasted the command line's patience, and the first cure for that let frozen replicas hold a cancel for 8 s.
+- **Two old reports were the tools' own fault.** [The lost changes](bugs/slow-write-outlasts-its-fault.md) had been truly replaced, and the lab had started every successor on one CPU.
+- **Two-leg inputs are the least settled part.** Each tester found more there than anywhere else, since a leg's sender must be judged from content alone.
+
 ## Not reached
 
-- The independent check draws none of the new kinds. It was only made stricter, in two places.
-- Three excuses that a second reader called too wide are still in: a plant has filled its CPUs at 45%, refusals for link offset on drawn plants are not
-  judged, and the first show sends its salvo until it is accepted.
-- The cause of the independent check's rare failure was not looked for beyond the bugs fixed here. It passed each of the few runs that were made.
-- The AMWA suites were not run again.
+- The simulator does not prune plants, and has no third-party devices.
+- Two excuses are still wider than a second reader would like: the clock rig's timing, and a put-back near a cancel under weather or on few CPUs.
+- Host clocks, DNS-SD, systemd and the package have had no tester.
