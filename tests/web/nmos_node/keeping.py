@@ -60,6 +60,37 @@ class LentSpare(Keeping):
             wait_until(is_reused, "the spare is free again")
 
 
+class CalledOff(Keeping):
+    """A sender's scheduled activation that will never happen."""
+
+    def setUp(self) -> None:
+        self.saved = self.backup()
+        self.end = self.sender("cam2 video")
+        earlier = {each["id"] for each in self.plant.get("/api/v1/history")}
+        later = {"mode": "activate_scheduled_relative", "requested_time": "3600:0"}
+        self.patch(self.end, {"activation": later}, 202)
+
+        def added() -> set[str]:
+            return {each["id"] for each in self.plant.get("/api/v1/history")} - earlier
+
+        wait_until(added, "the history has it")
+        (self.salvo,) = added()
+
+    def check_history(self) -> None:
+        wait_until(lambda: self.get(self.end + "/staged")["activation"]["mode"] is None, "it is called off")
+        self.assertIn("cancelled", json.dumps(self.plant.get(f"/api/v1/history/{quote(self.salvo)}")))
+
+    @unittest.expectedFailure
+    def test_known_issue_the_history_does_not_show_a_cancel(self) -> None:
+        self.patch(self.end, {"activation": {"mode": None}})
+        self.check_history()
+
+    @unittest.expectedFailure
+    def test_known_issue_the_history_does_not_show_that_a_restore_dropped_it(self) -> None:
+        self.restore(self.saved)
+        self.check_history()
+
+
 class Versions(Keeping):
     def agreed(self, kind: str, label: str) -> Any:
         def at(replica: str) -> Any:
