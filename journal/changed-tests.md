@@ -478,3 +478,49 @@ Changes to existing tests and checkers since df7b3521, by a model that had writt
 | the set-up of a late request, a put-back at a dead node, and two labels is now in shared functions | As strict, with the same assertions. The late request's test now delays only what the dying process sends, which is the request that it is about. |
 
 The rest are additions.
+
+## The fifteenth reading
+
+Changes to existing tests, drills, checkers, models and rigs from 20790b3c to 95413901, by a model that had written none of it.
+
+### Too wide, and narrowed
+
+The reader made these changes, and they have had no second reading.
+
+| Change | Verdict |
+|---|---|
+| judge: a request may be refused as "held up for too long" | Required: the cause was unknown to the judge. It asked only that the answer took 2.5 s, so a sound replica that sat on a request passed. It now also needs a fault that may hold the registry up, or a flood. On a stalled host it counts as unproven. |
+| independent: `cancel cut_off` allows a 504 if a replica was away since the frame | Required, since that replica may have shown the cut. The route could be in any state, even `cancelled` without `unconfirmed`. It must now be `accepted`. |
+| independent: `lock rejects` left out every saved salvo | Only one that changes nothing may pass a lock. It now leaves out only a take that may restate. |
+| `FullLinks.ASalvoCutsWholeThoughTheNextFillsItsLink` is no longer an expected failure | It asserts more, but all 12 variants have one more route and a third salvo. The first workload is back as a test of its own, and passes. |
+
+### Looser, and kept
+
+| Change | Verdict |
+|---|---|
+| judge, `lost_change`: a slow disk counts until its last slow write can have ended | The judge was wrong: a take may end `replaced` by a later one, and nothing could be committed meanwhile. Later takes must still claim every level. One follower's slow disk is enough, as it already was while the fault lasted. Seed 600017372 passes by this, and by no change to the product. |
+| judge: `replaced_late` in place of `lost_change` on a starved host | Only the name changes. The drill still fails. |
+| judge: full CPUs are taken by the half second, at 57% | Stricter in time, but **not stricter in every run**: one busy half second now counts where the run's mean did not. Without real-time priority the mark is 47.5% of the CPUs for media. That is how the plant counts, so it may rightly shed then. |
+| independent: `lock cancels` and `lock withdraws` leave out a saved take that may restate | Required. **Wider than needed:** any earlier take of the same sources will do, however long ago it was replaced. It should be one that may still have been playing or waiting. `lock holds` still accuses a cut from 1 s into the lock. |
+| independent: `P6 lossy` spares the room of an added router that was not told of the fault | Required: that room has a sound path. It is tied to the plane, the room, the router's life and that fault. |
+| independent: `P2 cancel` leaves out stalled disks; the last reads wait up to 3 s for the latest cuts | The first is a new fault, treated as slow disks were. No promise says how soon a cut is on record, and the log is now also read during the run. |
+| the upgrade check has a smaller plant, and waits 60 s for `live`, not 20 | The same statements, and none is about time. The stored folders hold no waiting take, so **CI does not check a scheduled salvo across an upgrade.** A run against an earlier program does. |
+| the lab starts restarted processes and successors on the plant's CPUs | Easier, and right: they had inherited the lab's spare CPUs, which no operator's would. A drill's own limit on CPUs still binds them. |
+| `Legs.TheSecondNeverPlaysAnotherSender...`: the other sender's sound differs | The same assertions. Sound that is equal sample for sample is now taken for one sender's. |
+| `FailingBack`: a mock registry answers 404 to a node that it has not been sent | The old mock claimed to know the node. Registries that share a store have a test of their own. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `LateRequests` waits 3 s first, and two expected failures are plain tests | Stricter: each wants `accepted`. Without the wait, the rule for a process that has just started could hide the cases. |
+| `noise-on-a-long-link` has seed 3, not 2 | Changed while it was an expected failure, because 2 had come to pass. The reader ran seed 2, which passes too. |
+| seed 600019661 is a plain drill | It passes by chance, and **shows no fix.** Seed 610047317 is the expected failure for that bug. |
+| ten other drills left `known/` | Their events, seeds and limits are unchanged, and they must now pass. |
+| other expected failures became plain tests, in `Breakaway`, `OnRecord`, `LeaderCutOff`, `SavedSalvo`, `FullLinks`, `Draining`, `Orders` and the NMOS node | The same assertions, or more exact ones. |
+| judge: "has not taken up the last change"; independent: refusals for link offset | Stricter. The first is narrowed as the fourteenth reading asked. |
+| the model of a take: `unknown` cannot become `accepted` | Stricter. |
+| three new themes | Seeds under 1,000,000,000 keep theirs. The independent check's seeds draw other faults than before. |
+| `FractionalRate` waits for its salvo's line; `Draining` wakes the replica before it registers a device; helpers take more arguments | No assertion changed. |
+
+The judge's excuse for `live_while_losing` did not change in this span. The rest are additions.

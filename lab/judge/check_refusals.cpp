@@ -63,7 +63,7 @@ class Grounds {
         {"no quorum", &Grounds::registry_is_out_of_reach, true},
         {"no contact with a replica", &Grounds::registry_is_out_of_reach, true},
         {"not know the time", &Grounds::registry_is_out_of_reach, true},
-        {"held up for too long", &Grounds::was_held_up},
+        {"held up for too long", &Grounds::was_held_up, true, &Grounds::took_long},
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
         {"cannot keep up", &Grounds::is_losing_frames},
         {"overloaded", &Grounds::is_overloaded},
@@ -185,7 +185,8 @@ class Grounds {
     return faults_.may_hold_up(refused_.via, lately()) || log_went_back();
   }
 
-  bool was_held_up() const {
+  bool was_held_up() const { return took_long() && (registry_is_out_of_reach() || is_overloaded()); }
+  bool took_long() const {
     return window_.until - window_.from + faults_.clock_error(lately()) >= kRequestLife;
   }
 

@@ -149,7 +149,11 @@ def check_locks(
                 if route.get("locked"):
                     right = any(span.perhaps(*asked) for span in spans)
                     verdict.expect("lock lifts", right, lambda: told(record, call))
-                if any(span.surely(*asked) for span in spans) and not {"override", "saved"} & set(salvo.body):
+                there = takes.get(route["destination"], [])
+                passes = "override" in salvo.body or any(
+                    take.salvo == call.id and may_restate(take, there, call.done) for take in there
+                )
+                if any(span.surely(*asked) for span in spans) and not passes:
                     verdict.expect("lock rejects", route["state"] == "rejected", lambda: told(record, call))
     for name, its_takes in takes.items():
         for span in locks[name]:

@@ -50,7 +50,8 @@ def check_cancel(record: Record, salvo: Salvo, name: str, take: Take, verdict: V
     # Its node has been silent since before the take was sent, so nothing can be known of it.
     if is_unheard(record, destination.node, take.sent, first.done):
         # If a replica is lost too, the answer is "unknown" until the node says whether it cut on its frame.
-        left_open = first.status == 504 and lost_a_witness(record, destination.due(take.place), first.done)
+        unknown = first.status == 504 and route["state"] == "accepted"
+        left_open = unknown and lost_a_witness(record, destination.due(take.place), first.done)
         settled = take.state == "cancelled" or take.replaced or take.cuts == [take.place]
         verdict.expect(
             "cancel cut_off",

@@ -68,9 +68,10 @@ TEST(Refusals, AWholeRequestNeedsItsCauseToo) {
   EXPECT_THAT(judged(400, R"({"error": "it is not JSON"})", true), ElementsAre("unfounded_refusal"));
 }
 
-TEST(Refusals, ARequestWasHeldUpOnlyIfItsAnswerTookThatLong) {
-  const auto judged = [](Nanos taken) {
+TEST(Refusals, ARequestWasHeldUpOnlyIfAFaultKeptItsAnswerThatLong) {
+  const auto judged = [](Nanos taken, bool fault = true) {
     Stage stage;
+    if (fault) stage.fault(Kind::partition, {stage.plant().processes[stage.plant().replicas[0]].name}, 5, 70);
     stage.judge().record({"POST", "/api/v1/salvos",
                           R"({"id": "a", "routes": [{"destination": "mon1", "source": "cam2"}]})",
                           stage.plant().replicas[0], stage.due(10), stage.due(10) + taken, 503,
@@ -80,6 +81,7 @@ TEST(Refusals, ARequestWasHeldUpOnlyIfItsAnswerTookThatLong) {
   };
   EXPECT_THAT(judged(2500ms), IsEmpty());
   EXPECT_THAT(judged(2400ms), ElementsAre("unfounded_refusal"));
+  EXPECT_THAT(judged(2500ms, false), ElementsAre("unfounded_refusal"));
 }
 
 TEST(Refusals, AFaultFoundsOnlyItsOwnCauseAndOnlyWhileItLasts) {

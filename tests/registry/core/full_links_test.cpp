@@ -347,6 +347,18 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
   }
 }
 
+TEST(FullLinks, ASalvoCutsWholeThoughTheNextSharesNoSourceWithIt) {
+  Narrow rig("14.2Mbit/s");
+  SalvoRequest first = rig.cameras(1, 2);
+  first.routes.push_back(rig.route("aux1", "first"));
+  for (const SalvoRequest& request : {first, rig.cameras(3, 12)})
+    rig.on(rig.leader(), [&rig, via = rig.leader(), request](LocalTime now) {
+      rig.registry(via).submit(now, request, [](const Answer&) {});
+    });
+  rig.run(3s);
+  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+}
+
 TEST(FullLinks, AScheduledSalvoThatNeedsNoBackfillHoldsNoOtherUp) {
   Narrow rig("14.2Mbit/s");
   SalvoRequest first = rig.cameras(1, 2);

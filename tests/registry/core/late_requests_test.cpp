@@ -40,12 +40,12 @@ class LateRequests : public Operations {
   }
 };
 
-// The replicas learn the time from the router.
 TEST_F(LateRequests, NoLookUpMissesWhatItsOwnReplicaStillPassesOn) {
   const ProcessId via = follower();
   EXPECT_EQ(look_up(via, pass_on_slowly(via, 1500ms)), Outcome::accepted);
 }
 
+// The replicas learn the time from the router.
 TEST_F(LateRequests, NotAfterWaitingForAReplicaToLearnTheTime) {
   for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.kill(id, true);
   for (const ProcessId id : plant.replicas) sim.start(id);
