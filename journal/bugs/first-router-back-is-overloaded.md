@@ -15,4 +15,5 @@ replica keeps up to 16 copies of its accounts.
 
 **What is left.** A new failure still moves flows to a detour that nobody has checked.
 
-**Tests.** `registry.FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst`.
+**Tests.** `registry.FullLinks.KnownIssueRoutesFitWhicheverOfManyDeadRoutersComesBackFirst`, expected to fail, and
+`registry.FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst`.

@@ -12,6 +12,7 @@ have left with the word. But each connection recovers by itself, so they came la
 
 **Cost.** A leader that is held up for that long makes a whole salvo miss slightly more often.
 
-**What is left.** A follower whose own connection recovered sooner than the seconding one's can still vouch for the frame.
+**What is left.** A follower whose own connection recovered sooner than the seconding one's can still vouch for the frame. No fix was tried:
+`registry.LostHints.KnownIssueASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower`.
 
 **Tests.** The drill `seed-610065006`.

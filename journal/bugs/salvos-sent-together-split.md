@@ -26,6 +26,7 @@ join, which is the earlier salvo's cut. It is then given the time to do without 
 At first a salvo scheduled half a second ahead held others up too, though it needs no backfill. A model that tested the fix found that.
 
 **Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame. One that waits to join cuts up to its link offset and four frames
-after the earlier one, and a frame that it asks for before that is refused as too soon. A new leader does not know of its predecessor's backfill.
+after the earlier one, and a frame that it asks for before that is refused as too soon. A new leader does not know of its predecessor's backfill, which is open:
+`registry.FullLinks.KnownIssueASalvoCutsWholeThoughANewLeaderFillsItsLink`. No fix was tried.
 
 **Tests.** `registry.FullLinks.ASalvoCutsWholeThough*`, `registry.FullLinks.TakesKeepTheirOrderBehindBackfill`, `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.

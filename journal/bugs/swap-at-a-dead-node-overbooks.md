@@ -17,7 +17,7 @@ yet to cut, and a cancel of the swap then overbooked the link. Such a route must
 earlier route of its salvo freed, if that one had not needed it. It now gets it.
 
 **What is left.** If only some takes of such a salvo cut, or one is called off after another salvo was given the rest of the room that it freed, the link
-can be overbooked once the node is back.
+can be overbooked once the node is back: `registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksNothing`. Refusing such a rescue would leave its outputs black.
 
 **Tests.** `registry.FullLinks.NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled`, `ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees`,
 `registry.FullLinks.ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother`, `OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll` and

@@ -285,19 +285,21 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
   }
 }
 
-// The narrow way is longer than the best, and shorter than the last.
-TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) {
+// The narrow way is longer than the best, and shorter than the last. Returns its packets in a second: a
+// picture is 100, and there is room for two and a half.
+std::uint64_t on_the_narrow_way(int idle_routers_dead) {
   constexpr std::string_view kThreeWays = R"(
     house_rate = 25
     formats.picture = { width = 64, height = 40 }
     defaults.source = { video = "picture" }
     defaults.destination = { video = "picture", link_offset = "200ms" }
     registry = [{ name = "reg{1..3}" }]
-    router = [{ name = "{best,narrow1,narrow2,last1,last2,last3}" }]
+    router = [{ name = "idle{1..16}" }, { name = "{best,narrow1,narrow2,last1,last2,last3}" }]
     node = [{ name = "{in,out}" }]
     link = [{ a = "in", b = "{best,narrow1,last1}", plane = "red" },
             { a = "out", b = "{best,narrow2,last3}", plane = "red" },
             { a = "narrow1", b = "narrow2", plane = "red", capacity = "2.8Mbit/s" },
+            { a = "last2", b = "idle{1..16}", plane = "red" },
             { a = "last2", b = "{last1,last3,reg1,reg2,reg3}", plane = "red" }]
     source = [{ name = "cam{1..4}", node = "in" }]
     destination = [{ name = "mon{1..4}", node = "out" }]
@@ -305,6 +307,7 @@ TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) {
   Rig rig("", kThreeWays);
   rig.start(4s);
   for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
+  for (int i = 1; i <= idle_routers_dead; ++i) rig.sim.kill(rig.process(fmt::format("idle{}", i)), true);
   rig.run(3s);
   for (const std::string number : {"1", "2", "3", "4"})
     rig.submit({.id = number, .routes = {rig.route("mon" + number, "cam" + number)}});
@@ -312,8 +315,30 @@ TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) {
   rig.run(10s);
   const std::uint64_t before = rig.counter(rig.process("narrow2"), "packets_received");
   rig.run(1s);
-  // A picture is 100 packets a second, and there is room for two and a half.
-  EXPECT_LE(rig.counter(rig.process("narrow2"), "packets_received") - before, 250);
+  return rig.counter(rig.process("narrow2"), "packets_received") - before;
+}
+
+TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) { EXPECT_LE(on_the_narrow_way(0), 250); }
+
+TEST(FullLinks, KnownIssueRoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
+  EXPECT_LE(on_the_narrow_way(16), 250);
+}
+
+// Two outputs leave one dead source together. One's node hears nothing, and the salvo is cancelled.
+TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksNothing) {
+  Narrow rig(kRoomForTwo);
+  rig.submit({.id = "fill", .routes = {rig.route("mon2", "first"), rig.route("mon1", "cam1")}});
+  rig.run(1s);
+  rig.sim.kill(rig.process("in1"), true);
+  rig.run(2s);
+  rig.tap = [node = rig.process("out2")](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  rig.submit({.id = "rescue", .routes = {rig.route("pgm", "cam2"), rig.route("mon2", "cam2")}});
+  rig.run(1s);
+  rig.cancel("rescue");
+  rig.tap = {};
+  rig.sim.start(rig.process("in1"));
+  rig.run(5s);
+  EXPECT_LE(rig.packets_to("red2", 1s), 250);
 }
 
 // The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one
@@ -359,6 +384,19 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextSharesNoSourceWithIt) {
   EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
 }
 
+TEST(FullLinks, KnownIssueASalvoCutsWholeThoughANewLeaderFillsItsLink) {
+  Narrow rig("14.2Mbit/s");
+  SalvoRequest first = rig.cameras(1, 2);
+  first.routes.push_back(rig.route("aux1", "first"));
+  const ProcessId leader = rig.leader();
+  rig.submit(first);
+  rig.submit({.id = "drain", .intent = ask::Drain{rig.plant.processes[leader].name, {1'000'000}}});
+  for (int waited = 0; waited < 100 && rig.leader() == leader; ++waited) rig.run(1ms);
+  rig.submit(rig.cameras(3, 12));
+  rig.run(3s);
+  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+}
+
 TEST(FullLinks, AScheduledSalvoThatNeedsNoBackfillHoldsNoOtherUp) {
   Narrow rig("14.2Mbit/s");
   SalvoRequest first = rig.cameras(1, 2);
@@ -398,8 +436,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughABigOneFillsItsLink) {
 }
 
 // The far source is 25 ms away.
-TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
-  constexpr std::string_view kFarHall = R"(
+constexpr std::string_view kFarHall = R"(
     house_rate = 50
     formats.small = { width = 32, height = 18 }
     defaults.source = { video = "small" }
@@ -413,6 +450,8 @@ TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
     destination = [{ name = "pgm", node = "out1", route = "warm" }, { name = "aux", node = "out1" },
                    { name = "mon", node = "out2" }]
   )";
+
+TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
   for (const bool at_leader : {false, true}) {
     for (Nanos phase = 0ms; phase < 20ms; phase += 5ms) {
       Rig rig("", kFarHall);
@@ -429,6 +468,28 @@ TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
       EXPECT_EQ(rig.playing("mon"), "cold");
       EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame) << at_leader;
     }
+  }
+}
+
+// That follower may not be the one that seconds the hints.
+TEST(LostHints, KnownIssueASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower) {
+  std::string hall(kFarHall);
+  constexpr std::string_view kReplicas = R"("{reg1,reg2,reg3}", delay = "8ms" })";
+  hall.replace(hall.find(kReplicas), kReplicas.size(),
+               R"("{reg1,reg2}", delay = "1ms" }, { a = "hub", b = "reg3", delay = "15ms" })");
+  for (const std::size_t place : {0, 1, 2}) {
+    Rig rig("", hall);
+    rig.start(5s);
+    const ProcessId leader = rig.leader();
+    const ProcessId reached = rig.plant.replicas[place];
+    if (reached == leader) continue;
+    rig.tap = [&](ProcessId from, ProcessId to, std::string_view) { return from != leader || to == reached; };
+    rig.submit(leader, {.id = "s", .routes = {rig.route("aux", "warm"), rig.route("mon", "cold")}});
+    rig.run(200ms);
+    rig.tap = {};
+    rig.run(1s);
+    const Answer answer = rig.lookup("s");
+    EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame) << place;
   }
 }
 
