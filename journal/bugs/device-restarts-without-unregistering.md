@@ -16,7 +16,8 @@ so stored logs replay as before.
 
 **What failed first.** A model that tested this fix found that a device's ordinary update of its node got a second PATCH, or failed a take that then cut. The leader now asks
 the device what it holds and plays before it repeats a take. The first fix also missed a restart during the call, so an answer counts only if no recall has come since
-the call began, and it took a stream with no `sender_id` for a disconnection.
+the call began, and it took a stream with no `sender_id` for a disconnection. Another such model found that a device which came back on an earlier take of the same sender
+passed for having cut, and kept its old SDP. Its active activation must now state the take's time, or a later one. A device that states neither is sent the take again.
 
 **What was weighed.** Recalling the take at any update of the receiver would call the device twice for most takes in a quick sequence, since the
 report of one cut comes after the next is handed over. Failing the route would put a guess on record.

@@ -40,12 +40,14 @@ Called failure_of(std::string_view whom, const http::Result& result) {
   return called;
 }
 
-// Of a receiver's staged parameters.
-std::optional<PlantTime> pending_time(const http::Result& staged) {
-  const json::value activation = member(staged, "activation");
-  const json::value* time =
-      activation.is_object() ? activation.get_object().if_contains("requested_time") : nullptr;
+std::optional<PlantTime> time_of_activation(const http::Result& parameters, std::string_view key) {
+  const json::value activation = member(parameters, "activation");
+  const json::value* time = activation.is_object() ? activation.get_object().if_contains(key) : nullptr;
   return time != nullptr && time->is_string() ? parse_tai(time->get_string()) : std::nullopt;
+}
+
+std::optional<PlantTime> pending_time(const http::Result& staged) {
+  return time_of_activation(staged, "requested_time");
 }
 
 bool names_sender(const http::Result& parameters, const stored::Order& order) {
@@ -55,6 +57,14 @@ bool names_sender(const http::Result& parameters, const stored::Order& order) {
 
 bool is_pending(const http::Result& staged, const stored::Order& order) {
   return pending_time(staged) == PlantTime{Nanos{order.time()}} && names_sender(staged, order);
+}
+
+// An earlier take may have named the same sender, with another SDP.
+bool has_cut(const http::Result& active, const stored::Order& order) {
+  const PlantTime due{Nanos{order.time()}};
+  return names_sender(active, order) && member(active, "master_enable") == !order.sender().empty() &&
+         (time_of_activation(active, "requested_time") == due ||
+          time_of_activation(active, "activation_time") >= due);
 }
 
 // Or else a device could have the fabric read any page within reach, and hand it over.
@@ -99,9 +109,7 @@ void Caller::look_first(const Errand& errand) {
          if (is_pending(staged, errand.order)) return errand.done({});
          send(errand, receiver + "active", {.method = "GET"}, false,
               [this, errand](const http::Result& active) {
-                const bool plays = names_sender(active, errand.order) &&
-                                   member(active, "master_enable") == !errand.order.sender().empty();
-                plays ? errand.done({}) : hand_over(errand);
+                has_cut(active, errand.order) ? errand.done({}) : hand_over(errand);
               });
        });
 }

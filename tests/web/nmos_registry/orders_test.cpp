@@ -374,6 +374,7 @@ class Calls : public testing::Test {
   static constexpr std::int64_t kDue = 100;
   std::atomic<std::int64_t> pending = 0;  // the second for which the device has an activation
   std::atomic<bool> has_cut = false;
+  std::atomic<std::int64_t> activated = kDue;
   std::atomic<bool> shows_staged = true;
   std::atomic<Nanos> delay;
   std::atomic<int> patches = 0;
@@ -381,8 +382,12 @@ class Calls : public testing::Test {
 
  private:
   void answer(const web::Request& request, const web::Reply& reply) {
-    if (request.target.ends_with("/active"))
-      return reply(web::Ready{web::Response{.body = fmt::format(R"({{"master_enable": {}}})", !has_cut)}});
+    if (request.target.ends_with("/active")) {
+      const std::string active =
+          fmt::format(R"({{"master_enable": {}, "activation": {{"activation_time": "{}:0"}}}})", !has_cut,
+                      activated.load());
+      return reply(web::Ready{web::Response{.body = active}});
+    }
     if (request.method == "GET") {
       const std::string staged =
           fmt::format(R"({{"activation": {{"requested_time": "{}:0"}}}})", pending.load());
@@ -448,6 +453,16 @@ TEST_F(Calls, RepeatARecalledTakeOnlyIfTheDeviceHasLostIt) {
     EXPECT_EQ(call({}, recalled).failure, "");
     EXPECT_EQ(patches, holds || cut ? 0 : 1);
   }
+}
+
+TEST_F(Calls, RepeatARecalledTakeThatOnlyLooksLikeAnEarlierOne) {
+  stored::Order recalled = at(kDue);
+  recalled.set_recalls(1);
+  has_cut = true;
+  activated = kDue - 1;
+  caller.allow_for(60s);
+  EXPECT_EQ(call({}, recalled).failure, "");
+  EXPECT_EQ(patches, 1);
 }
 
 TEST_F(Calls, DoNotLeaveOnceTheLeadIsInDoubt) {
