@@ -14,3 +14,6 @@ registered afresh with more than one registry and something has changed, or with
 **Cost.** One request for each resource at such a move.
 
 **Tests.** `FailingBack.test_a_registry_that_the_node_returns_to_is_told_what_it_missed` in `tests/web/nmos_node/editions.py`, and `Clustered` there.
+
+**What failed next.** A registry that failed part-way through a registration, and answered a heartbeat later, was never sent the rest, as a model that tested the fix found.
+The node now remembers each that it left with more to send. See `HalfTold`.

@@ -97,6 +97,7 @@ void Registrar::on_node(int status) {
   registered_ = true;
   deleted_ = false;
   used_several_ = used_several_ || (!registered_with_.empty() && registered_with_ != url_);
+  half_told_.erase(url_);
   told_ = registered_with_ = url_;
   fixed_.clear();
   versions_.clear();
@@ -151,13 +152,16 @@ void Registrar::beat() {
 
 // A registry that knows the node shares the last one's store, and IS-04 wants it sent nothing. But it may
 // hold what it was told before some change, if the node has used several stores, or in its last run.
+// Or the node left it before it had been sent everything.
 bool Registrar::may_be_stale() const {
-  return (used_several_ && has_changed_) || std::chrono::steady_clock::now() - started_ < kUsualLease;
+  return half_told_.contains(url_) || (used_several_ && has_changed_) ||
+         std::chrono::steady_clock::now() - started_ < kUsualLease;
 }
 
 void Registrar::on_beat(int status) {
   if (status != 200) return register_node();
   if (std::exchange(told_, url_) != url_ && may_be_stale()) {
+    half_told_.erase(url_);
     gone_ = removed_;
     fixed_.clear();
     list_all(Kind::node);
@@ -172,7 +176,7 @@ void Registrar::fail_over() {
 // The next registry may share this one's store, so a heartbeat goes first.
 void Registrar::move_on(Nanos pause) {
   ++round_;
-  sending_ = false;
+  if (std::exchange(sending_, false)) half_told_.insert(url_);
   if (on_its_way_ != nullptr) changed_.insert(std::exchange(on_its_way_, nullptr));
   url_.clear();
   client_.reset();

@@ -42,6 +42,7 @@ class Registrar {
   std::string url_;                      // empty while there is none
   std::string registered_with_;          // the last that was sent the node itself
   std::string told_;                     // the last that is known to have everything under it
+  std::set<std::string> half_told_;      // those that it left with more to send
   std::optional<http::Client> client_;
   std::size_t failures_ = 0;  // in a row
   std::uint64_t round_ = 0;   // replies to an earlier one are ignored

@@ -1,6 +1,7 @@
 """What a node's NMOS has worked out must follow the plant file, and the registry that it is on."""
 import contextlib
 import functools
+import itertools
 import json
 import shutil
 import tempfile
@@ -159,6 +160,45 @@ class Clustered(WithTwoRegistries):
         type(self).working = 1
         wait_until(lambda: beats(1) >= 4, "both nodes have moved")
         self.assertEqual([path for _, path, _ in self.outside[1].heard if "/health/" not in path], [])
+
+
+class HalfTold(PlantTest):
+    """The first registry takes one node and then fails, until the second does."""
+
+    outside: list[Device]
+    working = 1
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        calls = itertools.count()
+        first_beats: set[str] = set()
+
+        def first(_: str, path: str) -> tuple[int, str]:
+            if next(calls) > 0 and cls.working != 0:
+                return 503, "{}"
+            return 200 if "/health/" in path else 201, "{}"
+
+        def second(_: str, path: str) -> tuple[int, str]:
+            if cls.working != 1:
+                return 503, "{}"
+            if "/health/" not in path:
+                return 201, "{}"
+            known = path in first_beats
+            first_beats.add(path)
+            return 200 if known else 404, "{}"
+
+        cls.outside = [cls.enterClassContext(Device(answer)) for answer in (first, second)]
+        cls.registries = [each.url for each in cls.outside]
+        super().setUpClass()
+
+    def test_a_registry_that_was_left_part_way_is_told_the_rest(self) -> None:
+        first, second = (each.heard for each in self.outside)
+        wait_until(
+            lambda: sum("/health/" in path for _, path, _ in second) >= 12,
+            "no record of an earlier run can be left",
+        )
+        type(self).working = 0
+        wait_until(lambda: any(body["type"] == "sender" for *_, body in first if body), "it has a sender")
 
 
 class FailingBack(WithTwoRegistries):
