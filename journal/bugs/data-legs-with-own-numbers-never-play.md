@@ -12,3 +12,6 @@ Found by a model that tested the clients and connectors and had written none of 
 
 **What failed first.** A leg's own frame went before the joined one, and a frame that lacked an unnamed second field passed for whole, as a model that tested the fix found.
 The joined frame now goes first, and a frame with fewer ends than the one before needs the next packet's number. See `Data.ThatLacksAFieldWhichItDoesNotName*`.
+
+That rule then lost data that comes in bursts, whose next packet is too late, as another such model found. It now holds only if the frame just before had data.
+A burst that loses its unnamed second field plays without it, as in 0.6.0. See `Data.ThatComesInBursts*`.

@@ -90,13 +90,22 @@ void ForeignStream::compare_with_rival(const Leg& leg, const Piece& piece) {
 
 // Such a leg changes nothing of the stream's timing.
 bool ForeignStream::is_outvoted(const Leg& leg) const {
-  return &leg == legs_.data() ? trial_.has_value() : !trial_ && likeness_.differ();
+  if (&leg != legs_.data()) return !trial_ && likeness_.differ();
+  return (trial_ && likeness_.differ()) || keeps_data_out() || is_unproven(leg.heard);
 }
 
-// Data is never compared, so only its SSRC can speak for a sender on trial.
+// Whether the first leg's sender is on trial, and too new to have been compared.
+bool ForeignStream::is_unproven(PlantTime now) const {
+  return trial_ && now - trial_->since <= kLongestStray && !has_one_ssrc();
+}
+
+bool ForeignStream::has_one_ssrc() const {
+  return legs_[0].sender && legs_[1].has_ssrc(legs_[0].sender->ssrc);
+}
+
+// Data is never found to differ, so a sender on trial is kept out unless its SSRC speaks for it.
 bool ForeignStream::keeps_data_out() const {
-  return trial_ && flow_.format.essence == Essence::data && legs_[0].sender &&
-         !legs_[1].has_ssrc(legs_[0].sender->ssrc);
+  return trial_ && flow_.format.essence == Essence::data && !has_one_ssrc();
 }
 
 void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
@@ -106,7 +115,8 @@ void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
     return;
   }
   if (now - leg.heard > patience()) trial_->since = now;
-  if (legs_[1].dead || (now - trial_->since > kLongestStray && !trial_->suspect)) trial_.reset();
+  if (legs_[1].dead || likeness_.shares_data() || (now - trial_->since > kLongestStray && !trial_->suspect))
+    trial_.reset();
 }
 
 // Of two legs that differ, the first is believed, unless it is on trial. What the other has lately put in the
@@ -121,9 +131,7 @@ bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
   likeness_.compare(piece.arrived, patience(), index, flow_.format, place, piece.packet.payload);
   if (index == 1) rival_.reset();
   if (keeps_data_out()) return index == 0;
-  if (!likeness_.differ())
-    return trial_ && index == 0 && piece.arrived - trial_->since <= kLongestStray &&
-           !legs_[1].has_ssrc(piece.sender.ssrc);
+  if (!likeness_.differ()) return index == 0 && is_unproven(piece.arrived);
   if (legs_[1].sender && !trial_) {
     rival_ = {*legs_[1].sender, {}, piece.arrived};
     if (kinship_.is_shown()) kinship_ = {};

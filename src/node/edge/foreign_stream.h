@@ -117,6 +117,8 @@ class ForeignStream final : public Input {
   bool has_rival() const { return rival_ && rival_->last - rival_->first > patience(); }
   bool is_barred(const Piece& piece) const;
   bool is_outvoted(const Leg& leg) const;
+  bool is_unproven(PlantTime now) const;
+  bool has_one_ssrc() const;
   bool keeps_data_out() const;
   void compare_with_rival(const Leg& leg, const Piece& piece);
   void review_trial(const Leg& leg, PlantTime now);

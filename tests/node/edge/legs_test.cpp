@@ -254,6 +254,21 @@ TEST(Legs, AStrayOnADeadFirstLosesThoughTheSenderHasRestartedOnTheSecond) {
   }
 }
 
+TEST(Legs, AStepOnBothIsBridgedOnceTheFirstIsBackFromAnotherAddress) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 1s});
+  studio.both({.from = 2s, .until = 5s, .peer = 2});
+  studio.video({.from = 5s, .until = 9s, .clock = 80ms, .peer = 2});
+  studio.audio({.from = 5s, .until = 9s, .peer = 2});
+  studio.video({.until = 5s, .delay = 1ms, .socket = Studio::kVideo + kSecond});
+  studio.video({.from = 5s, .until = 9s, .clock = 80ms, .delay = 1ms, .socket = Studio::kVideo + kSecond});
+  studio.audio({.until = 9s, .delay = 1ms, .socket = Studio::kAudio + kSecond});
+  studio.play(1s);
+  expect_nothing_wrong(studio.play(8s));
+  EXPECT_EQ(studio.count("edge_stream_starts"), 2);
+}
+
 TEST(Legs, APauseOnBothIsNoReasonToTakeOneWithOtherTimestamps) {
   Studio studio;
   bind_two_legs(studio);
@@ -279,6 +294,18 @@ TEST(Legs, KnownIssueAnotherSenderOnTheSecondWithTimestampsNearbyPlaysOnceTheFir
   studio.play(3300ms);
   EXPECT_TRUE(std::ranges::none_of(studio.play(5s),
                                    [](const Played& frame) { return frame.picture || frame.sound; }));
+}
+
+TEST(Legs, KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 1s});
+  send_second(studio, {.until = 2s});
+  send_second(studio, {.from = 2s, .until = 6s, .ssrc = 2});
+  send_second(studio, {.from = 6020ms, .until = 9s, .ssrc = 2});
+  studio.both({.from = 3s, .until = 9s, .offset = 0x4000'0000, .ssrc = 9});
+  studio.play(5500ms);
+  EXPECT_EQ(marked(studio.play(8s)), 0);
 }
 
 TEST(Legs, AFirstThatComesLateProtectsAndIsThenBelieved) {

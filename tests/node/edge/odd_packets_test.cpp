@@ -158,7 +158,8 @@ class DataSender : public EdgeBench {
     play_until(frame);
     edges.on_packet(
         kBegin + frame * 40ms, socket,
-        rtp_packet({last, 98, ++sequence, static_cast<std::uint32_t>(frame * 3600 + wrong_ticks)}, payload));
+        rtp_packet({last, 98, ++sequence, static_cast<std::uint32_t>(frame * 3600 + wrong_ticks), ssrc},
+                   payload));
   }
 
   // Each frame that plays must have all its packets, and no others.
@@ -176,6 +177,7 @@ class DataSender : public EdgeBench {
   EdgeSocket socket = kData;
   std::size_t parts = 3;
   std::uint16_t sequence = 0;
+  std::uint32_t ssrc = 0;
   int played = 0;
 
  private:
@@ -262,6 +264,33 @@ TEST(Data, OfAStrayOnTheFirstLegDoesNotReplaceTheSeconds) {
   }
   sender.play_until(83);
   EXPECT_EQ(sender.played, 80);
+}
+
+TEST(Data, OfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
+  DataSender sender;
+  sender.parts = 1;
+  sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+  for (std::uint32_t frame = 0; frame < 120; ++frame) {
+    for (const int leg : {0, 1}) {
+      sender.socket = DataSender::kData + leg * kSecond;
+      sender.sequence = frame;
+      sender.ssrc = leg == 1 ? 4 : frame < 10 ? 3 : 5;
+      if (leg == 0 ? frame < 10 || frame > 30 : frame < 60 || frame % 10 != 0) sender.send(frame, true);
+    }
+  }
+  sender.play_until(123);
+  EXPECT_EQ(sender.played, 120);
+}
+
+TEST(Data, ThatComesInBurstsPlaysOneWithFewerMarkersThanTheLast) {
+  DataSender sender;
+  sender.parts = 2;
+  for (std::uint32_t burst = 0; burst < 10; ++burst) {
+    sender.send(10 * burst, burst % 2 == 0);
+    sender.send(10 * burst, true);
+  }
+  sender.play_until(103);
+  EXPECT_EQ(sender.played, 10);
 }
 
 TEST(Step, OfDataPlaysNothingInAnotherFrame) {

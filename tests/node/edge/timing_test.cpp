@@ -184,6 +184,17 @@ TEST(WrongRate, OfOneInAThousandIsFoundThoughTimestampsAreRounded) {
   }
 }
 
+TEST(Spare, KnownIssueTwoThatAreTakenTogetherAtOnceStartOutOfStep) {
+  Studio studio;
+  studio.edges.inputs().pair(0, 0, false);
+  studio.edges.inputs().pair(1, 1, false);
+  studio.video({});
+  studio.audio({.delay = 90ms});
+  studio.play(2100ms);
+  studio.edges.inputs().pair(1, 0, false);
+  expect_nothing_wrong(studio.play(4s));
+}
+
 TEST(Spare, OfSoundIsKeptInStepWithAPictureOfAnotherRate) {
   for (const Nanos buffer : {100ms, 120ms, 140ms}) {
     SCOPED_TRACE(buffer / 1ms);

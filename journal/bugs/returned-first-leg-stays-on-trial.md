@@ -1,0 +1,16 @@
+# A like sender that came back on the first leg was treated as a stray for good
+
+Found by a model that tested the fixes and had written none of them. The [fixes for strays](shut-out-leg-still-acts.md) made all three.
+
+**Cause.** A new sender on a first leg that has had another stays on trial while the second leg runs. Being on trial was taken for being shut out.
+
+| How it showed | Fix | Test, in `edge_test` |
+|---|---|---|
+| A later step of timestamps on both legs restarted the stream, which then played out of step, unmarked. | A leg on trial is kept from changing the timing only while it is shut out. | `Legs.AStepOnBothIsBridgedOnceTheFirstIsBack*` |
+| Data with an SSRC of its own never protected again. | Its trial ends once both legs have brought the same data for a frame. | `Data.OfALikeSenderThatRestarts*` |
+
+**Cost.** A stray that once has the same data as the second leg for the same frame is believed, as any was in 0.6.0. Empty packets end no trial.
+
+**Still open.** The first leg's sender stops, the second's restarts, and the first's restarts with timestamps of its own. The first is then not used while the second runs, so the second's losses
+go to air, marked. 0.6.0 moved to the first leg, but did so for a stray too, which is worse, so the rule stays. Telling them apart needs a comparison of content that ignores timestamps, which only
+a rival on the second leg gets. It was not built. `Legs.KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed` is expected to fail.
