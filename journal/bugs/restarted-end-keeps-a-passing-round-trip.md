@@ -8,4 +8,7 @@ Found by the seeded search (seed 810008465).
 
 **Fix.** An end keeps taking the other's figure until one of its own measurements has met it.
 
-**Test.** `drills.seed-810008465`.
+**Open.** A model that tested the fix let the restarted end meet the longer path, and then had the link return to its first during a cut. That end never learns of the first path, and the bound stays wide.
+Each end would have to tell the other both figures. That was not built.
+
+**Tests.** `drills.seed-810008465`. `drills.KnownIssue.restart-in-a-reroute` is expected to fail.

@@ -7,8 +7,10 @@ Found by the seeded search (seed 541001735), once `protection` was judged frame 
 **Cause.** One message that stalled for 3 ms held up the next two. Three late in a row hold word back for a round trip, and four break the link. Less often, two messages were equally late by chance.
 
 **Fix.** A message that has caught up with the one before it was in the same queue, which no step can cause, so it is not counted again. It still confirms nothing.
-[Pairs](two-clock-audio-muted-by-noise.md#late-messages-taken-for-steps) have their own fix. Twelve such runs now mute nothing.
+
+**Open.** Two of six such runs still mute 16 frames of each output once. We take that for an equally late pair of over 17 us, which is just what a short blip gives: [waiting for a third](two-clock-audio-muted-by-noise.md#late-messages-taken-for-steps)
+cleared twelve runs of twelve, but let such blips play misaligned.
 
 **Guessed wrongly.** That the three were independent, so that only trusting the word would help. And the first test for a queue compared arrival times, which a switch's correction can put out of order.
 
-**Test.** `drills.noise-on-a-long-link`.
+**Tests.** `drills.noise-on-a-long-link`. `drills.KnownIssue.late-pair-on-a-long-link` is expected to fail.

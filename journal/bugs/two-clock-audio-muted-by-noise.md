@@ -25,7 +25,8 @@ We replayed each with every late message printed.
 
 We had thought that comparing sizes would pass a step that noise had added to. That holds only of a test for equal sizes, and not of one for a smaller.
 
-**Cost.** A long link has about 200 more datagrams a second each way. Pairs of late messages would then be commoner, so it takes three there, if they are late by under 50 us. They come sooner than two did.
+**Cost.** A long link has about 200 more datagrams a second each way. Pairs of late messages would then be commoner, so it takes three there, if they are late by under 17 us. That was 50 us at first, and a model that tested it showed that a 9 ms blip of 45 us
+then played misaligned (`drills.room-blips-far-out`).
 
 **What it lets through.** A blip of under 8 ms, which is outside the assumptions, may now be overlooked where chance had caught it. We drew 1,200 blips of groups of clocks, on links of 3 to 238 ms, some beside a cut link or
 a router's step. The 600 of 8 to 20 ms misaligned nothing, before or after. The 600 shorter ones misaligned 28 frames before and 16 after, since long links are crossed more often.

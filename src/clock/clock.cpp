@@ -104,7 +104,11 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
       rifts_.hear(now, plant_time(now), testimony, port);
   }
-  if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(now, port, *verdict);
+  if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) {
+    on_exchange(now, port, *verdict);
+  } else {
+    note_lateness(now, port);  // no exchange is completed while the way out is cut
+  }
 }
 
 // The rest waits for the next update.
@@ -136,9 +140,8 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     blips_.forget(port);
   }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
-  if (verdict == discarded && neighbour.is_router() && asker_.duty() == Duty::router && !on_hosts()) {
-    if (const auto late = neighbour.vigil().steadily_late(link, asker_.is_dense(port)))
-      note_slip(now, port, *late, false);
+  if (verdict == discarded && judges_lateness(neighbour)) {
+    note_lateness(now, port);
     if (neighbour.vigil().alike(link)) witness_.excuse(port, link, false);
   }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
@@ -151,6 +154,17 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   if (plain) witness_.on_step(port);
   if (!Custody::cleared(link, neighbours_)) on_own_step(plain);
   neighbour.restart_after_jump(now);
+}
+
+bool Clock::judges_lateness(const Neighbour& neighbour) const {
+  return neighbour.is_router() && asker_.duty() == Duty::router && !on_hosts();
+}
+
+void Clock::note_lateness(LocalTime now, PortId port) {
+  const Neighbour& neighbour = neighbours_[port];
+  if (!judges_lateness(neighbour) || !neighbour.link().ready()) return;
+  if (const auto late = neighbour.vigil().steadily_late(neighbour.link(), asker_.is_dense(port)))
+    note_slip(now, port, *late, false);
 }
 
 void Clock::note_slip(LocalTime now, PortId port, Nanos size, bool plain) {

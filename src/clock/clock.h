@@ -158,6 +158,8 @@ class Clock {
  private:
   void look_around(const Plant& plant);
   void on_exchange(LocalTime now, PortId port, clock::LinkFilter::Verdict verdict);
+  bool judges_lateness(const clock::Neighbour& neighbour) const;
+  void note_lateness(LocalTime now, PortId port);
   void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().era.of_hosts(); }

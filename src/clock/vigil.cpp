@@ -13,8 +13,8 @@ constexpr int kTooManyForNoise = 4;
 // A step while a link warms up can blunt it for a moment.
 constexpr Nanos kLastingNoise = 1s;
 
-// Two messages in a row are equally late by less than this about once an hour.
-constexpr Nanos kCommonNoise = 50us;
+// Noise often makes two messages equally late by less than this, and such a step is well under one sample.
+constexpr Nanos kCommonNoise = 17us;
 
 }  // namespace
 
