@@ -14,3 +14,6 @@ router for gone, and took nothing back.
 **What is left.** A drained router carries nothing even when the other plane fails later. That is what draining it means, and `undrain` ends it.
 
 **Tests.** `editions.RouterDrain.IsRefusedThoughTheOtherPlaneHasOnlyJustDied` and `diagnosis.Draining.ADrainedRouterMustNotBeStoppedOnceAnOutputHasNoOtherPath`.
+
+**What a later model found.** It tested that fix, and had written none of it. An undrain within the 0.7 s was overtaken by the drain, and an `apply`
+within it gave a false "no quorum". The drain is now refused in the first case, and judged again in the second (`editions.RouterDrain.*`).

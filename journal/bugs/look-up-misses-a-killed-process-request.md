@@ -27,3 +27,6 @@ refuse a name, so a typing mistake ended as "unknown". A look-up or cancel now g
 processes. `cli.TrueAnswers.WithAReplicaDown` shows both.
 
 **Tests.** `registry.LateRequests.NoLookUpMisses*` and `ACancelThatOvertakesItsSalvoStopsIt`.
+
+**Five replicas, one frozen.** Another tester found that the rounds then used up the command's 10 s. A look-up or cancel now asks each replica in turn
+and hangs up on none.

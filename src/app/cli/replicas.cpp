@@ -225,18 +225,43 @@ Answer Replicas::verdict_in(const web::Response& response, bool in_doubt) const 
   throw Failure(Exit::unknown, kRefusedAfterSilence + std::string(failure.what()));
 }
 
+// Asks the next as well whenever one is slow, and hangs up on none, since each new try starts its wait again.
+std::optional<web::Response> Replicas::ask_all(const web::Request& request, Steady::time_point deadline,
+                                               bool& in_doubt) {
+  std::vector<Awaited> asked;
+  const auto is_open = [](const Awaited& each) { return !*each; };
+  for (auto next_at = Steady::now();;) {
+    for (const Awaited& each : asked) {
+      if (*each && is_verdict(**each)) return (*each)->response;
+    }
+    const auto now = Steady::now();
+    const bool waiting = std::ranges::any_of(asked, is_open);
+    if (asked.size() < replicas_.size() && now < deadline && (!waiting || now >= next_at)) {
+      const milliseconds patience = std::min(std::chrono::ceil<milliseconds>(deadline - now), kLastPatience);
+      asked.push_back(begin((current_ + asked.size()) % replicas_.size(), request, patience));
+      next_at = now + (asked.size() == 1 ? kHurriedPatience : kReadPatience);
+    } else if (!waiting) {
+      in_doubt = request.method != "GET" &&
+                 std::ranges::any_of(asked, [](const Awaited& each) { return may_act(**each); });
+      return std::nullopt;
+    }
+    context_.run_one_for(kHurriedPatience / 4);
+  }
+}
+
 Answer Replicas::ask(const std::string& method, const std::string& target, const std::string& body) {
   const auto deadline = Steady::now() + timeout_;
   const auto left = [&] { return std::chrono::ceil<milliseconds>(deadline - Steady::now()); };
   std::optional<Answer> last;
   bool in_doubt = false;
+  if (const auto verdict = seeking_ ? ask_all({method, target, body}, deadline, in_doubt) : std::nullopt)
+    return verdict_in(*verdict, false);
   bool reached = true;
   // A round in which no replica even takes the connection means that the plant is down.
   for (int round = 1; reached && left().count() > 0; ++round) {
     reached = false;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
-      const milliseconds patience =
-          std::min({left(), seeking_ && round > 1 ? kLastPatience : round * kFirstPatience, kLastPatience});
+      const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
       const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       reached |= result.sent;

@@ -43,7 +43,7 @@ class Replicas {
   // From now on, a change that one replica is slow to answer is sent to the next as well.
   void hurry() { hurried_ = true; }
 
-  // The same for a look-up or cancel. A second round gives each replica the time to be sure of an unknown id.
+  // The same for a look-up or cancel, for which any replica's answer is the whole truth.
   void seek() { hurried_ = seeking_ = true; }
 
   // For what must not be repeated: asks the first replica, once.
@@ -91,6 +91,8 @@ class Replicas {
   http::Result attempt_in_time(web::Request request, std::chrono::milliseconds timeout,
                                std::chrono::steady_clock::time_point deadline, bool& in_doubt);
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
+  std::optional<web::Response> ask_all(const web::Request& request,
+                                       std::chrono::steady_clock::time_point deadline, bool& in_doubt);
   http::Result attempt_two(const web::Request& request, std::chrono::milliseconds timeout, bool& in_doubt);
   std::optional<Reading> read_round(const std::string& target, std::chrono::steady_clock::time_point deadline,
                                     Exit if_absent, bool& reached);

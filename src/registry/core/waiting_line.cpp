@@ -31,8 +31,11 @@ bool WaitingLine::has(const Errand& errand) const { return calls_.contains(erran
 
 bool WaitingLine::blocks(const SalvoRequest& request) const {
   if (empty()) return false;
+  const Verb verb = verb_of(request.intent);
+  const bool keeps_users_order = !is_edit(verb) || verb == Verb::lock;
   return shares_any(request, concerns_) ||
-         (is_undo(request) ? users_ : undoing_).contains(digest(user_of(request.who)));
+         (keeps_users_order &&
+          (is_undo(request) ? users_ : unresolved_).contains(digest(user_of(request.who))));
 }
 
 bool WaitingLine::has_edit_of(const SalvoRequest& request) const { return shares_any(request, edited_); }
@@ -59,7 +62,9 @@ void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime no
   } else {
     users_.insert(digest(user_of(resolved.who)));
   }
-  if (is_undo(resolved)) undoing_.insert(digest(user_of(resolved.who)));
+  const bool may_be_edited = verb_of(resolved.intent) == Verb::fire && awaits == Awaits::entry;
+  if (is_undo(resolved) || may_be_edited || awaits == Awaits::reading)
+    unresolved_.insert(digest(user_of(resolved.who)));
   routes_ += 1 + resolved.routes.size();
 }
 

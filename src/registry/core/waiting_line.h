@@ -17,7 +17,7 @@ class WaitingLine {
   bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
 
   // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
-  // concerns all of its user's requests.
+  // concerns all of its user's takes and locks, and so does a request that must be read again.
   bool blocks(const SalvoRequest& request) const;
   bool has_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
 
@@ -34,8 +34,8 @@ class WaitingLine {
   boost::unordered_flat_set<std::uint64_t> concerns_;
   boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits
   boost::unordered_flat_set<std::uint64_t> users_;
-  boost::unordered_flat_set<std::uint64_t> undoing_;  // users
-  std::map<SalvoKey, std::size_t> places_;            // that are held
+  boost::unordered_flat_set<std::uint64_t> unresolved_;  // users with a request whose routes are not yet sure
+  std::map<SalvoKey, std::size_t> places_;               // that are held
   std::size_t routes_ = 0;
   bool awaits_node_ = false;
 };

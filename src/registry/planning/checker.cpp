@@ -82,6 +82,7 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
   const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo(context_.steady());
+  context_.reservations.begin_salvo();
   ++checks_;
   instant_ = instant_of(request);
   Plan plan{.result = blank_result(request, context_.time()),

@@ -136,6 +136,11 @@ void Reservations::keep(DestinationId destination, FlowId flow) {
 
 std::string Reservations::check_prospects(DestinationId destination, const Route& route) {
   std::string refusal = admission().check_prospects(destination, route);
+  if (!refusal.empty() || leaving_.empty()) return refusal;
+  // The same flows to the same place cross the same links, and the rest is slow.
+  const Destination& spec = plant_.destinations[destination];
+  const Reach reach{spec.node, spec.planes.has(kPlanes[0]), spec.planes.has(kPlanes[1]), route};
+  if (cleared_.contains(reach)) return {};
   std::set<std::pair<DestinationId, FlowId>> old_flows;
   std::set<std::pair<DestinationId, FlowId>> new_flows;
   for (const auto& [other, old] : leaving_) {
@@ -148,7 +153,7 @@ std::string Reservations::check_prospects(DestinationId destination, const Route
       new_flows.emplace(other, flow);
     }
   }
-  if (!refusal.empty() || new_flows.empty()) return refusal;
+  if (new_flows.empty()) return {};
   const auto exchange = [&](const auto& kept, const auto& let_go) {
     for (const auto& [other, flow] : kept) admission_.keep(other, flow);
     for (const auto& [other, flow] : let_go) admission_.let_go(other, flow);
@@ -156,6 +161,7 @@ std::string Reservations::check_prospects(DestinationId destination, const Route
   exchange(old_flows, new_flows);
   refusal = admission_.check_prospects(destination, route);
   exchange(new_flows, old_flows);
+  if (refusal.empty()) cleared_.insert(reach);
   return refusal;
 }
 

@@ -51,6 +51,7 @@ class Reservations {
   // As Admission's. But such a take may yet be called off, so no other destination shares its new flows for
   // free.
   std::string check_prospects(DestinationId destination, const Route& route);
+  void begin_salvo() { cleared_.clear(); }
 
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
   // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
@@ -96,6 +97,8 @@ class Reservations {
   std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
   std::set<std::pair<DestinationId, FlowId>> leaving_;
+  using Reach = std::tuple<ProcessId, bool, bool, Route>;  // a node, each plane, and the flows
+  std::set<Reach> cleared_;                                // of this salvo
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
   std::vector<bool> has_playing_;

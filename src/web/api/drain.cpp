@@ -25,6 +25,11 @@ ProcessId process_in(const Call& call, const Plant& plant) {
 
 void judge(const Front& front, ProcessId process, const web::Reply& reply, const Judged& then) {
   front.with_status([front, process, reply, then](auto status) {
+    if (status->contents().overtaken) {
+      web::Response stale = http::error_response(503, "the plant has just been changed; ask again");
+      stale.again = true;
+      return reply(web::Ready{std::move(stale)});
+    }
     if (!status->confirmed())
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
     if (front.registry.nodes_are_estranged())
@@ -59,12 +64,28 @@ void show(const Front& front, const Call& call, const web::Reply& reply) {
   });
 }
 
+// While a router's drain waited for faults to show.
+bool is_undrained_since(const StatusSnapshot& status, std::string_view process) {
+  const auto& records = status.contents().records;
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    const SalvoResult& each = records[at]->result;
+    if (each.verb == Verb::undrain && each.subject == process && each.asked > status.time() - kTimeToNotice)
+      return true;
+  }
+  return false;
+}
+
 // A refusal goes through the log too, so that its id is decided once.
 void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
   const Judged submit = [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
     SalvoRequest judged = request;
-    std::get<ask::Drain>(judged.intent).judged = {status.revision(), harm.objection};
+    auto& intent = std::get<ask::Drain>(judged.intent);
+    const Plant& plant = front.names->plant();
+    const bool called_off = plant.processes[plant.process_ids.at(intent.process)].role == Role::router &&
+                            is_undrained_since(status, intent.process);
+    intent.judged = {status.revision(),
+                     called_off ? "it was undrained after this was asked for" : harm.objection};
     front.submit(std::move(judged), reply);
   };
   front.unless_resent(request, reply, [&] {

@@ -212,6 +212,7 @@ class WithAReplicaDown(unittest.TestCase):
         os.kill(plant.processes["reg1"]["pid"], signal.SIGSTOP)
         self.addCleanup(os.kill, plant.processes["reg1"]["pid"], signal.SIGCONT)
         self.assertEqual(plant.fabric("lookup", "past", "--timeout", "3.9").returncode, 4)
+        self.assertEqual(plant.fabric("lookup", "never-sent", "--timeout", "7").returncode, 7)
 
     def test_unknown_ids_and_names_are_still_said_to_be(self) -> None:
         plant = RunningPlant()

@@ -18,6 +18,25 @@ class Order : public Life {
     run(2ms);
     return salvo;
   }
+
+  // What mon1 plays after a save moves a salvo's route there, ada fires it, and a later take follows.
+  std::string after_outdated_fire(const char* routed_before, const char* taker) {
+    const auto save = [&] { return by("bob", {}, ask::Save{.name = "wall", .routes = "[]"}); };
+    const auto revision = [&] { return registry(leader()).library()->find("wall")->revision(); };
+    submit(leader(), save());
+    sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
+    SalvoRequest fire = by("ada", {route(routed_before, "cam2")},
+                           ask::Fire{.name = "wall", .revision = revision(), .latest = true});
+    post(save());
+    post(fire);
+    post(by(taker, {route("mon1", "cam3")}));
+    run(100ms);
+    std::get<ask::Fire>(fire.intent).revision = revision();
+    fire.routes = {route("mon1", "cam2")};
+    EXPECT_EQ(submit(leader(), fire)->outcome, Outcome::accepted);
+    run(1s);
+    return playing("mon1");
+  }
 };
 
 TEST_F(Order, ALaterTakeDoesNotOvertakeASalvoThatWaitsForAnUnlock) {
@@ -63,7 +82,10 @@ TEST_F(Order, AnUndoAtADeadNodeHoldsUpNoLock) {
     sim.kill(process("out1"), false);
     run(dead_for);
     post(by("ada", {}, ask::Undo{}));
-    const TrueTime sent = sim.now();
+    TrueTime sent = sim.now();
+    submit(lock("ada", "far2", Verb::unlock));
+    EXPECT_LT(sim.now() - sent, 50ms);
+    sent = sim.now();
     submit(lock("bob", "far1"));
     EXPECT_LT(sim.now() - sent, dead_for > 1s ? 50ms : 250ms);
     sim.start(process("out1"));
@@ -88,20 +110,15 @@ TEST_F(Order, ALockStaysBehindATakeOrUndoHoweverSlowTheCommits) {
 }
 
 TEST_F(Order, AFireThatMustBeReadAgainKeepsItsPlace) {
-  const auto save = [&] { return by("bob", {}, ask::Save{.name = "wall", .routes = "[]"}); };
-  const auto revision = [&] { return registry(leader()).library()->find("wall")->revision(); };
-  submit(leader(), save());
-  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
-  SalvoRequest fire =
-      by("ada", {route("mon1", "cam2")}, ask::Fire{.name = "wall", .revision = revision(), .latest = true});
-  post(save());
-  post(fire);
-  post(by("ada", {route("mon1", "cam3")}));
-  run(100ms);
-  std::get<ask::Fire>(fire.intent).revision = revision();
-  EXPECT_EQ(submit(leader(), fire)->outcome, Outcome::accepted);
-  run(1s);
-  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(after_outdated_fire("mon1", "eve"), "cam3 cam3");
+}
+
+TEST_F(Order, ItDoesBeforeItsUsersTakeThoughTheEditAddedThatDestination) {
+  EXPECT_EQ(after_outdated_fire("mon2", "ada"), "cam3 cam3");
+}
+
+TEST_F(Order, KnownIssueItDoesBeforeAnothersTakeThoughTheEditAddedThatDestination) {
+  EXPECT_EQ(after_outdated_fire("mon2", "eve"), "cam3 cam3");
 }
 
 TEST_F(Order, ATakeWhoseForwardingIsLostKeepsItsPlace) {

@@ -96,6 +96,24 @@ TEST_F(RouterBehind, ADrainDoesNotLeaveAnAddedSourceToRoutersThatLackIt) {
 
 using RouterDrain = RouterBehind;
 
+TEST_F(RouterDrain, DoesNotOvertakeTheUndrainThatFollowsIt) {
+  const auto post = [&](const char* verb, const char* id) {
+    return send(leader(), "POST", std::string("/api/v1/nodes/blue/") + verb, json::object{{"id", id}});
+  };
+  const Reply drain = post("drain", "first");
+  run(300ms);
+  await(post("undrain", "second"));
+  EXPECT_THAT(verdict(await(drain)), HasSubstr("undrained after"));
+  await(post("undrain", "third"));
+  EXPECT_THAT(verdict(await(post("drain", "fourth"))), HasSubstr("accepted"));
+}
+
+TEST_F(RouterDrain, IsJudgedAgainIfThePlantChangesMeanwhile) {
+  const Reply drain = send(leader(), "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "drain"}});
+  ASSERT_THAT(apply({{"source = [", "source = [{ name = \"added\" }, "}}), HasSubstr("accepted"));
+  EXPECT_THAT(verdict(await(drain)), HasSubstr("accepted"));
+}
+
 TEST_F(RouterDrain, IsRefusedThoughTheOtherPlaneHasOnlyJustDied) {
   for (const char* router : {"red1", "red2"}) sim.kill(process(router), true);
   EXPECT_THAT(
