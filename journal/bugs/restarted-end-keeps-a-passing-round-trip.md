@@ -1,14 +1,16 @@
-# A plane's bound stayed wide for good after a router restarted in a passing reroute
+# Open: restarts can leave a link with the wrong first round trip
 
-Found by the seeded search (seed 810008465).
+Found by the seeded search (seed 810008465), and by a model that tested the attempt below and had written none of it.
 
-**How it showed.** A link of 290 ms grew by 21 us each way for a second, and its far router restarted meanwhile. That plane's bound stayed at 23 us, and the route showed `single` to the end.
+| How it shows | Cause |
+|---|---|
+| A link of 290 ms grows by 21 us each way for a second, and its far router restarts meanwhile. That plane's bound stays at 23 us for good. | The restarted end takes the first round trip from the other, which has moved it to the longer path. The other moves it back, but the figure is never taken again. |
+| A venue's routers restart while its uplinks are rerouted, and the links return to their first path during a cut. Two-clock audio stays muted. | The same. The figure from before the reroute is never told. |
+| A link grows by 100 us one way, and its ends restart within about its round trip and warm-up of each other, the inner first. Sound then plays 50 us out, as `proven`. | An end that has only been told the figure does not tell it back until it has measured. The second to restart takes the grown path for the first. |
 
-**Cause.** The restarted end took the link's first round trip from the other, which had moved it to the longer path. The other end moved it back, but the figure was never taken again.
+**The attempt.** An end kept taking the other's figure until one of its own measurements had met it. That mended the first case. But it also took over a wrong figure, so the third case came in either order of restarts.
+It was taken out again.
 
-**Fix.** An end keeps taking the other's figure until one of its own measurements has met it.
+**Left to try.** To tell both figures, and to pass on one that has only been told. It must then say whose nanoseconds it is in, which differ by up to 12 us over a long link.
 
-**Open.** A model that tested the fix let the restarted end meet the longer path, and then had the link return to its first during a cut. That end never learns of the first path, and the bound stays wide.
-Each end would have to tell the other both figures. That was not built.
-
-**Tests.** `drills.seed-810008465`. `drills.KnownIssue.restart-in-a-reroute` is expected to fail.
+**Tests.** `drills.KnownIssue.seed-810008465`, `restart-in-a-reroute` and `ends-restart-in-turn` are expected to fail. `drills.ends-restart-outer-first` fails with the attempt.

@@ -216,7 +216,6 @@ LinkFilter::Verdict LinkFilter::conclude() {
 
   // A path that changed alike in both directions is as symmetric as it was.
   if (!home_delay_) home_delay_ = first_delay_;
-  borrowed_ = false;
   first_delay_->value += least + most;
   if (least > -tolerance_ && most < tolerance_) return Verdict::rerouted;  // it is the noise that changed
   follow_shift(least_excess_.in.transit, least_excess_.out.transit);
@@ -374,8 +373,7 @@ void LinkFilter::compare_delay() {
   const double ceiling = longest_undelayed();
   const RoundTrip delay{ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
   // Each end's round trip is in the other's nanoseconds.
-  borrowed_ = told_ && (!first_delay_ || borrowed_);
-  if (borrowed_) first_delay_ = {told_->value * (1 + rate_), told_->doubt};
+  if (!first_delay_ && told_) first_delay_ = {told_->value * (1 + rate_), told_->doubt};
   if (!first_delay_ && floor_ - slack_ > longest_round_trip_) {
     path_change_ = floor_ - injected_round_trip_;
     return;
@@ -386,7 +384,6 @@ void LinkFilter::compare_delay() {
     first_delay_ = std::exchange(home_delay_, std::nullopt);
   const std::optional<double> change = change_from(*first_delay_, delay);
   path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : change.value_or(0);
-  borrowed_ = borrowed_ && change;
   if (!change && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
 }
 

@@ -145,7 +145,6 @@ class LinkFilter {
   std::optional<RoundTrip> first_delay_;
   std::optional<RoundTrip> home_delay_;  // what that was before the path first changed alike both ways
   std::optional<RoundTrip> told_;
-  bool borrowed_ = false;  // the first delay is the other end's, and no measurement here has met it yet
 
   bool left_out_ = false;  // the last block
 
