@@ -22,3 +22,8 @@ can be overbooked once the node is back: `registry.FullLinks.KnownIssueARescueTh
 **Tests.** `registry.FullLinks.NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled`, `ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees`,
 `registry.FullLinks.ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother`, `OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll` and
 `SeveralOutputsLeaveTheirOwnDeadSources`.
+
+**A swap that was still being stored** lent its room all the same, as a later tester showed. Every take now waits for that one commit
+(`registry.FullLinks.NorOfOneThatIsStillBeingStored`).
+That tester's script still shows another way, which is open: between a swap's withdrawal and its node's confirmation, another output can share its new
+flow, which then stays (`registry.FullLinks.KnownIssueNorOfOne*`). Letting the old flow go until that confirmation should mend it.

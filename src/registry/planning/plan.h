@@ -33,7 +33,7 @@ struct Plan {
   bool rushed = false;     // too many salvos are coming for it to get a head start
   bool flooded = false;    // it is small, and so many such are coming that its pushes may wait for others
   bool hintless = false;   // or that it gets no hints
-  bool undecided = false;  // it must be tried again: a lock is under way, or a node may be silent
+  bool undecided = false;  // it must be tried again: a lock or swap is under way, or a node may be silent
 
   std::vector<std::string> orders;               // one for each relayed route
   std::vector<FlowId> borrowed;                  // the spare inputs that those take

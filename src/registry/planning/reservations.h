@@ -51,6 +51,7 @@ class Reservations {
   // As Admission's. But such a take may yet be called off, so no other destination shares its new flows for
   // free.
   std::string check_prospects(DestinationId destination, const Route& route);
+  const std::set<std::pair<DestinationId, FlowId>>& leaving() const { return leaving_; }
   void begin_salvo() { cleared_.clear(); }
 
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it

@@ -116,6 +116,24 @@ TEST(FullLinks, NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled) {
   EXPECT_EQ(rig.submit(rig.cameras(2, 2))->outcome, Outcome::accepted);
 }
 
+TEST(FullLinks, NorOfOneThatIsStillBeingStored) {
+  FullWithADeadSource rig("cam1");
+  const ProcessId leader = rig.leader();
+  rig.sim.inject(
+      {.kind = FaultKind::disk_slow, .start = rig.sim.now(), .targets = rig.plant.replicas, .amount = 15ms});
+  const SalvoRequest swap{.id = "swap", .routes = {rig.route("pgm", "cam2")}};
+  rig.on(leader, [&](LocalTime now) { rig.registry(leader).submit(now, swap, [](const auto&) {}); });
+  EXPECT_THAT(rig.submit(leader, rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
+}
+
+TEST(FullLinks, KnownIssueNorOfOneWhoseCancelIsNotYetConfirmed) {
+  FullWithADeadSource rig("cam1");
+  rig.tap = [node = rig.process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  ASSERT_EQ(rig.submit({.id = "swap", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
+  rig.cancel("swap");
+  EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
+}
+
 TEST(FullLinks, ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees) {
   Narrow rig(kRoomForTwo);
   rig.sim.kill(rig.process("in1"), true);
