@@ -35,6 +35,7 @@ It began from the expected-to-fail tests, with new testers beside the fixers, an
 | Three, on the first pass's code | 35 | |
 | Four, on the first fixes | 35 | 12 |
 | One, on the fixes of those | 6 | 4 |
+| Three, on the last round of fixes | 19 | 13 |
 
 - **The simulator hid that a fix did nothing.** Real processes prune the plant, and the guard for a site's silent uplinks read what was pruned. Its drills passed.
 - **Order took three tries.** Each rule for who waits behind whom was right for its script and wrong beside an undo, an election or a lock.
