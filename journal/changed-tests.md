@@ -524,3 +524,34 @@ The reader made these changes, and they have had no second reading.
 | `FractionalRate` waits for its salvo's line; `Draining` wakes the replica before it registers a device; helpers take more arguments | No assertion changed. |
 
 The judge's excuse for `live_while_losing` did not change in this span. The rest are additions.
+
+## The sixteenth reading
+
+Changes to existing tests, drills and checkers from 95413901 up to 4b3c0d75, by a model that had written none of it. It built nothing, and changed none of them.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `noise-on-a-long-link` has seed 2 again, and seed 3 is the expected failure `late-pair-on-a-long-link` | **The old test was right:** audio is muted where alignment can be proved. Its fix let blips play misaligned, and was partly taken out. Seed 3 keeps its plant, events and length, and the README lists the bug. Two of six runs mute, so seed 2's pass does not show that noise costs nothing. |
+| `seed-810008465` is an expected failure | **The old test was right here too.** Its fix played misaligned sound and was taken out, and `ends-restart-outer-first` guards against its return. The seed and events are unchanged, and the README lists the bug. |
+| `Order.AnUndoAtADeadNodeHoldsUpNoLock` first sends an unlock | It asserts more, but the lock is now sent and timed after that unlock. So it may end up to 50 ms longer after the undo than before. No promise names that time. |
+| `Calls`: the mock device says when it was activated | The same assertions, on an easier input. The old mock was wrong: an IS-05 receiver gives that time, and without it an earlier take looks like this one. A new test covers an earlier time. |
+
+Any violation satisfies an expected failure, so the first two would now hide misaligned sound in those runs.
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| judge: "held up for too long" | Stricter. It still needs the 2.5 s, on a stalled host too. Its test keeps both limits, and adds the case with no fault. |
+| independent: `cancel cut_off` and `lock rejects` | Stricter: each excuses a part of what it did. The trial that fires a saved salvo under a lock first takes the same route, so it is not accused. `may_restate` is still as wide as the fifteenth reading says. |
+| `Order.AFireThatMustBeReadAgainKeepsItsPlace`: the later take is another user's | Stricter, since the new rule for one user's requests would pass the old case by itself. That rule has its own test. |
+| `FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst` has 16 more routers | As strict. They lie on no route, and the limit is still 250 packets. |
+| `true_answers.py` also looks up an unknown id past a frozen replica | Stricter. |
+| `DataSender` takes an SSRC; `LostHints` shares its plant; a comment moved | No assertion changed. |
+
+The rest are additions.
+
+**Failing now and then.** None looks likely to on a quiet machine. The changed drills are simulated with fixed seeds. Two changes run real processes against a time limit. The look-up waits about 2.5 s, of which
+one try allows 4 s, and it passed 16 runs of 16 on a busy machine. `nmos_node.HalfTold` waits about 25 s of its 60, and passed both of two runs. Either node may reach its first registry first, and both have senders.
