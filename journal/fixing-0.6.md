@@ -12,7 +12,7 @@ of it, gave 147 scripts that each showed a bug. [bugs/](bugs) has a page for eac
 | Testers who read a group of fixes and tried to break it | 25 bugs, of which 14 were made by the fixes |
 | New themes in the seeded search | Each fails on 0.5.0, from 3 of 40 seeds (`slow-commit`) to all (`lagging`). They are drawn from seed 500,000,000 on, so that older seeds keep their scenarios. |
 
-On the final code 145 of the 147 scripts hold, and [3 of 20,000 fresh seeds](bugs/three-fresh-seeds.md) fail. Folders and backups of 0.3.0 and 0.5.0 open whole.
+After the first pass 145 of the 147 scripts hold, and [3 of 20,000 fresh seeds](bugs/three-fresh-seeds.md) fail. Folders and backups of 0.3.0 and 0.5.0 open whole.
 
 Every tester found something, most within 15 minutes. So more remain.
 
@@ -36,12 +36,15 @@ It began from the expected-to-fail tests, with new testers beside the fixers, an
 | Four, on the first fixes | 35 | 12 |
 | One, on the fixes of those | 6 | 4 |
 | Three, on the last round of fixes | 19 | 13 |
+| One, on the fixes of those | 3 | 2 |
 
 - **The simulator hid that a fix did nothing.** Real processes prune the plant, and the guard for a site's silent uplinks read what was pruned. Its drills passed.
 - **Order took three tries.** Each rule for who waits behind whom was right for its script and wrong beside an undo, an election or a lock.
 - **A slower true answer broke its callers.** The final 404 outlasted the command line's patience, and the first cure for that let frozen replicas hold a cancel for 8 s.
 - **Two old reports were the tools' own fault.** [The lost changes](bugs/slow-write-outlasts-its-fault.md) had been truly replaced, and the lab had started every successor on one CPU.
 - **Two-leg inputs are the least settled part.** Each tester found more there than anywhere else, since a leg's sender must be judged from content alone.
+
+At its end 145 of the 147 scripts hold, the four AMWA suites have 57, 74, 62 and 56 passes and no failure, and [9 of 100,000 fresh seeds](bugs/nine-fresh-seeds.md) fail.
 
 ## Not reached
 

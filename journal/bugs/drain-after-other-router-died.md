@@ -17,3 +17,5 @@ router for gone, and took nothing back.
 
 **What a later model found.** It tested that fix, and had written none of it. An undrain within the 0.7 s was overtaken by the drain, and an `apply`
 within it gave a false "no quorum". The drain is now refused in the first case, and judged again in the second (`editions.RouterDrain.*`).
+
+A third tester paused the replica, which moved that window past the undrain. It now counts from the drain's arrival.

@@ -14,3 +14,6 @@ Found by a model that tested the fixes and had written none of them. The [fixes 
 **Still open.** The first leg's sender stops, the second's restarts, and the first's restarts with timestamps of its own. The first is then not used while the second runs, so the second's losses
 go to air, marked. 0.6.0 moved to the first leg, but did so for a stray too, which is worse, so the rule stays. Telling them apart needs a comparison of content that ignores timestamps, which only
 a rival on the second leg gets. It was not built. `Legs.KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed` is expected to fail.
+
+**The part for data was taken out again.** A model that had written none of it showed that one idle packet in common then let a stray's data play as
+`live`. Losing protection is the smaller fault, and is open (`edge.Data.KnownIssueOfALikeSender*`).

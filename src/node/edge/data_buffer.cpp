@@ -112,7 +112,7 @@ class DataFrames {
     const Part& last = frame->second.parts.back();
     const auto after = std::next(frame);
     if (last.field == AncField::unstated && frame != frames_.begin() &&
-        std::prev(frame)->first + 1 == frame->first && frame->second.ends() < std::prev(frame)->second.ends())
+        frame->second.ends() < std::prev(frame)->second.ends())
       return after == frames_.end() || gap(last, after->second.parts.front()) != 0;
     if (last.field != AncField::first) return false;
     return after == frames_.end() ? two_fields_ : gap(last, after->second.parts.front()) != 0;

@@ -115,8 +115,7 @@ void ForeignStream::review_trial(const Leg& leg, PlantTime now) {
     return;
   }
   if (now - leg.heard > patience()) trial_->since = now;
-  if (legs_[1].dead || likeness_.shares_data() || (now - trial_->since > kLongestStray && !trial_->suspect))
-    trial_.reset();
+  if (legs_[1].dead || (now - trial_->since > kLongestStray && !trial_->suspect)) trial_.reset();
 }
 
 // Of two legs that differ, the first is believed, unless it is on trial. What the other has lately put in the

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/wire/anc.h"
 #include "base/wire/video.h"
 
 namespace fabric::edge {
@@ -21,7 +20,7 @@ constexpr Nanos kBetweenLooks = 900us;
 
 void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format,
                        std::int64_t ticks, Bytes payload) {
-  if (format.essence == Essence::data) return compare_data(now, patience, leg, ticks, payload);
+  if (format.essence == Essence::data) return;  // whose packets may rightly be cut in other ways
   std::int64_t picture = 0;
   auto first = static_cast<std::int64_t>(ticks * format.instant_bytes());
   if (format.essence == Essence::video) {
@@ -51,18 +50,6 @@ void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const For
   own.picture = picture;
   own.first = first;
   own.bytes.assign(payload.begin(), payload.end());
-}
-
-// Its packets may rightly be cut in other ways, so a difference shows nothing. Nor does a packet with no
-// data.
-void Likeness::compare_data(PlantTime now, Nanos patience, std::size_t leg, std::int64_t frame,
-                            Bytes payload) {
-  const Bytes packets = wire::parse_anc(payload).value_or(wire::AncPayload{}).packets;
-  if (shares_data_ || packets.empty()) return;
-  const Kept& other = kept_[1 - leg];
-  shares_data_ = other.picture == frame && std::ranges::equal(other.bytes, packets);
-  if (Kept& own = kept_[leg]; own.bytes.empty() || abs(now - own.at) >= patience)
-    own = {.at = now, .picture = frame, .bytes = {packets.begin(), packets.end()}};
 }
 
 void Likeness::take_as_differing() {

@@ -21,8 +21,7 @@ class Likeness {
                Bytes payload);
 
   bool differ() const { return differ_; }
-  bool shares_data() const { return shares_data_; }  // both have brought the same for one frame
-  void take_as_differing();                          // on the word of another process
+  void take_as_differing();  // on the word of another process
 
  private:
   struct Kept {
@@ -32,14 +31,12 @@ class Likeness {
     std::vector<std::uint8_t> bytes;
   };
 
-  void compare_data(PlantTime now, Nanos patience, std::size_t leg, std::int64_t frame, Bytes payload);
   void weigh(Bytes one, Bytes other);
 
   std::array<Kept, 2> kept_;
   std::array<std::optional<std::pair<std::int64_t, std::int64_t>>, 2> reached_;  // picture and byte
   int doubt_ = 0;
   bool differ_ = false;
-  bool shares_data_ = false;
 };
 
 }  // namespace fabric::edge

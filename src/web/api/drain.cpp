@@ -1,6 +1,7 @@
 #include "registry/diagnosis/drain.h"
 
 #include "plant/names.h"
+#include "registry/planning/context.h"
 #include "web/api/front.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
@@ -65,12 +66,11 @@ void show(const Front& front, const Call& call, const web::Reply& reply) {
 }
 
 // While a router's drain waited for faults to show.
-bool is_undrained_since(const StatusSnapshot& status, std::string_view process) {
+bool is_undrained_since(const StatusSnapshot& status, std::string_view process, PlantTime since) {
   const auto& records = status.contents().records;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const SalvoResult& each = records[at]->result;
-    if (each.verb == Verb::undrain && each.subject == process && each.asked > status.time() - kTimeToNotice)
-      return true;
+    if (each.verb == Verb::undrain && each.subject == process && each.asked > since) return true;
   }
   return false;
 }
@@ -78,21 +78,26 @@ bool is_undrained_since(const StatusSnapshot& status, std::string_view process) 
 // A refusal goes through the log too, so that its id is decided once.
 void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
-  const Judged submit = [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
-    SalvoRequest judged = request;
-    auto& intent = std::get<ask::Drain>(judged.intent);
-    const Plant& plant = front.names->plant();
-    const bool called_off = plant.processes[plant.process_ids.at(intent.process)].role == Role::router &&
-                            is_undrained_since(status, intent.process);
-    intent.judged = {status.revision(),
-                     called_off ? "it was undrained after this was asked for" : harm.objection};
-    front.submit(std::move(judged), reply);
+  const auto submit = [front, request, reply](std::optional<PlantTime> waited_from) -> Judged {
+    return [=](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+      SalvoRequest judged = request;
+      auto& intent = std::get<ask::Drain>(judged.intent);
+      const bool called_off = waited_from && is_undrained_since(status, intent.process, *waited_from);
+      intent.judged = {status.revision(),
+                       called_off ? "it was undrained after this was asked for" : harm.objection};
+      front.submit(std::move(judged), reply);
+    };
   };
   front.unless_resent(request, reply, [&] {
     const ProcessId process = process_in(call, front.names->plant());
-    const auto begin = [=](LocalTime) { judge(front, process, reply, submit); };
-    if (front.names->plant().processes[process].role != Role::router) return begin({});
-    front.io.post([front, begin](LocalTime now) { front.registry.after(now, kTimeToNotice, begin); });
+    if (front.names->plant().processes[process].role != Role::router)
+      return judge(front, process, reply, submit({}));
+    front.io.post([=](LocalTime now) {
+      const registry::Context& context = front.registry.wake(now);
+      const Judged then =
+          submit(context.knows_time() ? std::optional(context.earliest_time()) : std::nullopt);
+      front.registry.after(now, kTimeToNotice, [=](LocalTime) { judge(front, process, reply, then); });
+    });
   });
 }
 

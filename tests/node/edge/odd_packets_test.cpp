@@ -266,7 +266,7 @@ TEST(Data, OfAStrayOnTheFirstLegDoesNotReplaceTheSeconds) {
   EXPECT_EQ(sender.played, 80);
 }
 
-TEST(Data, OfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
+TEST(Data, KnownIssueOfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
   DataSender sender;
   sender.parts = 1;
   sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
@@ -282,7 +282,7 @@ TEST(Data, OfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
   EXPECT_EQ(sender.played, 120);
 }
 
-TEST(Data, ThatComesInBurstsPlaysOneWithFewerMarkersThanTheLast) {
+TEST(Data, KnownIssueThatComesInBurstsPlaysOneWithFewerMarkersThanTheLast) {
   DataSender sender;
   sender.parts = 2;
   for (std::uint32_t burst = 0; burst < 10; ++burst) {

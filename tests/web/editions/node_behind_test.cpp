@@ -101,8 +101,13 @@ TEST_F(RouterDrain, DoesNotOvertakeTheUndrainThatFollowsIt) {
     return send(leader(), "POST", std::string("/api/v1/nodes/blue/") + verb, json::object{{"id", id}});
   };
   const Reply drain = post("drain", "first");
-  run(300ms);
+  run(100ms);
   await(post("undrain", "second"));
+  const ProcessId asked = leader();
+  run(500ms);
+  sim.set_paused(asked, true);
+  run(350ms);
+  sim.set_paused(asked, false);
   EXPECT_THAT(verdict(await(drain)), HasSubstr("undrained after"));
   await(post("undrain", "third"));
   EXPECT_THAT(verdict(await(post("drain", "fourth"))), HasSubstr("accepted"));
