@@ -555,3 +555,12 @@ The rest are additions.
 
 **Failing now and then.** None looks likely to on a quiet machine. The changed drills are simulated with fixed seeds. Two changes run real processes against a time limit. The look-up waits about 2.5 s, of which
 one try allows 4 s, and it passed 16 runs of 16 on a busy machine. `nmos_node.HalfTold` waits about 25 s of its 60, and passed both of two runs. Either node may reach its first registry first, and both have senders.
+
+## Seventeenth reading
+
+A model that had written none of it read the changes from 4b3c0d75 to 571e1153, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| Two tests of `Data` became expected failures, with their bodies unchanged | Looser. Both tests were right, and their fixes were taken out. The README lists them. No test guards against the two faults that those fixes made. |
+| `RouterDrain.DoesNotOvertakeTheUndrainThatFollowsIt` undrains earlier, and pauses the replica | Stricter. |

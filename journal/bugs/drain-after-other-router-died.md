@@ -19,3 +19,6 @@ router for gone, and took nothing back.
 within it gave a false "no quorum". The drain is now refused in the first case, and judged again in the second (`editions.RouterDrain.*`).
 
 A third tester paused the replica, which moved that window past the undrain. It now counts from the drain's arrival.
+
+**Open, by reading.** A replica that does not know the time when the drain arrives skips that check, so the drain could still overtake its undrain.
+It has not been run, and has no test. Such a replica should refuse the drain, or look back from when it judges.
