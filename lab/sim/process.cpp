@@ -32,22 +32,34 @@ std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
 
 }  // namespace
 
+std::shared_ptr<const Plant> needed_by(ProcessId self, const Plant& whole) {
+  const std::shared_ptr<Plant> plant = fabric::copy_of(whole);
+  keep_what_is_needed(*plant, self);
+  return plant;
+}
+
 SimulatedProcess::SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed)
     : world_(world),
       self_(self),
-      ports_(world.plant_of(self).processes[self].ports),
+      first_(needed_by(self, world.plant_of(self))),
+      ports_(first_->processes[self].ports),
       dice_(seed),
-      oscillator_(world.plant_of(self).processes[self].clock, world.started(),
-                  Dice(world.seed(), self).next()),
-      faults_(world.plant_of(self), self, seed + 1),
-      relays_(world.plant_of(self).processes[self].role == Role::router),
-      captures_(!world.plant_of(self).processes[self].flows.empty()),
+      oscillator_(first_->processes[self].clock, world.started(), Dice(world.seed(), self).next()),
+      faults_(*first_, self, seed + 1),
+      relays_(first_->processes[self].role == Role::router),
+      captures_(!first_->processes[self].flows.empty()),
       timer_(world.now()) {}
 
 void SimulatedProcess::boot() {
-  const RoleOptions options{.storage = &world_.disk(self_), .test_signal = true};
-  role_ = world_.start_role()(world_.plant_of(self_), self_, *this, oscillator_.read(world_.now()), options);
+  role_ = start_role(*first_, oscillator_.read(world_.now()));
   schedule();
+}
+
+RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
+  const RoleOptions options{.storage = &world_.disk(self_),
+                            .test_signal = true,
+                            .hooks = {.finish = [this](Plant& next) { keep_what_is_needed(next, self_); }}};
+  return world_.start_role()(plant, self_, *this, now, options);
 }
 
 void SimulatedProcess::add_fault(const Fault& fault) {

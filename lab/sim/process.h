@@ -13,6 +13,9 @@ namespace fabric::lab {
 
 class Simulation;
 
+// As much of the plant as a real process keeps.
+std::shared_ptr<const Plant> needed_by(ProcessId self, const Plant& whole);
+
 class SimulatedProcess final : public Io {
  public:
   SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed);
@@ -81,6 +84,7 @@ class SimulatedProcess final : public Io {
     bool over = false;
   };
 
+  RunningRole start_role(const Plant& plant, LocalTime now);
   Machine& machine();
   void run_successor(TrueTime now);
   void receive(Arrival arrival, bool wakes);
@@ -93,6 +97,7 @@ class SimulatedProcess final : public Io {
 
   Simulation& world_;
   ProcessId self_;
+  std::shared_ptr<const Plant> first_;
   std::vector<Port> ports_;
   Dice dice_;
   Oscillator oscillator_;

@@ -29,7 +29,7 @@ void SimulatedProcess::start_successor(std::optional<Nanos> life) {
   const std::shared_ptr<const Plant> plant = edition();
   on_air_ = false;
   edges_ = 0;
-  next.other = world_.start_role()(*plant, self_, *this, now, {.test_signal = true});
+  next.other = start_role(*plant, now);
   next.other.worker = std::make_shared<std::shared_ptr<const Plant>>(plant);
   on_air_ = true;
   next.predecessor.emplace(

@@ -223,6 +223,13 @@ struct Plant {
 // For whatever may outlast the plant's edition. Null for a plant that outlives its process.
 inline std::shared_ptr<const Plant> keep_alive(const Plant& plant) { return plant.edition.owner.lock(); }
 
+// A copy that is its own owner, if the plant has one.
+inline std::shared_ptr<Plant> copy_of(const Plant& plant) {
+  auto copy = std::make_shared<Plant>(plant);
+  if (keep_alive(plant)) copy->edition.owner = copy;
+  return copy;
+}
+
 // The ids of a table's rows that are not removed.
 std::vector<std::uint32_t> present(const auto& table) {
   std::vector<std::uint32_t> ids;

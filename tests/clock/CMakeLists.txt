@@ -1,1 +1,1 @@
-fabric_test(clock fabric_clock fabric_oscillator)
+fabric_test(clock fabric_clock fabric_oscillator fabric_sim fabric_roles)

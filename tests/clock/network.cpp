@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time/rate.h"
+#include "lab/sim/process.h"
 #include "plant/timetable.h"
 
 namespace fabric::test {
@@ -16,8 +17,8 @@ constexpr Nanos kSample{kNanosPerSecond / kSampleRate};
 }  // namespace
 
 Host::Host(const Plant& plant, ProcessId self, std::uint64_t seed)
-    : oscillator(plant.processes[self].clock, kStart, seed * 1000 + self),
-      plant_(plant),
+    : plant_(lab::needed_by(self, plant)),
+      oscillator(plant.processes[self].clock, kStart, seed * 1000 + self),
       self_(self),
       dice_(seed, self),
       inboxes_(plant.processes[self].ports.size()) {}
@@ -26,7 +27,7 @@ void Host::start(TrueTime now) {
   now_ = now;
   for (auto& inbox : inboxes_) inbox.clear();
   departures_.clear();
-  clock.emplace(plant_, self_, *this, local());
+  clock.emplace(*plant_, self_, *this, local());
 }
 
 void Host::wake(TrueTime now) {

@@ -16,6 +16,8 @@ inline constexpr TrueTime kStart{1'800'000'000s};
 
 // One process. It is its clock's Io, and wakes once a tick.
 class Host : public SilentIo {
+  std::shared_ptr<const Plant> plant_;  // first, to outlive the clock
+
  public:
   struct Way {  // out of one port
     Impairment impairment;
@@ -65,7 +67,6 @@ class Host : public SilentIo {
 
   Nanos stamp_noise();
 
-  const Plant& plant_;
   ProcessId self_;
   Dice dice_;
   TrueTime now_;

@@ -37,7 +37,6 @@
 #include "host/store/store.h"
 #include "plant/load.h"
 #include "plant/names.h"
-#include "plant/prune.h"
 #include "plant/record.h"
 #include "plant/timing.h"
 #include "web/console/console.h"
@@ -101,18 +100,10 @@ bool routes_between_hosts(const Plant& plant, ProcessId self) {
          });
 }
 
-void keep_what_is_needed(Plant& plant, ProcessId self) {
-  if (plant.processes[self].role == Role::registry) return;
-  share_flows(plant);
-  prune(plant, self, first_catalog_digest(plant));
-}
-
 // What is kept of a plant lies scattered among the remains of its loading, and holds their pages. A new
 // thread has an empty heap to copy it to.
 std::shared_ptr<Plant> packed(const Plant& plant) {
-  auto copy = std::async(std::launch::async, [&] { return std::make_shared<Plant>(plant); }).get();
-  if (keep_alive(plant)) copy->edition.owner = copy;
-  return copy;
+  return std::async(std::launch::async, [&] { return copy_of(plant); }).get();
 }
 
 nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::string& node) {

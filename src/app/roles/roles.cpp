@@ -3,6 +3,8 @@
 #include "app/roles/node_role.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/router_role.h"
+#include "control/catalog.h"
+#include "plant/prune.h"
 #include "web/api/handlers.h"
 #include "web/editions/rejudge.h"
 #include "web/editions/routes.h"
@@ -98,6 +100,12 @@ void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, con
 }
 
 }  // namespace
+
+void keep_what_is_needed(Plant& plant, ProcessId self) {
+  if (plant.processes[self].role == Role::registry) return;
+  share_flows(plant);
+  prune(plant, self, first_catalog_digest(plant));
+}
 
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now,
                        const RoleOptions& options) {

@@ -38,6 +38,9 @@ struct RunningRole {
   std::shared_ptr<void> worker;  // of the web API, which must stop before either goes
 };
 
+// Either runtime does this to every edition before the process sees it. A replica needs all of it.
+void keep_what_is_needed(Plant& plant, ProcessId self);
+
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options);
 
 }  // namespace fabric

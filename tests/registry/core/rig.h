@@ -32,6 +32,8 @@ inline constexpr std::string_view kCameras = R"(
 )";
 
 class Rig {
+  std::map<ProcessId, std::shared_ptr<const Plant>> others_kept_;  // first, to outlive the processes
+
  public:
   explicit Rig(std::string_view ends = kCameras, std::string_view hall = kHall)
       : plant(parse_plant(std::string(hall) + std::string(ends))),
@@ -157,8 +159,9 @@ class Rig {
 
   RunningRole start_tapped(const Plant& of, ProcessId self, Io& io, LocalTime now,
                            const RoleOptions& options) {
-    RunningRole started =
-        start_role(other_files.contains(self) ? *other_files.at(self) : of, self, io, now, options);
+    const bool differs = other_files.contains(self);
+    if (differs) others_kept_[self] = lab::needed_by(self, *other_files.at(self));
+    RunningRole started = start_role(differs ? *others_kept_[self] : of, self, io, now, options);
     running_[self] = {static_cast<Station*>(started.machine.get()), &io};
     started.machine = std::make_unique<Tapped>(*this, self, std::move(started.machine));
     return started;

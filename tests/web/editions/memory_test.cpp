@@ -2,7 +2,7 @@
 
 #include <boost/json.hpp>
 
-#include "tests/registry/core/rig.h"
+#include "tests/web/editions/apply.h"
 #include "web/api/plant_text.h"
 
 namespace fabric::test {
@@ -13,7 +13,10 @@ TEST(Editions, ANodeKeepsNoEditionForWhatItAdded) {
   std::vector<std::weak_ptr<const Plant>> built;
   const auto start = [&](const Plant& first, ProcessId self, Io& io, LocalTime now, RoleOptions options) {
     if (first.processes[self].role == Role::node)
-      options.hooks.finish = [&](Plant& edition) { built.emplace_back(keep_alive(edition)); };
+      options.hooks.finish = [&, finish = options.hooks.finish](Plant& edition) {
+        finish(edition);
+        built.emplace_back(keep_alive(edition));
+      };
     return start_role(first, self, io, now, options);
   };
   lab::Simulation sim(plant, 1, TrueTime{1'800'000'000s}, start);
@@ -32,6 +35,21 @@ TEST(Editions, ANodeKeepsNoEditionForWhatItAdded) {
   }
   ASSERT_EQ(built.size(), 3 * 3);
   for (const auto& edition : built) EXPECT_TRUE(edition.expired() || edition.lock()->edition.number() == 3);
+}
+
+TEST_F(Apply, ASimulatedProcessKeepsAsLittleOfEachEditionAsARealOne) {
+  const auto keepers_of = [&](const std::string& destination) {
+    std::vector<std::string> names;
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+      if (sim.process(id)->edition()->destination_ids.contains(destination))
+        names.push_back(plant.processes[id].name);
+    }
+    return names;
+  };
+  EXPECT_THAT(keepers_of("mon1"), testing::UnorderedElementsAre("reg1", "reg2", "reg3", "out1"));
+  ASSERT_EQ(apply({{"far{1..4}", "far{1..5}"}}), "\"accepted\"");
+  run(1s);
+  EXPECT_THAT(keepers_of("far5"), testing::UnorderedElementsAre("reg1", "reg2", "reg3", "out2"));
 }
 
 }  // namespace
