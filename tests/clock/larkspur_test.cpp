@@ -61,14 +61,17 @@ INSTANTIATE_TEST_SUITE_P(Each, LarkspurLoses,
                          testing::Values("core-red1", "core-blue1", "venue6-red-border",
                                          "venue6-red-access"));
 
-// The other tests wake between beats too, which only a hurried route is given.
-TEST_F(Larkspur, ProvesEveryPairOnItsBeatsAlone) {
-  network.wakes_a_beat = 1;
+class LarkspurWakes : public Larkspur, public testing::WithParamInterface<int> {};
+
+TEST_P(LarkspurWakes, AndProvesEveryPair) {
+  network.wakes_a_beat = GetParam();
   settle(network);
   expect_clean(network.run(20s));
   network["venue6-node1"].step(network.now(), 30us);
   expect_recovery(network);
 }
+
+INSTANTIATE_TEST_SUITE_P(OnItsBeatsOrHurried, LarkspurWakes, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace fabric::test

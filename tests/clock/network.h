@@ -110,7 +110,7 @@ class Network {
   std::uint64_t total(std::string_view counter) const;
 
   Nanos allowance = kAllowance;
-  int wakes_a_beat = 2;               // as on a hurried route; any other has 1
+  int wakes_a_beat = 1;               // a hurried route has 2
   std::optional<ProcessId> observer;  // where testimony and word are heard; by default, beside the sources
 
  private:
