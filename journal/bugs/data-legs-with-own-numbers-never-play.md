@@ -17,4 +17,4 @@ That rule then lost data that comes in bursts, whose next packet is too late, as
 A burst that loses its unnamed second field plays without it, as in 0.6.0. See `Data.ThatComesInBursts*`.
 
 **The fix for data in bursts was taken out again.** A model that had written none of it showed that half a frame then played unmarked. So a burst with
-fewer markers than the last is dropped, which is open (`edge.Data.KnownIssueThatComesInBursts*`).
+fewer markers than the last is dropped, which is open (`edge.Data.KnownIssueThatComesInBursts*`). `Data.ThatComesInBurstsNeverPlaysHalfOfOne` fails with that fix put back.

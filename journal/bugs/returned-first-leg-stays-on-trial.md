@@ -16,4 +16,4 @@ go to air, marked. 0.6.0 moved to the first leg, but did so for a stray too, whi
 a rival on the second leg gets. It was not built. `Legs.KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed` is expected to fail.
 
 **The part for data was taken out again.** A model that had written none of it showed that one idle packet in common then let a stray's data play as
-`live`. Losing protection is the smaller fault, and is open (`edge.Data.KnownIssueOfALikeSender*`).
+`live`. Losing protection is the smaller fault, and is open (`edge.Data.KnownIssueOfALikeSender*`). `Data.OfAStrayThatWasIdleAlikeForAWhile*` fails with that part put back.

@@ -154,7 +154,7 @@ class DataSender : public EdgeBench {
  public:
   void send(std::uint32_t frame, bool last, std::int64_t wrong_ticks = 0) {
     Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
-    payload.back() = frame;
+    payload.back() = frame + other_data;
     play_until(frame);
     edges.on_packet(
         kBegin + frame * 40ms, socket,
@@ -178,6 +178,7 @@ class DataSender : public EdgeBench {
   std::size_t parts = 3;
   std::uint16_t sequence = 0;
   std::uint32_t ssrc = 0;
+  std::uint8_t other_data = 0;  // added to what its packets hold
   int played = 0;
 
  private:
@@ -264,6 +265,40 @@ TEST(Data, OfAStrayOnTheFirstLegDoesNotReplaceTheSeconds) {
   }
   sender.play_until(83);
   EXPECT_EQ(sender.played, 80);
+}
+
+TEST(Data, OfAStrayThatWasIdleAlikeForAWhileDoesNotReplaceTheSeconds) {
+  for (const std::uint32_t alike_until : {22, 30, 70}) {
+    SCOPED_TRACE(alike_until);
+    DataSender sender;
+    sender.parts = 1;
+    sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+    for (std::uint32_t frame = 0; frame < 120; ++frame) {
+      for (const int leg : {0, 1}) {
+        sender.socket = DataSender::kData + leg * kSecond;
+        sender.sequence = frame;
+        sender.ssrc = leg == 1 ? 4 : frame < 10 ? 3 : 5;
+        sender.other_data = leg == 0 && frame >= alike_until ? 128 : 0;
+        if (leg == 1 || frame < 10 || frame > 20) sender.send(frame, true);
+      }
+    }
+    sender.play_until(123);
+    EXPECT_EQ(sender.played, 120);
+  }
+}
+
+TEST(Data, ThatComesInBurstsNeverPlaysHalfOfOne) {
+  for (const std::uint32_t apart : {2, 10}) {
+    SCOPED_TRACE(apart);
+    DataSender sender;
+    sender.parts = 2;
+    for (std::uint32_t burst = 0; burst < 12; ++burst) {
+      sender.send(apart * burst, true);
+      burst == 5 ? void(++sender.sequence) : sender.send(apart * burst, true);
+    }
+    sender.play_until(12 * apart + 3);
+    EXPECT_GE(sender.played, 10);
+  }
 }
 
 TEST(Data, KnownIssueOfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
