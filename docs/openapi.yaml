@@ -716,6 +716,16 @@ components:
         resent: {const: true}
         who: {type: string}
         asked: {$ref: "#/components/schemas/Time"}
+        settings:
+          description: The activations of senders, and the audio delays, that were called off before their time
+          type: array
+          items:
+            type: object
+            required: [key, state, reason]
+            properties:
+              key: {type: string}
+              state: {const: cancelled}
+              reason: {type: string}
         rejected: {type: integer}
         routes:
           type: array

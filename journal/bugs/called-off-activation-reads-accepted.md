@@ -1,13 +1,15 @@
-# A sender's activation that was called off still reads `accepted`
+# A sender's activation that was called off still read `accepted`
 
-**Open.** Found by a model that read the code of restores, and shown on real processes by another.
+Found by a model that read the code of restores, and shown on real processes by another.
 
-**How it shows.** An IS-05 activation of a sender is scheduled, and then cancelled or dropped by a restore. The sender rightly has nothing scheduled. The history's
-entry is the same as that of an activation that happened: `accepted`, with no results.
+**How it showed.** An IS-05 activation of a sender was scheduled, and then cancelled or dropped by a restore. The sender rightly had nothing scheduled. The history's
+entry was the same as that of an activation that happened: `accepted`, with no results.
 
-**Cause.** The history shows a cancel in the states of a salvo's routes. This salvo has only settings, and a cancel takes those out of `Settings` without a mark on its record.
+**Cause.** The history shows a cancel in the states of a salvo's routes. This salvo has only settings, and a cancel took those out of `Settings` without a mark on its record.
 
-**Weighed, not built.** A `reason` on the record would be a small change, but would leave it `accepted` with no result, and could not tell of one sender cancelled out of a bulk.
-A record needs a state for each of its settings, in snapshots too and under new rules, which a restore must also set. There was no time left to have that tested.
+**Fix.** A record lists each of its settings that was called off, with the reason, so one sender out of a bulk shows too. A cancel, a recovery, a restore and a change of
+the plant all add to the list. It is shown as `settings`, and counted as `cancelled` in `results`. `outcome` stays `accepted`, as it does for any cancelled salvo.
 
-**Test.** `CalledOff` in `tests/web/nmos_node/keeping.py` has one for a cancel and one for a restore. Both are expected to fail.
+**Cost.** One more member in results and snapshots, under rules 3. What was cancelled under earlier rules has no mark. A node that is cut off does not confirm the cancel, and nothing says so.
+
+**Tests.** `CalledOff` in `tests/web/nmos_node/keeping.py`.

@@ -8,12 +8,12 @@ Found by a model that tested the connectors and had written none of them.
 
 **Fix.** Each plant file counts its groups from a place that its digest gives. If another of its senders has kept that group, a node gives that sender's own in exchange.
 
-**Cost.** A sender that has never been activated has another group than before. A node does not know other nodes' groups, so two files' ranges can still
-overlap: with n flows, about n times in 260,000. Where `allowed_networks` has only part of 239.192.0.0/12, groups may count from its start as before.
+**Cost.** A sender that has never been activated has another group than before. Where `allowed_networks` has only part of 239.192.0.0/12, groups may count from its start as before.
 
-**Tests.** `Groups`, `FewGroups` and `NarrowGroups` in `tests/web/nmos_node/editions.py`.
+**Tests.** `Groups`, `FewGroups`, `NarrowGroups` and `GroupsOfTwoNodes` in `tests/web/nmos_node/editions.py`.
 
 **What failed first.** Passing over a kept group left only the node's own address in a narrow range, as a model that tested the fix found. The next free group would be another node's.
 
-**Still open.** A group that a sender on another node has kept can be given again. `GroupsOfTwoNodes` is expected to fail. The source filter in each SDP parts the two streams, unless
-their nodes share an address. Only the registry could hand groups out without fail, and it does not read senders' parameters.
+**Across nodes.** A node knew only its own senders' groups, so it could give one that another node's sender had kept. Each replica now reads the groups that senders keep, and
+its grant names those that are in the way of the node's own. A sender that is set to `"auto"` again stays on the group that it has. It would otherwise go back to its own,
+which another node may be giving out in exchange at that moment. A group that a controller names outright is known to other nodes about 200 ms later.

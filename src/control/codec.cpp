@@ -210,6 +210,11 @@ void encode(const SalvoResult& result, pb::Result& out) {
     each.set_state(static_cast<std::uint32_t>(stoppage.state));
   }
   out.mutable_former()->Add(result.former.begin(), result.former.end());
+  for (const auto& [key, reason] : result.called_off) {
+    pb::Result::CalledOff& each = *out.add_called_off();
+    each.set_key(key);
+    each.set_reason(reason);
+  }
 }
 
 SalvoResult decode(const pb::Result& result) {
@@ -240,6 +245,7 @@ SalvoResult decode(const pb::Result& result) {
     out.stopped.push_back({each.route(), each.salvo(), each.who(), each.place(), each.whole(),
                            decode_enum(each.state(), kLastTakeState)});
   out.former.assign(result.former().begin(), result.former().end());
+  for (const auto& each : result.called_off()) out.called_off.push_back({each.key(), each.reason()});
   return out;
 }
 

@@ -149,6 +149,12 @@ struct Stoppage {
   TakeState state = TakeState::withdrawn;
 };
 
+// A setting that a salvo was to change, and now never will.
+struct CalledOff {
+  std::string key;
+  std::string reason;
+};
+
 struct SalvoResult {
   std::string id;
   Outcome outcome = Outcome::unknown;
@@ -172,6 +178,7 @@ struct SalvoResult {
   bool require_all = false;
   std::vector<Stoppage> stopped;  // of a lock, in the order of its routes
   std::vector<std::string> former;
+  std::vector<CalledOff> called_off;  // but for receivers', whose routes say so
 };
 
 inline std::uint32_t former(SalvoResult& salvo, const std::string& name) {

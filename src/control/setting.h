@@ -30,6 +30,8 @@ inline bool is_input(const pb::Setting& setting) { return setting.key().starts_w
 
 inline bool is_sender(const pb::Setting& setting) { return setting.key().starts_with("sender "); }
 
+inline bool is_receiver(const pb::Setting& setting) { return setting.key().starts_with("receiver "); }
+
 // The keys of the settings that a source, one of its levels, or a destination's level may have.
 namespace setting_key {
 

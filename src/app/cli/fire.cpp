@@ -68,6 +68,10 @@ std::string headline(const json::value& salvo) {
     line += fmt::format(" for frame {}, at {}", text_of(salvo, "frame"), clock_time(text_of(salvo, "time")));
   if (salvo.as_object().contains("resent")) line += " (already on record; nothing new was done)";
   if (const std::string reason = text_of(salvo, "reason"); !reason.empty()) line += ": " + reason;
+  if (const json::value* settings = salvo.as_object().if_contains("settings")) {
+    for (const json::value& each : settings->as_array())
+      line += fmt::format("; {} is called off ({})", text_of(each, "key"), text_of(each, "reason"));
+  }
   return line;
 }
 

@@ -190,11 +190,16 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   Together together;
   for (const auto& each : grant.lent_together())
     together.emplace_back(decode_time(each.from()), std::vector(each.flows().begin(), each.flows().end()));
-  if (!grant.lease() || (std::ranges::equal(lent_, grant.lent()) && together == lent_together_)) return;
+  Groups groups;
+  for (const auto& each : grant.others_groups()) groups.emplace_back(each.group(), each.flow());
+  if (!grant.lease() ||
+      (std::ranges::equal(lent_, grant.lent()) && together == lent_together_ && groups == others_groups_))
+    return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;
   lent_.assign(grant.lent().begin(), grant.lent().end());
   lent_together_ = std::move(together);
+  others_groups_ = std::move(groups);
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 

@@ -68,6 +68,8 @@ class Agent final : public Switcher {
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   using Together = std::vector<std::pair<PlantTime, std::vector<FlowId>>>;  // as in a Grant
   const Together& lent_together() const { return lent_together_; }
+  using Groups = std::vector<std::pair<std::string, FlowId>>;  // likewise
+  const Groups& others_groups() const { return others_groups_; }
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
   // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
@@ -167,6 +169,7 @@ class Agent final : public Switcher {
   SettingsByKey settings_;
   std::vector<FlowId> lent_;
   Together lent_together_;
+  Groups others_groups_;
   AgentWatcher* watcher_ = nullptr;
 
   Era era_;

@@ -83,7 +83,7 @@ void Adoption::apply_to(State& state) const {
     adopt_settings(state, node, only, settings);
   }
   state.rebase(playing, context_.time());
-  state.set_settings(std::move(settings));
+  state.set_settings(std::move(settings), context_.time());
 }
 
 void Adoption::adopt_settings(const State& state, ProcessId node, const Differences* only,

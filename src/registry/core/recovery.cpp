@@ -136,7 +136,7 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored, Pl
   for (const SettingPtr& old : state.settings().all()) {
     if (is_sender(*old)) date_sender(settings, *old, now, state.revision());
   }
-  state.set_settings(std::move(settings));
+  state.set_settings(std::move(settings), now);
 }
 
 Salvaged wanted_routes(const Context& context, const State& state) {

@@ -114,6 +114,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
   }
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
+  if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
   answer.mutable_grant()->set_nothing_stored(has_quorum && courier_.has_nothing_for(from));
   context.channel.send(from, answer);
   if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;

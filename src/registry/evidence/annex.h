@@ -40,6 +40,9 @@ class Annex {
   // Whether one of its receivers plays that spare input, or has a take waiting for it.
   virtual bool borrows(FlowId spare) const = 0;
 
+  // Adds the multicast groups that the node's senders must leave to those of other nodes.
+  virtual void tell_groups(ProcessId node, pb::Grant& grant) = 0;
+
   // For a new epoch that starts from `state`: its pieces for the takes that still wait.
   virtual std::vector<std::string> salvage(const State& state) const = 0;
 

@@ -31,18 +31,15 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   put(std::move(setting));
 }
 
-void Settings::cancel(SalvoKey salvo, Revision revision) {
-  for (const SettingPtr& old : all()) cancel(salvo, revision, old);
-}
-
-void Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) {
-  if (!old || is_input(*old)) return;
+bool Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) {
+  if (!old || is_input(*old)) return false;
   const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
-  if (value == old->values().end()) return;
+  if (value == old->values().end()) return false;
   pb::Setting setting = *old;
   setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
   setting.set_revision(revision);
   put(std::move(setting));
+  return true;
 }
 
 void Settings::put(pb::Setting setting) {

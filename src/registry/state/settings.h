@@ -14,8 +14,7 @@ class Settings {
   };
 
   void change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result, Revision revision);
-  void cancel(SalvoKey salvo, Revision revision);
-  void cancel(SalvoKey salvo, Revision revision, const SettingPtr& old);  // in that one alone, if any
+  bool cancel(SalvoKey salvo, Revision revision, const SettingPtr& old);  // whether it had such a value
   void put(pb::Setting setting);
 
   const std::map<std::string, OfNode>& nodes() const { return nodes_; }

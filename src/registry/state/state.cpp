@@ -45,7 +45,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
 
   const Schedule old = std::exchange(schedule_, std::move(next));
   if (entry.thorough()) {
-    clear_settings(*before, false);
+    clear_settings(*before, false, made == PlantTime{} ? PlantTime::max() : made);
     forget_drains();
   }
   Changed changed;

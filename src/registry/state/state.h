@@ -25,7 +25,9 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a saved salvo that a lock lets pass, and a take under way then spoils, is stopped whole and named;
 // - one that a scheduled override would spoil keeps its take until the override has cut;
 // - a take that passed one lock is judged afresh by the next.
-inline constexpr std::uint32_t kRules = 2;
+// From 3:
+// - a setting that is called off says so on its salvo's record.
+inline constexpr std::uint32_t kRules = 3;
 
 // The processes that are out of service for maintenance.
 struct Drains {
@@ -50,7 +52,7 @@ class State {
   }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
-  void set_settings(Settings settings) { settings_ = std::move(settings); }
+  void set_settings(Settings settings, PlantTime now);
 
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);
@@ -100,7 +102,8 @@ class State {
   std::string apply_undrain(const ask::Undrain& undrain);
   std::string apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry, Changed& changed);
 
-  void clear_settings(const pb::Catalog& before, bool ids_stay);
+  void clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now);
+  void note_called_off(const std::vector<SettingPtr>& before, PlantTime now, const std::string& cause);
   void forget_drains();  // of processes that are gone
   void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,

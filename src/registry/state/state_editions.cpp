@@ -89,7 +89,7 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
     schedule_.append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
     changed.push_back(id);
   }
-  if (entry.clears_settings()) clear_settings(*before, true);
+  if (entry.clears_settings()) clear_settings(*before, true, decode_time(entry.result().asked()));
   forget_drains();
   return {};
 }
@@ -105,8 +105,9 @@ void State::forget_drains() {
 
 // Settings go by name, and a later thing of the same name must not find them. Those of a thing that is added
 // may have come from a backup.
-void State::clear_settings(const pb::Catalog& before, bool ids_stay) {
+void State::clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now) {
   if (settings_.nodes().empty()) return;
+  const std::vector<SettingPtr> held = settings_.all();
   const SettingOwners was = owners_of(settings_, before, ids_stay);
   const SettingOwners is = owners_of(settings_, catalog(), ids_stay);
   std::vector<pb::Setting> moved = moved_delays(settings_, was, catalog());
@@ -122,6 +123,28 @@ void State::clear_settings(const pb::Catalog& before, bool ids_stay) {
   for (pb::Setting& setting : moved) {
     setting.set_revision(revision_);
     settings_.put(std::move(setting));
+  }
+  if (rules_ >= 3) note_called_off(held, now, "the plant was changed");
+}
+
+void State::set_settings(Settings settings, PlantTime now) {
+  note_called_off(std::exchange(settings_, std::move(settings)).all(), now,
+                  "the registry was recovered or restored");
+}
+
+// Of the values that were still to come, those that are gone. One may have moved to another node.
+void State::note_called_off(const std::vector<SettingPtr>& before, PlantTime now, const std::string& cause) {
+  std::set<std::pair<std::string, std::int64_t>> kept;
+  for (const SettingPtr& setting : settings_.all()) {
+    for (const pb::Setting::Value& value : setting->values()) kept.emplace(setting->key(), value.time());
+  }
+  for (const SettingPtr& setting : before) {
+    if (is_input(*setting) || is_receiver(*setting)) continue;
+    for (const pb::Setting::Value& value : setting->values()) {
+      if (decode_time(value.time()) <= now || kept.contains({setting->key(), value.time()})) continue;
+      if (Record* record = history_.edit(value.salvo()))
+        record->result.called_off.push_back({setting->key(), cause});
+    }
   }
 }
 

@@ -77,7 +77,7 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   }
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
   record->closes_whole = record->result.require_all;
-  if (!entry.near()) drop_settings_if_void(*record);
+  if (!entry.near()) drop_settings_if_void(*record, cause);
   return commit();
 }
 
@@ -102,7 +102,7 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     }
   }
   for (const pb::SettingChange& named : entry.settings())
-    settings_.cancel(record.key, revision_, find_setting(settings_.of(named.node()).by_key, named.key()));
+    drop_setting(record, find_setting(settings_.of(named.node()).by_key, named.key()), cause);
 }
 
 // For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.
@@ -247,9 +247,14 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
   change_take(route, record.entry, remove);
 }
 
-void TakeChanges::drop_settings_if_void(const Record& record) {
-  if (std::ranges::none_of(record.result.routes, stands, &RouteResult::state))
-    settings_.cancel(record.key, revision_);
+void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause) {
+  if (std::ranges::any_of(record.result.routes, stands, &RouteResult::state)) return;
+  for (const SettingPtr& setting : settings_.all()) drop_setting(record, setting, cause);
+}
+
+void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const std::string& cause) {
+  if (settings_.cancel(record.key, revision_, setting) && rules_ >= 3 && !is_receiver(*setting))
+    record.result.called_off.push_back({setting->key(), cause});
 }
 
 void TakeChanges::update_locks(std::span<Record* const> salvos) {

@@ -102,6 +102,7 @@ JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot
                         const Record& salvo) {
   std::map<Progress, std::int64_t> counts;
   for (const RouteResult& route : salvo.result.routes) ++counts[status.progress(salvo, route)];
+  if (!salvo.result.called_off.empty()) counts[Progress::cancelled] += std::ssize(salvo.result.called_off);
   write_heading(json, salvo.result, names.plant()).key("count").number(std::ssize(salvo.result.routes));
   if (salvo.result.routes.size() == 1) {
     const RouteResult only = status.as_run(salvo, salvo.result.routes[0]);

@@ -101,7 +101,11 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& 
   if (result.dry_run) json.key("dry_run").flag(true);
   if (result.resent) json.key("resent").flag(true);
   if (!result.who.empty()) json.key("who").text(result.who).key("asked").plain(time_text(result.asked));
-  return json;
+  if (result.called_off.empty()) return json;
+  json.key("settings").open('[');
+  for (const auto& [key, reason] : result.called_off)
+    json.open('{').key("key").text(key).key("state").plain("cancelled").key("reason").text(reason).close('}');
+  return json.close(']');
 }
 
 web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {

@@ -59,8 +59,7 @@ bool is_delay(const pb::Setting& setting) { return setting.key().starts_with(set
 
 // Whether it is of a source or a destination.
 bool has_owner(const pb::Setting& setting) {
-  return is_delay(setting) || is_input(setting) || is_sender(setting) ||
-         setting.key().starts_with("receiver ");
+  return is_delay(setting) || is_input(setting) || is_sender(setting) || is_receiver(setting);
 }
 
 std::map<std::string, ProcessId> nodes_by_key(const Plant& plant) {

@@ -14,19 +14,6 @@ using nmos::Kind;
 
 constexpr std::uint32_t kUsualPort = 5004;
 
-// Another plant file numbers the flows differently, while senders keep the groups that they were given. So
-// each file counts from a group of its own, as far as the allowed networks leave room. Empty if they leave
-// none.
-std::string own_group(const Plant& plant, FlowId flow, std::size_t leg) {
-  for (const std::uint64_t room : {0x7'FFFF, 0xFFFF, 0}) {
-    const std::uint64_t number = (plant.edition.digests.front() & room) + flow;
-    std::string group = fmt::format("239.{}.{}.{}", 192 + 8 * leg + (number >> 16U & 7U),
-                                    number >> 8U & 0xFFU, number & 0xFFU);
-    if (may_reach(plant, group)) return group;
-  }
-  return "";
-}
-
 }  // namespace
 
 Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
@@ -127,7 +114,9 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   for (End* end : touched) {
     if (judge(*end, update.now)) changed.push_back(end);
   }
-  if (std::ranges::any_of(touched, &End::is_sender)) note_kept_groups();
+  if (std::exchange(others_groups_, update.others_groups) != update.others_groups ||
+      std::ranges::any_of(touched, &End::is_sender))
+    note_kept_groups();
   return changed;
 }
 
@@ -152,27 +141,22 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
 
 // A sender that was never activated shows what "auto" would give it, and a controller may restate that.
 void Mirror::note_kept_groups() {
-  kept_groups_.clear();
+  kept_groups_ = {};
+  for (const auto& [group, flow] : others_groups_) kept_groups_.add(group, flow);
   for (const End& end : ends_) {
     if (!end.is_sender() || end.removed) continue;
     for (const Record* record : {&end.active, end.pending ? &*end.pending : &end.active}) {
-      if (record->salvo == 0) continue;
-      for (const pb::Connection::Leg& leg : record->connection.legs()) {
-        if (is_multicast(leg.address())) kept_groups_[leg.address()].insert(end.flow);
-      }
+      if (record->salvo != 0) kept_groups_.add(record->connection, end.flow);
     }
   }
   for (End& end : ends_) {
-    const auto is_taken = [&](const pb::Connection::Leg& leg) { return is_anothers(end, leg.address()); };
+    const auto is_taken = [&](const pb::Connection::Leg& leg) {
+      return kept_groups_.is_anothers(end.flow, leg.address());
+    };
     if (end.is_sender() && end.active.salvo == 0 &&
         std::ranges::any_of(end.active.connection.legs(), is_taken))
       end.active.connection = made_up(end).connection;
   }
-}
-
-bool Mirror::is_anothers(const End& sender, const std::string& group) const {
-  const auto kept = kept_groups_.find(group);
-  return kept != kept_groups_.end() && !kept->second.contains(sender.flow);
 }
 
 void Mirror::touch_receivers_of(FlowId flow, std::set<End*>& touched) {
@@ -229,12 +213,11 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   usual.set_enabled(true);
   usual.set_port(kUsualPort + 2 * leg);
   if (!end.is_sender()) return usual;
-  // Of a group that another sender has kept, it takes that sender's own in exchange, which no other node
-  // gives.
-  std::string group = own_group(plant(), end.flow, leg);
-  for (std::size_t tries = 0; tries < kept_groups_.size() && is_anothers(end, group); ++tries)
-    group = own_group(plant(), *kept_groups_.at(group).begin(), leg);
-  usual.set_address(group.empty() || is_anothers(end, group) ? leg_address(leg) : group);
+  const auto& legs = end.active.connection.legs();
+  const bool holds = end.active.salvo != 0 && std::cmp_less(leg, legs.size());
+  const std::string group =
+      kept_groups_.choose(plant(), end.flow, leg, holds ? legs[static_cast<int>(leg)].address() : "");
+  usual.set_address(group.empty() ? leg_address(leg) : group);
   return usual;
 }
 

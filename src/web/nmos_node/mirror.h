@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "plant/networks.h"
+#include "web/nmos_node/groups.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_node/panel.h"
 
@@ -90,7 +91,6 @@ class Mirror {
   void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
   void note_kept_groups();
-  bool is_anothers(const End& sender, const std::string& group) const;
   bool judge(End& end, PlantTime now);
   Record made_up(const End& end);
 
@@ -106,7 +106,8 @@ class Mirror {
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
   std::vector<FlowId> lent_;
-  std::map<std::string, std::set<FlowId>> kept_groups_;  // and the senders that have them
+  Agent::Groups others_groups_;
+  KeptGroups kept_groups_;
   std::unordered_map<std::string, FlowId> senders_;
 };
 

@@ -246,6 +246,7 @@ void Panel::publish(PlantTime now) {
   }
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
   update.lent = agent_.lent();
+  update.others_groups = agent_.others_groups();
   update.plant = keep_alive(*plant_);
   publish_(std::move(update));
 }

@@ -35,6 +35,7 @@ struct Update {
   std::vector<DestinationView> destinations;
   SettingsByKey settings;              // null where one is gone
   std::vector<FlowId> lent;            // always all of them
+  Agent::Groups others_groups;         // likewise
   std::shared_ptr<const Plant> plant;  // as keep_alive gives it
 };
 

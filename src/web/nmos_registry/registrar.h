@@ -4,6 +4,7 @@
 
 #include "registry/core/registry.h"
 #include "web/nmos_registry/dispatcher.h"
+#include "web/nmos_registry/group_watch.h"
 #include "web/nmos_registry/leases.h"
 #include "web/nmos_registry/node_watch.h"
 #include "web/nmos_registry/query_desk.h"
@@ -38,6 +39,7 @@ class Registrar final : public registry::Annex {
   std::optional<registry::Relay> check(const RouteRequest& route, bool force) const override;
   std::string undo(SalvoKey salvo, RouteRequest& route) const override;
   bool borrows(FlowId spare) const override;
+  void tell_groups(ProcessId node, pb::Grant& grant) override { groups_.tell(node, grant); }
   std::vector<std::string> salvage(const registry::State& state) const override;
   std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const override;
   ListThirdParties freeze_destinations() override;
@@ -69,6 +71,7 @@ class Registrar final : public registry::Annex {
   Dispatcher dispatcher_;
   SenderWatch senders_{context_, ledger_, outbox_};
   NodeWatch nodes_{context_, ledger_, outbox_};
+  GroupWatch groups_{context_};
 
   Leases leases_;
   std::set<std::string> untold_;  // heard here since the other replicas were last told

@@ -112,11 +112,13 @@ class NarrowGroups(WithGroups):
 class GroupsOfTwoNodes(WithGroups):
     allowed = "239.192.0.0/24"
 
-    @unittest.expectedFailure
-    def test_known_issue_a_group_that_another_node_has_kept_is_given_again(self) -> None:
+    def test_a_group_that_another_node_has_kept_is_not_given_again(self) -> None:
         kept = self.activate("cam1 video")
         self.start_on('{ name = "cam{1..2}"', '{ name = "first" }, { name = "cam{1..2}"')
-        self.assertNotEqual(self.activate("first video"), kept)
+        shown = self.group_of("first video")
+        self.assertNotEqual(shown, kept)
+        self.assertEqual(shown[:10], "239.192.0.")
+        self.assertEqual([self.activate(f"{name} video") for name in ("cam1", "first")], [kept, shown])
 
 
 class WithTwoRegistries(PlantTest):

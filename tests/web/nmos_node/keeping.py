@@ -78,15 +78,23 @@ class CalledOff(Keeping):
 
     def check_history(self) -> None:
         wait_until(lambda: self.get(self.end + "/staged")["activation"]["mode"] is None, "it is called off")
-        self.assertIn("cancelled", json.dumps(self.plant.get(f"/api/v1/history/{quote(self.salvo)}")))
+        path = f"/api/v1/history/{quote(self.salvo)}"
+        wait_until(lambda: "settings" in self.plant.get(path), "the history shows it")
+        entry = self.plant.get(path)
+        self.assertEqual(entry["results"], {"cancelled": 1})
+        (setting,) = entry["settings"]
+        self.assertEqual((setting["key"], setting["state"]), ("sender video cam2", "cancelled"))
+        self.assertIn("sender video cam2 is called off", self.plant.fabric("lookup", self.salvo).stdout)
 
-    @unittest.expectedFailure
-    def test_known_issue_the_history_does_not_show_a_cancel(self) -> None:
+    def test_the_history_shows_a_cancel(self) -> None:
         self.patch(self.end, {"activation": {"mode": None}})
         self.check_history()
 
-    @unittest.expectedFailure
-    def test_known_issue_the_history_does_not_show_that_a_restore_dropped_it(self) -> None:
+    def test_the_history_shows_a_cancel_of_the_whole_salvo(self) -> None:
+        self.assertEqual(self.plant.call("DELETE", f"/api/v1/salvos/{quote(self.salvo)}")[0], 200)
+        self.check_history()
+
+    def test_the_history_shows_that_a_restore_dropped_it(self) -> None:
         self.restore(self.saved)
         self.check_history()
 

@@ -1,0 +1,74 @@
+#include "web/nmos_node/groups.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plant/networks.h"
+#include "plant/units.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+constexpr unsigned kBlocks = 8;  // of 65,536 groups, for each leg
+
+unsigned first_block(std::size_t leg) { return 192 + kBlocks * leg; }
+
+// Each file counts from a group of its own, as far as the allowed networks leave room. Empty if they leave
+// none.
+std::string own_group(const Plant& plant, FlowId flow, std::size_t leg) {
+  for (const std::uint64_t room : {0x7'FFFF, 0xFFFF, 0}) {
+    const std::uint64_t number = (plant.edition.digests.front() & room) + flow;
+    std::string group = fmt::format("239.{}.{}.{}", first_block(leg) + (number >> 16U) % kBlocks,
+                                    number >> 8U & 0xFFU, number & 0xFFU);
+    if (may_reach(plant, group)) return group;
+  }
+  return "";
+}
+
+bool is_of_leg(const std::string& group, std::size_t leg) {
+  for (unsigned block = 0; block < kBlocks; ++block) {
+    if (group.starts_with(fmt::format("239.{}.", first_block(leg) + block))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void KeptGroups::add(const pb::Connection& connection, FlowId flow) {
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (is_multicast(leg.address())) add(leg.address(), flow);
+  }
+}
+
+bool KeptGroups::is_anothers(FlowId flow, const std::string& group) const {
+  const auto kept = keepers_.find(group);
+  return kept != keepers_.end() && !kept->second.contains(flow);
+}
+
+// Only the last can be free.
+std::vector<std::string> KeptGroups::tried(const Plant& plant, FlowId flow, std::size_t leg) const {
+  std::vector groups{own_group(plant, flow, leg)};
+  while (groups.size() <= keepers_.size() && is_anothers(flow, groups.back()))
+    groups.push_back(own_group(plant, *keepers_.at(groups.back()).begin(), leg));
+  return groups;
+}
+
+// A sender stays where it is, since its own group may be on its way to another in exchange.
+std::string KeptGroups::choose(const Plant& plant, FlowId flow, std::size_t leg,
+                               const std::string& held) const {
+  const auto kept = keepers_.find(held);
+  if (kept != keepers_.end() && *kept->second.begin() == flow && is_of_leg(held, leg) &&
+      may_reach(plant, held))
+    return held;
+  const std::string group = tried(plant, flow, leg).back();
+  return is_anothers(flow, group) ? "" : group;
+}
+
+void KeptGroups::find_in_the_way(const Plant& plant, FlowId flow, std::size_t leg, Keepers& out) const {
+  for (const std::string& group : tried(plant, flow, leg)) {
+    if (is_anothers(flow, group)) out.insert(*keepers_.find(group));
+  }
+}
+
+}  // namespace fabric::nmos_node

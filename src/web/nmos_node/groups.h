@@ -1,0 +1,41 @@
+// The multicast groups that "auto" gives to senders.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "plant/plant.h"
+#include "web/nmos_node/connection.pb.h"
+
+namespace fabric::nmos_node {
+
+// Each flow has a group of its own on each leg. Another plant file numbers the flows differently, while
+// senders keep the groups that they were given. So a sender whose own group another has kept takes that
+// sender's own in exchange.
+class KeptGroups {
+ public:
+  using Keepers = std::map<std::string, std::set<FlowId>>;  // by group
+
+  void add(const std::string& group, FlowId flow) { keepers_[group].insert(flow); }
+  void add(const pb::Connection& connection, FlowId flow);
+
+  bool is_anothers(FlowId flow, const std::string& group) const;
+
+  // Empty if none is free. `held` is the leg's address now, if it was activated.
+  std::string choose(const Plant& plant, FlowId flow, std::size_t leg, const std::string& held) const;
+
+  // Adds those that `choose` has to pass over.
+  void find_in_the_way(const Plant& plant, FlowId flow, std::size_t leg, Keepers& out) const;
+
+  bool empty() const { return keepers_.empty(); }
+  bool operator==(const KeptGroups&) const = default;
+
+ private:
+  std::vector<std::string> tried(const Plant& plant, FlowId flow, std::size_t leg) const;
+
+  Keepers keepers_;
+};
+
+}  // namespace fabric::nmos_node
