@@ -10,7 +10,7 @@ All but 1100075363 and perhaps 1100095578 fail in the same way on the code from 
 | 1100053864 | Frames are lost beside a long link. |
 | 1100062678 | A named frame is refused as too soon, where the judge finds no cause. |
 | 1100075363 | A route does not show both planes long after a fault. |
-| 1100086481 | A route does not show both planes long after a fault. |
+| 1100086481 | A route did not show both planes long after a fault. That is [fixed](restarted-end-keeps-a-passing-round-trip.md). |
 | 1100094206 | After slow commits, a put-back comes over 3 s late. |
 | 1100094835 | A route shows both planes, and loses a frame with one. |
 | 1100095578 | After slow commits, a node is without routes for ten frames. |

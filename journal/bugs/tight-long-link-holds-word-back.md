@@ -10,6 +10,8 @@ Found by the seeded search (seed 541001735), once `protection` was judged frame 
 
 **Open.** Two of six such runs still mute 16 frames of each output once. We take that for an equally late pair of over 17 us, which is just what a short blip gives: [waiting for a third](two-clock-audio-muted-by-noise.md#late-messages-taken-for-steps)
 cleared twelve runs of twelve, but let such blips play misaligned.
+With one plane we see no safe fix at this rate of messages. Only the outward messages from that time can tell the two apart, and word of them comes a round trip later, after the frames are due. Crossing the link more often would
+put three messages in a blip, but takes more wake-ups in every router.
 
 **Guessed wrongly.** That the three were independent, so that only trusting the word would help. And the first test for a queue compared arrival times, which a switch's correction can put out of order.
 

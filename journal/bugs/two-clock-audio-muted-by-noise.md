@@ -31,8 +31,9 @@ then played misaligned (`drills.room-blips-far-out`).
 **What it lets through.** A blip of under 8 ms, which is outside the assumptions, may now be overlooked where chance had caught it. We drew 1,200 blips of groups of clocks, on links of 3 to 238 ms, some beside a cut link or
 a router's step. The 600 of 8 to 20 ms misaligned nothing, before or after. The 600 shorter ones misaligned 28 frames before and 16 after, since long links are crossed more often.
 
-**What is left** is **open**. On real processes on an overloaded host, five of twelve steps beside the long link still muted 2 to 42 frames. That was not traced. In simulation a stall of the other plane does
-the same: its word is thin until the frames from then have played, and the stepped plane objects meanwhile (`drills.KnownIssue.router-steps-beside-a-stall`).
-Noise of over half a step's size, within a round trip of it, still mutes a few frames. So can noise in both planes at once, on a link offset with no slot to spare (`drills.KnownIssue.seed-610073669`).
+**What is left** is **open**. A stall of the other plane [still mutes beside a router's step](router-step-mutes-on-a-busy-host.md), as does noise as large as the step.
+So can noise in both planes at once, on a link offset with no slot to spare (`drills.KnownIssue.noise-in-both-planes`). The search found that as seed 610073669, and 4 of 500 runs of 14 s on its plant show it.
+We see no safe fix. When the frame is due, the latest exchange in each plane was late, which is also all that a step in the source would have shown by then. To wait longer makes the frame late,
+and to admit only routes with a slot to spare refuses some that play. A link offset one slot longer avoids it.
 
 **Tests.** `drills.seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away`. The three seeds have no long link, so their traffic and noise are as they were.

@@ -51,7 +51,8 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
     if (duty_ != Duty::router || plant.processes[ports[port].peer].role != Role::router) continue;
     if (leads_to_outputs(plant, self, ports[port])) gated_ |= std::uint64_t{1} << port;
     const Link& link = plant.links[ports[port].link];
-    if (link.a_to_b.steady_delay() + link.b_to_a.steady_delay() >= kShortTrip)
+    if (link.a_to_b.steady_delay() + link.b_to_a.steady_delay() >= kShortTrip ||
+        borders_a_site(plant, ranking, link))
       dense_ |= ~brisk_ & std::uint64_t{1} << port;
   }
   if (duty_ != Duty::source && watched_ == 0) return;
@@ -72,7 +73,7 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     const Nanos since = abs(now - neighbour.asked());
     const bool last_beat =
         since + tick_ > kInnerPeriod && since + std::max(to_beat, tick_ / 2) > kInnerPeriod;
-    const bool each_beat = ((brisk_ | dense_) >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
+    const bool each_beat = ((brisk_ | dense_ | wary_) >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
     if (neighbour.answers()) {
       // A source that steps back asks late, and it is the answers that would show the step.
       if (neighbour.is_source() && last_beat && abs(now - neighbour.heard()) < kLinkTimeout)
@@ -149,7 +150,7 @@ Nanos Asker::until_due(LocalTime now, PlantTime time, std::span<const Neighbour>
     if ((watched_ >> port & 1) != 0)
       due = std::min(due, beats_.latest_by(time - abs(now - neighbours[port].asked()) + kInnerPeriod));
   }
-  return std::max((tight_ | dense_) != 0 ? time : due, beats_.next_after(time)) - time;
+  return std::max((tight_ | dense_ | wary_) != 0 ? time : due, beats_.next_after(time)) - time;
 }
 
 // An end counts once it has plainly passed.

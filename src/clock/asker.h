@@ -22,6 +22,10 @@ class Asker {
   // At a source, while a hurried picture waits for word of its middle, and not of the frame's end.
   void await_middles(bool on) { awaits_middles_ = on; }
 
+  // While one plane objects, a gap in the other mutes. So links that join sources are crossed at every beat,
+  // which leaves a late wake-up most of the shortest blip.
+  void set_wary(bool on) { wary_ = on ? watched_ : 0; }
+
   Nanos until_beat(PlantTime time) const { return beats_.next_after(time) - time; }
 
   // Until the next beat at which a router with no sources of its own must ask.
@@ -31,7 +35,7 @@ class Asker {
   bool has_brisk_link() const { return brisk_ != 0; }
 
   // A long link is crossed at every beat, so that a late message can be told from a step without a round
-  // trip.
+  // trip. So is one that borders a site, since the way out may be cut just when a blip needs it.
   bool is_dense(PortId port) const { return (dense_ >> port & 1) != 0; }
 
   // Whether the end or the middle of a frame lies between the two.
@@ -56,8 +60,9 @@ class Asker {
   std::uint64_t watched_ = 0;
   std::uint64_t gated_ = 0;  // of those, where the far end holds media's word back
   std::uint64_t brisk_ = 0;  // of those, which are always tight
-  std::uint64_t dense_ = 0;  // and of the others, which are long
+  std::uint64_t dense_ = 0;  // and of the others, which are crossed at every beat
   std::uint64_t tight_ = 0;
+  std::uint64_t wary_ = 0;
   bool awaits_middles_ = false;
   std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs
   LocalTime asked_;

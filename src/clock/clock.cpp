@@ -32,6 +32,9 @@ constexpr Nanos kBriskGap = 2ms;
 // which is what it would cost to take a step for a stall.
 constexpr Nanos kLeap = 3s;
 
+// A long link that has slipped objects for up to this long. Meanwhile thin word in the other plane mutes.
+constexpr Nanos kMending = 3s;
+
 bool has_only_hosted_sources(const Plant& plant) {
   return std::ranges::all_of(plant.processes,
                              [](const Process& each) { return each.flows.empty() || each.clock.host; });
@@ -99,6 +102,7 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
   if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
+  if (const auto* sync = std::get_if<ptp::Sync>(&parsed->body)) recall_baselines(sync->returned);
   const auto* heard = std::get_if<Testimonies>(&parsed->body);
   if (heard != nullptr && !rifts_.is_stale(now - arrived)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
@@ -107,7 +111,10 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) {
     on_exchange(now, port, *verdict);
   } else {
-    note_lateness(now, port);  // no exchange is completed while the way out is cut
+    // No exchange is completed while the way out is cut.
+    note_lateness(now, port);
+    if (const auto early = neighbour.take_early(); early && judges_lateness(neighbour))
+      note_slip(now, port, *early);
   }
 }
 
@@ -186,8 +193,10 @@ void Clock::testify(LocalTime now) {
   }
   if (rifts_.empty() && !witness_.busy()) return;
   const PlantTime time = plant_time(now);
-  const Witness::Charge charge{
-      .watched = asker_.watched(), .asked = rifts_.any_open(now), .gross_only = on_hosts()};
+  const Witness::Charge charge{.watched = asker_.watched(),
+                               .borders = asker_.duty() == Duty::router ? lookout_.ports() : 0,
+                               .asked = rifts_.least_open(now),
+                               .gross_only = on_hosts()};
   if (const auto testimony = witness_.review(now, time, neighbours_, charge)) {
     ++testimonies_;
     rifts_.hear(now, time, *testimony, std::nullopt);
@@ -209,6 +218,8 @@ void Clock::poll(LocalTime now) {
   if (measured_) leaps_.explain(custody_.through());
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (due || news_) update(now, due);
+  asker_.set_wary(2 * assumed_.longest_link >= kShortTrip &&
+                  rifts_.least_slip_heard(now - kMending).has_value());
   asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns || asks_often_);
   testify(now);
 }
@@ -339,6 +350,15 @@ void Clock::announce(LocalTime now) {
   if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)
     neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
+  for (PortId port = 0; port < neighbours_.size(); ++port)
+    baselines_.put(port, neighbours_[port].link().baseline());
+  for (Neighbour& neighbour : neighbours_) neighbour.entrust(baselines_);
+}
+
+void Clock::recall_baselines(const Baselines::Batch& returned) {
+  for (const auto& [port, baseline] : returned) {
+    if (port < neighbours_.size()) neighbours_[port].recall(baseline);
+  }
 }
 
 Grade Clock::grade(LocalTime now) const {

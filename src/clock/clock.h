@@ -181,6 +181,7 @@ class Clock {
   void turn_dial(LocalTime now);
   clock::Estimate<PlantTime> safe_aim(LocalTime now);
   void announce(LocalTime now);
+  void recall_baselines(const clock::Baselines::Batch& returned);
   bool confirmed(LocalTime now) const;
   Nanos held_bound(LocalTime now) const;
   Nanos stamped_bound(LocalTime now) const;
@@ -192,6 +193,7 @@ class Clock {
   bool hosted_sources_;  // all of the plant's
   clock::Assumptions assumed_;
   std::vector<clock::Neighbour> neighbours_;  // by port
+  clock::Baselines baselines_;
   clock::Follower follower_;
   clock::Asker asker_;
   clock::Witness witness_;

@@ -11,6 +11,9 @@ namespace {
 // A link that says nothing for this long is dead, and a site that is cut off plays on.
 constexpr Nanos kDeadLink = 50ms;
 
+// The blind spot of a link that only just shows one sample.
+constexpr Nanos kBluntest{kNanosPerSecond / kSampleRate};
+
 }  // namespace
 
 // Each of two clocks can have a narrow bound, and be far from the other, if the root has stepped between
@@ -90,8 +93,10 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   const Nanos trip = to_nanos(2 * neighbour.link().one_way());
   const std::optional<Nanos> slip = rifts_.least_slip_heard(now - trip - kShortTrip);
   const bool wary = trip < kShortTrip || vigil.long_late() || slip;
-  // A message that was far less late than that slip is not the same step.
-  const Nanos negligible = std::max(ClockStamp::budget(), slip.value_or(0ns) / 2);
+  // A message that was plainly less late than that slip is not the same step. Each link may be out by its
+  // blind spot.
+  const Nanos size = slip.value_or(0ns);
+  const Nanos negligible = std::max({ClockStamp::budget(), size / 2, size - 2 * kBluntest});
   const LocalTime sure = wary ? vigil.surely_through(negligible) : vigil.through();
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);

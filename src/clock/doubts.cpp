@@ -30,6 +30,10 @@ void Doubts::clear_through(LocalTime left) {
   for (Run& run : runs_) run.from = std::max(run.from, left);
 }
 
+double Doubts::most_late() const {
+  return runs_.empty() ? 0 : std::ranges::max(runs_, {}, &Run::lateness).lateness;
+}
+
 template <class Counts>
 std::optional<LocalTime> Doubts::since_first(Counts counts) const {
   const auto run = std::ranges::find_if(runs_, counts);

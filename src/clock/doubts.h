@@ -24,6 +24,9 @@ class Doubts {
   void clear() { *this = {}; }
   bool empty() const { return runs_.empty(); }
 
+  // The greatest lateness that is still to be cleared.
+  double most_late() const;
+
   // From when this clock is in doubt, if at all. A run is overlooked if it was over sooner than the shortest
   // blip, and was less late than `negligible`. Noise only adds, so no step in it was larger.
   std::optional<LocalTime> since(Nanos negligible) const;

@@ -368,12 +368,18 @@ void LinkFilter::measure_rate(double now) {
   rate_at_ = now;
 }
 
+// The other end may have followed the path while this one was down, and the path may yet come back.
+void LinkFilter::inherit_baseline() {
+  // Each end's round trip is in the other's nanoseconds.
+  first_delay_ = told_ ? RoundTrip{told_->value * (1 + rate_), told_->doubt} : recalled_.first;
+  home_delay_ = recalled_.home ? recalled_.home : recalled_.first;
+}
+
 // The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
 void LinkFilter::compare_delay() {
   const double ceiling = longest_undelayed();
   const RoundTrip delay{ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
-  // Each end's round trip is in the other's nanoseconds.
-  if (!first_delay_ && told_) first_delay_ = {told_->value * (1 + rate_), told_->doubt};
+  if (!first_delay_) inherit_baseline();
   if (!first_delay_ && floor_ - slack_ > longest_round_trip_) {
     path_change_ = floor_ - injected_round_trip_;
     return;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time/rate.h"
-#include "clock/estimate.h"
+#include "clock/baselines.h"
 
 namespace fabric::clock {
 
@@ -37,8 +37,9 @@ class LinkFilter {
   // Forgets all but the path's first delay.
   void restart();
 
-  // The path as either end first found it. Each tells the other, so it outlasts a restart of one.
-  const std::optional<RoundTrip>& first_delay() const { return first_delay_; }
+  // The path as either end first found it. Until it is measured, that is what this end had before a restart.
+  Baseline baseline() const { return first_delay_ ? Baseline{first_delay_, home_delay_} : recalled_; }
+  void recall(const Baseline& own) { recalled_ = own; }
   void hear_first_delay(const RoundTrip& theirs) { told_ = theirs; }
 
   bool measuring() const { return pairs_seen_ > 0 || !inward_.empty(); }
@@ -135,6 +136,7 @@ class LinkFilter {
   void close_block(LocalTime now);
   void measure_noise();
   void measure_rate(double now);
+  void inherit_baseline();
   void compare_delay();
 
   double asymmetry_;
@@ -143,8 +145,9 @@ class LinkFilter {
   double longest_round_trip_;   // any more is taken for a queue
   double wander_;
   std::optional<RoundTrip> first_delay_;
-  std::optional<RoundTrip> home_delay_;  // what that was before the path first changed alike both ways
-  std::optional<RoundTrip> told_;
+  std::optional<RoundTrip> home_delay_;
+  std::optional<RoundTrip> told_;  // by the other end
+  Baseline recalled_;
 
   bool left_out_ = false;  // the last block
 

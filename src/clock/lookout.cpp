@@ -18,6 +18,12 @@ void Lookout::take_edition(const Plant& plant, const Ranking& ranking) {
   }
 }
 
+std::uint64_t Lookout::ports() const {
+  std::uint64_t ports = 0;
+  for (const Post& post : posts_) ports |= std::uint64_t{1} << post.port;
+  return ports;
+}
+
 std::vector<Testimony> Lookout::review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
                                        std::pair<LocalTime, LocalTime> gap) {
   std::vector<Testimony> due;

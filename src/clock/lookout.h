@@ -17,6 +17,7 @@ class Lookout {
   void take_edition(const Plant& plant, const Ranking& ranking);
 
   bool has_posts() const { return !posts_.empty(); }
+  std::uint64_t ports() const;
 
   // The testimonies that are due. `gap` is the latest long one between this process's wake-ups.
   std::vector<Testimony> review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,

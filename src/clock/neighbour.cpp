@@ -50,6 +50,8 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       vigil_(assumed),
+      last_entrusted_(port),
+      last_returned_(plant.processes[self].ports[port].peer_port),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + (answer_time_ + kLongestLink) / 1ms)) {
@@ -88,6 +90,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   peer_watches_ = sync.watches;
+  for (const auto& [port, baseline] : sync.own) entrusted_.put(port, baseline);
   // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
   // it.
   const bool waited = out_uses_left_ == kOutUses && captures_;
@@ -124,6 +127,7 @@ std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped
 }
 
 std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossing>& in) {
+  if (in && out_uses_left_ == 0) early_ = vigil_.early(link_);
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   round_trip_ = latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
@@ -144,7 +148,12 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;
+  // One that has no time may have just started, and needs them all before it has measured its links.
+  if (!holds_advert() && (!next_sync_.own.empty() || !has_time(now)))
+    next_sync_.returned = entrusted_.next_batch(last_returned_);
   send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
+  if (!holds_advert()) next_sync_.own.clear();
+  next_sync_.returned.clear();
   next_sync_.advert.reset();
 }
 
@@ -165,7 +174,7 @@ void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)&
   const ptp::Message message{.sender = self_,
                              .port = port_ + 1,
                              .sequence = sequence,
-                             .first_delay = link_.first_delay(),
+                             .first_delay = link_.baseline().first,
                              .body = body};
   io_.send_clock(port_, ptp::write(message, buffer), token);
 }

@@ -51,6 +51,12 @@ class Neighbour {
   void announce(Advert advert, double doubt, bool urgent);
   bool holds_advert() const { return next_sync_.advert.has_value(); }
 
+  // Some go with the next Sync that has room, as do some of those that the neighbour has left here.
+  void entrust(const Baselines& own) {
+    if (next_sync_.own.empty()) next_sync_.own = own.next_batch(last_entrusted_);
+  }
+  void recall(const Baseline& own) { link_.recall(own); }
+
   void testify(const Testimonies& testimonies);
 
   // Starts measuring afresh.
@@ -85,6 +91,10 @@ class Neighbour {
   bool carries(Plane plane) const { return planes_.has(plane); }
   double returned_doubt() const { return advert_.returned_doubt; }
   std::optional<Nanos> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
+
+  // How early an inward message was that completed no exchange. Each is given out once.
+  std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
+
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
 
@@ -145,6 +155,9 @@ class Neighbour {
   Nanos patience_;
   LinkFilter link_;
   Vigil vigil_;
+  Baselines entrusted_;  // by the neighbour
+  PortId last_entrusted_;
+  PortId last_returned_;
   PlaneSet planes_;  // of its media
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
@@ -163,6 +176,7 @@ class Neighbour {
   Crossing out_;
   int out_uses_left_ = 0;
   std::optional<Nanos> round_trip_;
+  std::optional<Nanos> early_;
   Nanos latest_trip_{0};
 
   LocalTime asked_;

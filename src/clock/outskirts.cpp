@@ -64,13 +64,17 @@ bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link) {
   return leads_to_a_site(plant, ranking, link, kUsualShowing);
 }
 
+bool borders_a_site(const Plant& plant, const Ranking& ranking, const Link& link) {
+  return leads_to_a_site(plant, ranking, link, Nanos::max());
+}
+
 bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process, const Port& port) {
   if (ranking.reach(port.peer) >= ranking.reach(process)) return false;
   if (plant.processes[process].role == Role::router)
-    return leads_to_a_site(plant, ranking, plant.links[port.link], Nanos::max());
+    return borders_a_site(plant, ranking, plant.links[port.link]);
   return std::ranges::any_of(plant.processes[port.peer].ports, [&](const Port& onward) {
     return ranking.reach(onward.peer) < ranking.reach(port.peer) &&
-           leads_to_a_site(plant, ranking, plant.links[onward.link], Nanos::max());
+           borders_a_site(plant, ranking, plant.links[onward.link]);
   });
 }
 

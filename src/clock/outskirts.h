@@ -15,8 +15,10 @@ std::vector<bool> sources_beside(const Plant& plant, const Ranking& ranking, Pro
 // Whether it leads out to two source nodes, and to a destination that cannot wait for the usual exchanges.
 bool is_brisk(const Plant& plant, const Ranking& ranking, const Link& link);
 
-// Whether that port leads toward the middle from such a side, or from one of its sources, whatever the
-// destination's link offset.
+// The same, whatever the destination's link offset.
+bool borders_a_site(const Plant& plant, const Ranking& ranking, const Link& link);
+
+// Whether that port leads toward the middle from such a side, or from one of its sources.
 bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process, const Port& port);
 
 // For so long such a link may bring no message on time. That allows for one late message, and leaves time to

@@ -79,6 +79,7 @@ class Writer {
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
   void count(std::uint8_t count, std::size_t /*most*/) { number<1>(count); }
+  void size(const Baselines::Batch& batch) { number<1>(batch.size()); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
   void error(double error) { number<4>(std::ceil(std::min(error, kUnknown))); }
   void correction(Nanos correction) { number<8>(correction.count() << 16); }
@@ -140,6 +141,11 @@ class Reader {
   void count(std::uint8_t& count, std::size_t most) {
     number<1>(count);
     require(count <= most);
+  }
+  void size(Baselines::Batch& batch) {
+    const std::uint64_t size = take<1>();
+    require(size <= Baselines::Batch::capacity());
+    if (good_) batch.resize(size);
   }
   void rate(double& rate) {
     rate = std::bit_cast<double>(take<8>());
@@ -255,6 +261,16 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
 }
 
 template <class Codec>
+void batch_layout(Codec& codec, Is<Baselines::Batch> auto& batch) {
+  codec.size(batch);
+  for (auto& [port, baseline] : batch) {
+    codec.template number<1>(port);
+    codec.round_trip(baseline.first);
+    codec.round_trip(baseline.home);
+  }
+}
+
+template <class Codec>
 void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   empty_origin(codec);
   tlv_header(codec, kind);
@@ -263,7 +279,11 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   codec.stamped(sync.received_before);
   codec.template number<1>(sync.watches);
   codec.template number<1>(sync.awaits);
-  if (!codec.present(sync.advert)) return codec.pad_to(kind.length);
+  if (!codec.present(sync.advert)) {
+    batch_layout(codec, sync.own);
+    batch_layout(codec, sync.returned);
+    return codec.pad_to(kind.length);
+  }
   grandmaster_layout(codec, *sync.advert);
   extension_layout(codec, *sync.advert);
 }

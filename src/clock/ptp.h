@@ -7,6 +7,7 @@
 
 #include "base/io/bytes.h"
 #include "clock/advert.h"
+#include "clock/baselines.h"
 #include "clock/testimony.h"
 
 namespace fabric::clock::ptp {
@@ -27,6 +28,10 @@ struct Sync {
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
   std::optional<Advert> advert;
+
+  // These use an advert's room, and are not sent with one.
+  Baselines::Batch own;
+  Baselines::Batch returned;  // the receiver's
 };
 
 // Saves waiting for the next Sync, on the links of source nodes.

@@ -1,6 +1,7 @@
 #include "clock/rifts.h"
 
 #include <boost/pending/disjoint_sets.hpp>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -15,6 +16,16 @@ constexpr Nanos kLease = 4 * kTestimonyPeriod;
 
 // A step that comes back may be over before a link that died with it is missed.
 constexpr Nanos kAftermath = 100ms;
+
+// By the process that stands for each part: how many of its clocks may join sources.
+std::vector<std::size_t> sizes_of(const Plant& plant, const Ranking& ranking,
+                                  boost::disjoint_sets_with_storage<>& parts) {
+  std::vector<std::size_t> sizes(plant.processes.size());
+  for (ProcessId id = 0; id < sizes.size(); ++id) {
+    if (may_join_sources(plant, ranking, id)) ++sizes[parts.find_set(id)];
+  }
+  return sizes;
+}
 
 }  // namespace
 
@@ -84,8 +95,17 @@ void Rifts::expire(LocalTime now, PlantTime time) {
   asked_.reset();
 }
 
-bool Rifts::any_open(LocalTime now) const {
-  return std::ranges::any_of(records_, [now](const Record& record) {
+template <class Counts>
+std::optional<Nanos> Rifts::least_slip(Counts counts) const {
+  std::optional<Nanos> least;
+  for (const Record& record : records_) {
+    if (counts(record)) least = std::min(least.value_or(kLargestSlip), record.testimony.size);
+  }
+  return least;
+}
+
+std::optional<Nanos> Rifts::least_open(LocalTime now) const {
+  return least_slip([now](const Record& record) {
     return record.testimony.slipped != 0 &&
            (record.until == PlantTime::max() || abs(now - record.heard) < kAftermath);
   });
@@ -111,12 +131,7 @@ bool Rifts::heard_lately(LocalTime since, PlantTime end) const {
 }
 
 std::optional<Nanos> Rifts::least_slip_heard(LocalTime since) const {
-  std::optional<Nanos> least;
-  for (const Record& record : records_) {
-    if (record.is_news(since, PlantTime::max()))
-      least = std::min(least.value_or(kLargestSlip), record.testimony.size);
-  }
-  return least;
+  return least_slip([since](const Record& record) { return record.is_news(since, PlantTime::max()); });
 }
 
 bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) const {
@@ -209,16 +224,12 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
     const Link& link = plant_->links[id];
     if (!broken[id] && joins_sources(*plant_, ranking_, link)) parts.union_set(link.a, link.b);
   }
-  std::vector<std::size_t> sizes(count);
-  std::size_t all = 0;
-  for (ProcessId id = 0; id < count; ++id) {
-    if (!may_join_sources(*plant_, ranking_, id)) continue;
-    ++sizes[parts.find_set(id)];
-    ++all;
-  }
+  const std::vector<std::size_t> sizes = sizes_of(*plant_, ranking_, parts);
+  const std::size_t all = std::reduce(sizes.begin(), sizes.end());
   strays_.resize(count);
   for (const ProcessId id : suspects) strays_[parts.find_set(id)] = 2 * sizes[parts.find_set(id)] <= all;
   for (ProcessId id = 0; id < count; ++id) strays_[id] = strays_[parts.find_set(id)];
+  if (std::ranges::count(strays_, true) != 0) add_enclosed();
 
   std::set<std::pair<ProcessId, ProcessId>> borders;
   for (const auto& [a, b] : steps) {
@@ -229,6 +240,21 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
   for (const auto& [part, other] : borders) against[part] += sizes[other];
   stepped_.resize(count);
   for (ProcessId id = 0; id < count; ++id) stepped_[id] = 2 * against[parts.find_set(id)] > all;
+}
+
+// Clocks that reach most of the plant only through strays may have stepped with them. A blind link does not
+// clear them, and a source's links are blind once it has seen its own oscillator come back.
+void Rifts::add_enclosed() const {
+  boost::disjoint_sets_with_storage<> parts(strays_.size());
+  for (const Link& link : plant_->links) {
+    if (!strays_[link.a] && !strays_[link.b] && joins_sources(*plant_, ranking_, link))
+      parts.union_set(link.a, link.b);
+  }
+  const std::vector<std::size_t> sizes = sizes_of(*plant_, ranking_, parts);
+  const std::size_t all = std::reduce(sizes.begin(), sizes.end());
+  for (ProcessId id = 0; id < strays_.size(); ++id) {
+    if (may_join_sources(*plant_, ranking_, id) && 2 * sizes[parts.find_set(id)] <= all) strays_[id] = true;
+  }
 }
 
 }  // namespace fabric::clock

@@ -36,7 +36,9 @@ class Rifts {
   Nanos way_from(ProcessId clock) const { return clock < ways_.size() ? ways_[clock] : 0ns; }
 
   bool empty() const { return records_.empty(); }
-  bool any_open(LocalTime now) const;  // or only just closed
+
+  // The smallest slip whose testimony is open, or only just closed.
+  std::optional<Nanos> least_open(LocalTime now) const;
 
   // Whether slips cut that clock off from most of the plant's at any time from `start` to `end`.
   bool astray(ProcessId clock, PlantTime start, PlantTime end) const;
@@ -78,7 +80,10 @@ class Rifts {
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
+  template <class Counts>
+  std::optional<Nanos> least_slip(Counts counts) const;
   void find_strays(PlantTime start, PlantTime end) const;
+  void add_enclosed() const;
 
   const Ranking& ranking_;
   ProcessId self_;

@@ -95,6 +95,11 @@ std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) co
                                                                       : std::nullopt;
 }
 
+std::optional<Nanos> Vigil::early(const LinkFilter& link) const {
+  const double by = -ways_[inward].excess;
+  return by > link.blind_spot() && !alike(link) ? std::optional(to_nanos(by)) : std::nullopt;
+}
+
 void Vigil::doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
                              bool steady) {
   const Way& way = ways_[direction];

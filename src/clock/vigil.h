@@ -54,11 +54,15 @@ class Vigil {
   // step forward of this clock looks like that for a round trip. So does a path that has grown.
   // On a `dense` link it takes three, if they are as little late as noise often is.
   std::optional<Nanos> steadily_late(const LinkFilter& link, bool dense) const;
+
+  // How early the latest inward message was, if the outward ones were not.
+  std::optional<Nanos> early(const LinkFilter& link) const;
   bool alike(const LinkFilter& link) const {
     return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
   }
 
   // See doubts.h.
+  Nanos most_late() const { return to_nanos(doubts_.most_late()); }
   bool long_late() const { return doubts_.since_barring_noise().has_value(); }
   LocalTime surely_through(Nanos negligible) const {
     return std::min(through_, doubts_.since(negligible).value_or(through_));

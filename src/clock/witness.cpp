@@ -1,5 +1,7 @@
 #include "clock/witness.h"
 
+#include "clock/stamp.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -75,8 +77,12 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Neighbour& neighbour = neighbours[port];
     const bool sharp = charge.gross_only || neighbour.link().sharp();
+    // Noise can keep a blip from making two messages equally late, but not from making one late.
+    const bool doubted =
+        (charge.borders >> port & 1) != 0 && charge.asked &&
+        neighbour.vigil().most_late() > std::max(*charge.asked * 3 / 4, ClockStamp::budget());
     if ((charge.watched >> port & 1) != 0 &&
-        !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence))
+        (doubted || !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))
       next.blind |= std::uint64_t{1} << port;
   }
   // A slip that is over closes the episode, or it would be held against the media that follows. Any others

@@ -24,6 +24,20 @@ TEST_P(HiddenDelay, IsRememberedByWhicheverEndDidNotRestart) {
   expect_recovery(network);
 }
 
+// Only the core's routers are left to say what the node's links were.
+TEST_P(HiddenDelay, IsRememberedByNeighboursIfBothEndsRestart) {
+  Network network(on_many_machines(two_planes()));
+  network.allowance = 16ms;
+  settle(network);
+  delay_into_west(network, GetParam());
+  for (int round = 0; round < 3; ++round) {
+    for (const char* name : {"west", "west-red", "west-blue"}) network[name].start(network.now());
+    EXPECT_EQ(network.run(3s).leaked, 0U);
+  }
+  delay_into_west(network, -GetParam());
+  expect_recovery(network);
+}
+
 // Its first round trip then has a doubt as large as the delay.
 TEST_P(HiddenDelay, ShowsIfItBeginsWhileALinkIsFirstMeasured) {
   for (const Nanos after : {20ms, 100ms, 300ms}) {
@@ -31,7 +45,8 @@ TEST_P(HiddenDelay, ShowsIfItBeginsWhileALinkIsFirstMeasured) {
     Network network(on_many_machines(two_planes()));
     network.allowance = 16ms;
     settle(network);
-    for (const char* name : {"west", "west-red", "west-blue"}) network[name].start(network.now());
+    for (const char* name : {"west", "west-red", "west-blue", "core-red", "core-blue"})
+      network[name].start(network.now());
     network.run(after);
     delay_into_west(network, GetParam());
     EXPECT_EQ(network.run(600ms).leaked, 0U);
@@ -56,6 +71,29 @@ TEST_P(HiddenDelay, ShowsAgainstThePlantFileAtLaunch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OneWay, HiddenDelay, testing::Values(45us, 1ms));
+
+// More links than one message tells of.
+TEST(ARouterWithManyLinks, GetsBackTheFirstRoundTripOfEach) {
+  const Plant plant = on_many_machines(parse_plant(R"(
+    house_rate = 50
+    formats.mono = { channels = 1, encoding = "L16", packet_time = "1ms" }
+    defaults.link = { max_asymmetry = "1us" }
+    router = [{ name = "hub" }]
+    registry = [{ name = "registry" }]
+    node = [{ name = "idle{1..40}" }, { name = "{west,east}" }]
+    link = [{ a = "hub", b = ["registry", "idle{1..40}", "west", "east"] }]
+    source = [{ name = "mic{1..2}", node = "{west,east}", audio = "mono" }]
+  )",
+                                                   "many-links", 0));
+  Network network(plant);
+  network.allowance = 16ms;
+  settle(network);
+  network.way("hub", "west").impairment.delay += 100us;
+  for (const char* name : {"hub", "west"}) network[name].start(network.now());
+  EXPECT_EQ(network.run(4s).leaked, 0U);
+  network.way("hub", "west").impairment.delay -= 100us;
+  expect_recovery(network);
+}
 
 TEST(UndeclaredLatency, MutesNothingThroughRestarts) {
   Network network(on_many_machines(two_planes()));
