@@ -16,14 +16,26 @@ or waiting. So do the salvo's other routes that replace the same flow. If one of
 yet to cut, and a cancel of the swap then overbooked the link. Such a route must now fit with the swap called off, too. And a route was refused the room that an
 earlier route of its salvo freed, if that one had not needed it. It now gets it.
 
-**What is left.** If only some takes of such a salvo cut, or one is called off after another salvo was given the rest of the room that it freed, the link
-can be overbooked once the node is back: `registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksNothing`. Refusing such a rescue would leave its outputs black.
+**What later models found.** A swap lent its room while it was still being stored, and again between its withdrawal and its node's confirmation.
+The check for sharing walked every waiting swap for every route, so a second rescue of 500 outputs cost the leader its lead. A cache hid that only while
+the routes were alike: with 60 different sources each took 729 changes to the accounts, and the salvo was refused though it fitted.
+Writing tests for these showed three more ways to overbook: a new leader knew of no swap, nothing was checked once the dead node was back, and
+another salvo could be given the room that a swap had yet to free.
 
-**Tests.** `registry.FullLinks.NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled`, `ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees`,
-`registry.FullLinks.ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother`, `OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll` and
-`SeveralOutputsLeaveTheirOwnDeadSources`.
+**The cause of them all** was that the leader remembered what it had let go of, and so counted a swap as done.
 
-**A swap that was still being stored** lent its room all the same, as a later tester showed. Every take now waits for that one commit
-(`registry.FullLinks.NorOfOneThatIsStillBeingStored`).
-That tester's script still shows another way, which is open: between a swap's withdrawal and its node's confirmation, another output can share its new
-flow, which then stays (`registry.FullLinks.KnownIssueNorOfOne*`). Letting the old flow go until that confirmation should mend it.
+**The second fix.** The accounts let go only during one salvo's check, and otherwise count both the old flows and the new. So a waiting swap shows as an
+overbooked link, on every replica. A salvo that meets such a link reads the timelines, once, and assumes the worst of each earlier salvo: that holds room for
+its old flows or its new ones, whichever is more, and nobody shares either for free. It waits for one commit if a swap is being stored.
+Going on counting the old flow as gone until the node confirms would have mended only the cancel.
+
+**Cost.** Until a swap is on record as cut, about 0.3 s, a take that needs what it frees is refused, as on any full link. Each salvo that crosses an overbooked
+link walks the takes that are under way.
+
+**What is left.** Outputs that share a dead source free its room only if all cut. If some cut and a cancel, lock or failure stops the rest, the link
+is overbooked once the node is back: `registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksNothing`. Admission cannot mend that. The routes that cut
+stand, and those that were stopped keep their source, as promised, so the only choice is to refuse every such rescue and leave its outputs black. That was the
+first bug on this page. A cure needs routers that refuse a join which a link cannot carry.
+
+**Tests.** `tests/registry/core/swaps_test.cpp`. `ARescueBehindAnotherCostsLittleForEachRoute` reads the counter `reservation_changes`. It fails on the code before,
+and its case of one source fails there without the cache.

@@ -188,7 +188,8 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   return result;
 }
 
-std::string Admission::check_prospects(DestinationId id, const Route& route) {
+Outlook Admission::check_prospects(DestinationId id, const Route& route) {
+  Outlook outlook;
   const Destination& destination = plant_.destinations[id];
   for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
     std::vector<FlowTrees::Demand> demands;
@@ -198,10 +199,12 @@ std::string Admission::check_prospects(DestinationId id, const Route& route) {
           prospect.trees.survey(destination.node, flow, plane, demands);
       }
     }
-    if (const std::string cause = check_capacity(destination, prospect.trees, demands); !cause.empty())
-      return cause + " once what is down or drained has come back";
+    outlook.overbooked = outlook.overbooked || prospect.trees.is_overbooked(demands);
+    if (const std::string cause = check_capacity(destination, prospect.trees, demands);
+        outlook.refusal.empty() && !cause.empty())
+      outlook.refusal = cause + " once what is down or drained has come back";
   }
-  return {};
+  return outlook;
 }
 
 std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& route, std::size_t flows) {

@@ -33,6 +33,12 @@ struct Admitted {
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
 
+// Of a route, once links that are down have come back.
+struct Outlook {
+  std::string refusal;      // why it would not fit, or nothing
+  bool overbooked = false;  // it would cross a link that cannot carry all that is reserved
+};
+
 // Follows `paths`: after a link changes, the next call moves the reservations concerned.
 class Admission {
  public:
@@ -48,8 +54,11 @@ class Admission {
   // Reserves nothing, so reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
-  // Why the route would not fit once links that are down have come back, or nothing.
-  std::string check_prospects(DestinationId destination, const Route& route);
+  Outlook check_prospects(DestinationId destination, const Route& route);
+
+  // For check_prospects: see Books.
+  void assume_worst(std::span<const Unsettled> flows) { books_.assume_worst(flows); }
+  void clear_assumptions() { books_.clear_assumptions(); }
 
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
@@ -79,13 +88,15 @@ class Admission {
   void release(DestinationId destination, FlowId flow, Use use);
   void turn(DestinationId destination, FlowId flow, Use to);  // a reservation of the other use
 
-  // A reservation that will have ended by the time that links come back. Keep it again before releasing it.
+  // A reservation that will have ended by the time that links come back. Keep it again before it is released,
+  // or a link changes.
   void let_go(DestinationId destination, FlowId flow);
   void keep(DestinationId destination, FlowId flow);
 
   // Those five are put off: see Books.
   void hand_over(Io& io) { books_.hand_over(io); }
   const FlowTrees& trees() { return books_.trees(); }
+  std::uint64_t changes() const { return books_.changes(); }
 
   // None if no plane has a path.
   std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow, bool two_clocks = false);

@@ -63,11 +63,6 @@ void Books::make(std::span<const Change> changes) {
   if (prospects_version_ != paths_.version()) prospects_.clear();
   for (const Change& change : changes) {
     for (Prospect& prospect : prospects_) make(change, prospect);
-    if (change.kind == Kind::let_go) let_go_.emplace(std::pair(change.flow, change.node), change);
-    if (change.kind != Kind::keep) continue;
-    const auto [first, last] = let_go_.equal_range({change.flow, change.node});
-    let_go_.erase(
-        std::find_if(first, last, [&](const auto& each) { return each.second.planes == change.planes; }));
   }
 }
 
@@ -105,9 +100,6 @@ std::int64_t Books::room(std::int64_t needed) {
   if (prospects_version_ != paths_.version() && least_room() < needed) {
     prospects_ = prospects_of(plant_, paths_, trees_);
     prospects_version_ = paths_.version();
-    for (Prospect& prospect : prospects_) {
-      for (const auto& [which, change] : let_go_) make(change, prospect);
-    }
   }
   room_ = {least_room(), reserved_, paths_.version()};
   return room_.least;
@@ -117,6 +109,19 @@ const std::list<Prospect>& Books::prospects(std::int64_t needed) {
   trees();
   if (prospects_version_ != paths_.version()) room(needed);
   return prospects_;
+}
+
+void Books::assume_worst(std::span<const Unsettled> flows) {
+  trees();
+  for (Prospect& prospect : prospects_) {
+    if (prospect.trees.least_room() < 0) worst_cases_.emplace_back(prospect.trees, flows);
+  }
+}
+
+void Books::clear_assumptions() {
+  if (worst_cases_.empty()) return;
+  worst_cases_.clear();
+  room_ = {};
 }
 
 std::int64_t Books::least_room() const {

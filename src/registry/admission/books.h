@@ -1,10 +1,9 @@
 // Changes to the flows' trees, put off until somebody reads them.
 #pragma once
 
-#include <map>
-
 #include "base/io/io.h"
 #include "registry/admission/prospect.h"
+#include "registry/admission/worst_case.h"
 
 namespace fabric {
 
@@ -35,8 +34,11 @@ class Books {
 
   void post(Change change) {
     posted_.push_back(change);
+    ++changes_;
     if (change.kind == Kind::reserve || change.kind == Kind::keep) ++reserved_;
   }
+
+  std::uint64_t changes() const { return changes_; }  // posted so far
 
   // Starts on what is posted on another thread, if that is enough to be worth waking it. The plant and the
   // paths must then not change before a call of trees().
@@ -47,6 +49,10 @@ class Books {
   // Likewise. They are kept from the first call until a link changes, and are left out while no link could
   // lack `needed` in any of them.
   const std::list<Prospect>& prospects(std::int64_t needed);
+
+  // For the prospects that are overbooked: see WorstCase. No link may change until they are cleared.
+  void assume_worst(std::span<const Unsettled> flows);
+  void clear_assumptions();
 
   // No link has less spare capacity than this, each way, now or in any prospect. It is exact if it is under
   // `needed`.
@@ -64,6 +70,7 @@ class Books {
   const Paths& paths_;
   std::int64_t heaviest_ = 0;  // that one flow can add to one way
   std::vector<Change> posted_;
+  std::uint64_t changes_ = 0;
   std::uint64_t reserved_ = 0;  // so far
 
   struct Room {
@@ -77,8 +84,8 @@ class Books {
   std::function<void()> join_;
   FlowTrees trees_;
   std::list<Prospect> prospects_;
-  std::optional<std::uint64_t> prospects_version_;              // of the paths, while they are kept
-  std::multimap<std::pair<FlowId, ProcessId>, Change> let_go_;  // and not kept since
+  std::optional<std::uint64_t> prospects_version_;  // of the paths, while they are kept
+  std::list<WorstCase> worst_cases_;
   std::vector<Change> handed_over_;
   Room room_after_;
 };

@@ -43,7 +43,7 @@ std::map<Parts, std::vector<LinkId>> find_down(const Plant& plant, const Paths& 
 
 std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const FlowTrees& trees) {
   const std::map<Parts, std::vector<LinkId>> down = find_down(plant, paths);
-  if (down.empty()) return {};
+  if (down.empty() && trees.least_room() >= 0) return {};
   Parts all;
   for (const auto& [parts, links] : down) all.insert(parts.begin(), parts.end());
 
@@ -61,7 +61,7 @@ std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const F
 
   std::list<Prospect> prospects;
   for (const Parts& back : returns) {
-    if (back.empty() && !down.contains(back)) continue;  // that is how things stand
+    if (back.empty() && !down.empty() && !down.contains(back)) continue;  // that is how things stand
     Paths mended(plant);
     for (const auto& [parts, links] : down) {
       for (const LinkId id : links) mended.set_link_up(id, std::ranges::includes(back, parts));

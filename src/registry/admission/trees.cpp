@@ -141,6 +141,11 @@ std::int64_t FlowTrees::least_room() const {
   return least;
 }
 
+bool FlowTrees::is_overbooked(std::span<const Demand> path) const {
+  return std::ranges::any_of(path,
+                             [&](const Demand& each) { return loads_[each.way] > capacities_[each.way]; });
+}
+
 std::int64_t FlowTrees::displaced() const {
   if (all_up_) return 0;
   std::int64_t load = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <span>
 
 #include "plant/paths.h"
 #include "registry/admission/prefetch.h"
@@ -61,6 +62,8 @@ class FlowTrees {
 
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
+  void add_load(Way way, std::int64_t bit_rate) { loads_[way] += bit_rate; }  // that is no flow's
+  bool is_overbooked(std::span<const Demand> path) const;                     // anywhere
   std::int64_t least_room() const;  // on any way that may carry media
   std::int64_t displaced() const;   // no way gains more load than this when links come back
 

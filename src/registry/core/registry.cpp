@@ -134,6 +134,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("salvos", counts.salvos);
   sink("routes_accepted", counts.routes_accepted);
   sink("routes_rejected", counts.routes_rejected);
+  sink("reservation_changes", context.reservations.changes());
   sink("takes_renamed", counts.takes_renamed);
   sink("takes_failed", counts.takes_failed);
   sink("takes_put_back", counts.repairs);

@@ -68,6 +68,11 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
   for (std::vector<bool> doubted;;) {
     Swaps swaps(context_, request, doubted);
     Plan plan = check_once(request, check, roughly, swaps);
+    plan.undecided = plan.undecided || (swaps.met_overbooked_link() && under_way_.is_swapping_any());
+    for (const std::size_t place : swaps.finish()) {
+      if (check != Check::shapes_and_paths && plan.result.routes[place].state == TakeState::accepted)
+        under_way_.note_swap(request.routes[place].destination);
+    }
     if (check == Check::shapes_and_paths || !swaps.counted_on_any_rejected(plan.result.routes)) return plan;
     under_way_.release(request, plan);
     context_.reservations.finish(context_.time());
@@ -82,7 +87,6 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
   const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo(context_.steady());
-  context_.reservations.begin_salvo();
   ++checks_;
   instant_ = instant_of(request);
   Plan plan{.result = blank_result(request, context_.time()),

@@ -77,11 +77,7 @@ std::optional<Hinted> Planner::as_heard(ProcessId follower, const pb::Request& r
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   context_.reservations.finish(context_.time());
   const bool roomy = is_roomy(request);
-  // What a swap takes in place of what it lets go of is known only once it is applied.
-  const bool behind_swap = std::ranges::any_of(
-      context_.reservations.leaving(), [&](const auto& each) { return under_way_.is_changing(each.first); });
   Plan plan = check_routes(request, Check::everything);
-  plan.undecided = plan.undecided || behind_swap;
   plan.roomy = roomy;
   plan.moving =
       checker_.is_moving() || (is_small(request.routes.size()) ? rush_.is_near(context_.steady())

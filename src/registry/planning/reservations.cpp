@@ -12,18 +12,6 @@ constexpr std::size_t kAtOnce = 24;  // destinations
 
 }  // namespace
 
-Route replaced_in(const Timeline& timeline, const Flows& after) {
-  Route replaced;
-  for (const FlowId flow : timeline.base) {
-    const auto has_it = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
-    if (is_flow(flow) && !has_it(after) && !has_it(replaced) &&
-        std::ranges::none_of(timeline.takes, has_it, &Take::flows) &&
-        std::ranges::none_of(timeline.withdrawn, has_it, &Withdrawal::flows))
-      replaced.push_back(flow);
-  }
-  return replaced;
-}
-
 Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state,
                            const Evidence& evidence, Io& io)
     : plant_(plant),
@@ -43,7 +31,6 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
 void Reservations::release_removed(const Plant& next) {
   for (DestinationId id = 0; id < claims_.size(); ++id) {
     if (!next.destinations[id].removed) continue;
-    for (const Claim claim : claims_[id]) keep(id, claim.flow);
     for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
   }
   admission_.trees();
@@ -122,60 +109,13 @@ void Reservations::adopt(DestinationId destination, FlowId flow) {
   touch_soon(destination);
 }
 
-bool Reservations::let_go(DestinationId destination, FlowId flow) {
-  const bool lets_go = std::ranges::binary_search(claims_[destination], Claim{flow}, std::less{}) &&
-                       leaving_.emplace(destination, flow).second;
-  if (lets_go) admission_.let_go(destination, flow);
-  touch(destination);
-  return lets_go;
+std::uint32_t Reservations::held(DestinationId destination, FlowId flow) const {
+  return std::ranges::count_if(claims_[destination], [flow](Claim claim) { return claim.flow == flow; });
 }
 
-void Reservations::keep(DestinationId destination, FlowId flow) {
-  if (leaving_.erase({destination, flow}) != 0) admission_.keep(destination, flow);
-}
-
-std::string Reservations::check_prospects(DestinationId destination, const Route& route) {
-  std::string refusal = admission().check_prospects(destination, route);
-  if (!refusal.empty() || leaving_.empty()) return refusal;
-  // The same flows to the same place cross the same links, and the rest is slow.
-  const Destination& spec = plant_.destinations[destination];
-  const Reach reach{spec.node, spec.planes.has(kPlanes[0]), spec.planes.has(kPlanes[1]), route};
-  if (cleared_.contains(reach)) return {};
-  std::set<std::pair<DestinationId, FlowId>> old_flows;
-  std::set<std::pair<DestinationId, FlowId>> new_flows;
-  for (const auto& [other, old] : leaving_) {
-    for (const Claim claim : claims_[other]) {
-      const FlowId flow = claim.flow;
-      if (other == destination || std::ranges::count(route, flow) == 0 || leaving_.contains({other, flow}) ||
-          std::ranges::count(state_.timeline(other).base, flow) != 0)
-        continue;
-      old_flows.emplace(other, old);
-      new_flows.emplace(other, flow);
-    }
-  }
-  if (new_flows.empty()) return {};
-  const auto exchange = [&](const auto& kept, const auto& let_go) {
-    for (const auto& [other, flow] : kept) admission_.keep(other, flow);
-    for (const auto& [other, flow] : let_go) admission_.let_go(other, flow);
-  };
-  exchange(old_flows, new_flows);
-  refusal = admission_.check_prospects(destination, route);
-  exchange(new_flows, old_flows);
-  if (refusal.empty()) cleared_.insert(reach);
-  return refusal;
-}
-
-void Reservations::keep_unless_replaced(DestinationId destination) {
-  const Timeline& timeline = state_.timeline(destination);
-  for (auto next = leaving_.lower_bound({destination, 0});
-       next != leaving_.end() && next->first == destination;) {
-    const FlowId flow = next++->second;
-    Flows after = wanted_at(timeline, {});
-    for (std::size_t level = 0; level < after.size(); ++level) {
-      if ((expected_[destination] >> level & 1U) != 0) after[level] = kNoFlow;
-    }
-    if (std::ranges::count(replaced_in(timeline, after), flow) == 0) keep(destination, flow);
-  }
+bool Reservations::is_astray(DestinationId destination) const {
+  return evidence_.takes().is_astray(plant_, destination) ||
+         std::ranges::any_of(state_.timeline(destination).takes, &Take::repair);
 }
 
 void Reservations::touch_all() {
@@ -273,14 +213,12 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   Flows astray;
   for (const Withdrawal& each : timeline.withdrawn)
     astray.insert(astray.end(), each.flows.begin(), each.flows.end());
-  if (evidence_.takes().is_astray(plant_, destination) || std::ranges::any_of(timeline.takes, &Take::repair))
-    astray.insert(astray.end(), reported.begin(), reported.end());
+  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
   for (const FlowId flow : astray) {
     if (flow < plant_.flows.size() && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
   }
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
-  keep_unless_replaced(destination);
   replace_claims(destination, claims);
 
   has_playing_[destination] = std::ranges::any_of(claims, [](Claim each) { return each.playing; });

@@ -10,9 +10,6 @@
 
 namespace fabric::registry {
 
-// The flows of a timeline's base that it has no use for once it plays `after`.
-Route replaced_in(const Timeline& timeline, const Flows& after);
-
 // Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
 // playing, and so as near at hand for the next take, from its node's report of it until a take is asked to
 // replace it at once or is soon due to, and only while that node is heard: one that is cut off may never have
@@ -43,16 +40,8 @@ class Reservations {
   // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
   void adopt(DestinationId destination, FlowId flow);
 
-  // For a flow that a take at once replaces: see Admission::let_go. That lasts until keep(), or for as long
-  // as such a take is under way or on the timeline. Returns false if it changed nothing.
-  bool let_go(DestinationId destination, FlowId flow);
-  void keep(DestinationId destination, FlowId flow);
-
-  // As Admission's. But such a take may yet be called off, so no other destination shares its new flows for
-  // free.
-  std::string check_prospects(DestinationId destination, const Route& route);
-  const std::set<std::pair<DestinationId, FlowId>>& leaving() const { return leaving_; }
-  void begin_salvo() { cleared_.clear(); }
+  std::uint32_t held(DestinationId destination, FlowId flow) const;  // how many reservations it has of that
+  bool is_astray(DestinationId destination) const;  // it fired a withdrawn take, and is not yet put back
 
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
   // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
@@ -60,6 +49,7 @@ class Reservations {
 
   // Does all of it, or all but that of `spared` destinations.
   void finish(PlantTime now, std::size_t spared = 0);
+  std::uint64_t changes() const { return admission_.changes(); }
   Admission& admission() {
     follow_paths();
     return admission_;
@@ -82,7 +72,6 @@ class Reservations {
   void touch_soon(DestinationId destination);  // its accounts err on the safe side meanwhile
   bool recount_some(PlantTime now);            // returns whether more are due
   void recount(DestinationId destination, PlantTime now);
-  void keep_unless_replaced(DestinationId destination);
   void replace_claims(DestinationId destination, const Claims& wanted);
 
   const Plant& plant_;
@@ -97,9 +86,6 @@ class Reservations {
   std::vector<PlantTime> next_cut_;
   std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
-  std::set<std::pair<DestinationId, FlowId>> leaving_;
-  using Reach = std::tuple<ProcessId, bool, bool, Route>;  // a node, each plane, and the flows
-  std::set<Reach> cleared_;                                // of this salvo
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
   std::vector<bool> has_playing_;

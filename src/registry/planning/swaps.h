@@ -16,9 +16,16 @@ class Swaps {
   // Why the route at `place` would not fit then, or nothing. `whole` is all that it would play.
   std::string check(std::size_t place, const Route& whole, std::span<const RouteResult> earlier);
 
+  // Restores the accounts, which count both the old flows and the new. Returns the routes that are swaps.
+  std::vector<std::size_t> finish();
+
+  bool met_overbooked_link() const { return assumes_worst_; }
   bool counted_on_any_rejected(std::span<const RouteResult> results) const;
 
  private:
+  std::string check_prospects(std::size_t place, Route whole);
+  void assume_worst();
+  bool let_go(DestinationId destination, FlowId flow);
   bool let_go_of_earlier(std::span<const RouteResult> earlier);
   Route replaced_by(std::size_t place) const;
   std::vector<std::size_t> take_sharers(FlowId flow);
@@ -28,7 +35,12 @@ class Swaps {
   const std::vector<bool>& doubted_;                                   // by route; empty if none is
   std::optional<std::map<FlowId, std::vector<std::size_t>>> sharers_;  // the routes that replace each flow
   std::vector<std::pair<std::size_t, FlowId>> let_go_;
-  std::size_t freed_ = 0;  // the accepted routes before this one have let go
+  using Holdings = std::set<std::pair<DestinationId, FlowId>>;
+  Holdings leaving_;    // all that it has let go of
+  Holdings unsettled_;  // by earlier salvos, once it assumes the worst of them
+  bool assumes_worst_ = false;
+  std::vector<std::size_t> swaps_;  // routes that needed the room of other flows, or that repeat a take
+  std::size_t freed_ = 0;           // the accepted routes before this one have let go
 };
 
 }  // namespace fabric::registry

@@ -23,8 +23,10 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     assert(is_changing(request.routes[i].destination));
-    if (--takes_[request.routes[i].destination] == 0)
+    if (--takes_[request.routes[i].destination] == 0) {
       reservations_.expect_no_take(request.routes[i].destination);
+      swapping_.erase(request.routes[i].destination);
+    }
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, flow);
       if (is_loan(plant_, request.routes[i].destination, flow)) loans_.erase(loans_.find(flow));

@@ -20,6 +20,9 @@ class UnderWay {
   void release(const SalvoRequest& request, const Plan& plan);
   std::uint32_t takes(DestinationId destination) const { return takes_[destination]; }
   bool is_changing(DestinationId destination) const { return takes(destination) > 0; }
+  // The accounts cannot tell that a swap's flows are unsettled until its entry is applied.
+  void note_swap(DestinationId destination) { swapping_.insert(destination); }  // which is changing
+  bool is_swapping_any() const { return !swapping_.empty(); }
   bool borrows(FlowId spare) const { return loans_.contains(spare); }
 
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
@@ -32,6 +35,7 @@ class UnderWay {
   const Plant& plant_;
   Reservations& reservations_;
   std::vector<std::uint32_t> takes_;  // by destination
+  std::set<DestinationId> swapping_;
   std::multiset<FlowId> loans_;
   std::map<DestinationId, int> locking_;  // kNoDestination stands for all third parties
 };

@@ -2,64 +2,12 @@
 #include <gmock/gmock.h>
 
 #include "registry/diagnosis/change.h"
-#include "tests/registry/core/rig.h"
+#include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
 namespace {
 
 using testing::HasSubstr;
-
-// A picture takes 1.1 Mbit/s. The venue's routers are linked to the gallery's with these capacities.
-std::string narrow_hall(std::string_view red, std::string_view blue) {
-  return fmt::format(R"(
-    house_rate = 25
-    allow_faults = true
-    formats.picture = {{ width = 64, height = 40 }}
-    defaults.source = {{ video = "picture" }}
-    defaults.destination = {{ video = "picture", link_offset = "200ms" }}
-    registry = [{{ name = "reg{{1..3}}" }}]
-    router = [{{ name = "{{red,blue}}{{1,2}}" }}]
-    node = [{{ name = "{{in1,in2,out1,out2}}" }}]
-    link = [{{ a = "red1", b = "in{{1,2}}", plane = "red" }}, {{ a = "blue1", b = "in{{1,2}}", plane = "blue" }},
-            {{ a = "red1", b = "red2", plane = "red", capacity = "{}" }},
-            {{ a = "blue1", b = "blue2", plane = "blue", capacity = "{}" }},
-            {{ a = "red2", b = "{{out1,out2,reg1,reg2,reg3}}", plane = "red" }},
-            {{ a = "blue2", b = "{{out1,out2,reg1,reg2,reg3}}", plane = "blue" }}]
-  )",
-                     red, blue);
-}
-
-constexpr std::string_view kEnds = R"(
-  source = [{ name = "first", node = "in1" }, { name = "cam{1..12}", node = "in2" }]
-  destination = [{ name = "pgm", node = "out1", route = "first" }, { name = "aux{1..6}", node = "out1" },
-                 { name = "mon{1..12}", node = "out2" }]
-)";
-
-class Narrow : public Rig {
- public:
-  explicit Narrow(std::string_view red, std::string_view blue = "", std::string_view ends = kEnds)
-      : Rig(ends, narrow_hall(red, blue.empty() ? red : blue)) {
-    start(4s);
-  }
-
-  SalvoRequest cameras(int first, int last) {
-    SalvoRequest request{.id = std::to_string(++ids_), .require_all = true};
-    for (int i = first; i <= last; ++i)
-      request.routes.push_back(route(fmt::format("mon{}", i), fmt::format("cam{}", i)));
-    return request;
-  }
-
-  std::uint64_t packets_to(const std::string& node, Nanos time) {
-    const std::uint64_t before = counter(process(node), "packets_received");
-    run(time);
-    return counter(process(node), "packets_received") - before;
-  }
-
- private:
-  int ids_ = 0;
-};
-
-constexpr std::string_view kRoomForTwo = "2.8Mbit/s";
 
 TEST(FullLinks, ADeadNodesRoutesKeepTheirCapacity) {
   for (const char* dead : {"in1", "out1"}) {
@@ -68,117 +16,6 @@ TEST(FullLinks, ADeadNodesRoutesKeepTheirCapacity) {
     rig.run(2s);
     EXPECT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
     EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity")) << dead;
-  }
-}
-
-TEST(FullLinks, AnOutputCanLeaveItsDeadSource) {
-  Narrow rig(kRoomForTwo);
-  ASSERT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
-  rig.sim.kill(rig.process("in1"), true);
-  rig.run(2s);
-  EXPECT_EQ(rig.submit({.id = "rescue", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
-  EXPECT_EQ(rig.submit(rig.cameras(3, 3))->outcome, Outcome::rejected);
-}
-
-// The link carries "first" to pgm and `second` to aux1, and has room for no more.
-class FullWithADeadSource : public Narrow {
- public:
-  explicit FullWithADeadSource(const std::string& second) : Narrow(kRoomForTwo) {
-    submit({.id = "fill", .routes = {route("aux1", second), route("mon1", "cam1")}});
-    run(1s);
-    sim.kill(process("in1"), true);
-    run(2s);
-  }
-};
-
-TEST(FullLinks, ADeadSourceThatOneOutputLeavesIsNotParkedOnAnother) {
-  for (const bool together : {true, false}) {
-    FullWithADeadSource rig("cam1");
-    SalvoRequest request{.id = "swap", .force = true, .routes = {rig.route("pgm", "cam2")}};
-    if (!together) {
-      ASSERT_EQ(rig.submit(std::exchange(request, {.id = "park", .force = true}))->outcome,
-                Outcome::accepted);
-    }
-    request.routes.push_back(rig.route("aux2", "first"));
-    EXPECT_THAT(rig.submit(request)->routes.back().reason, HasSubstr("lacks capacity")) << together;
-    rig.run(1s);
-    EXPECT_EQ(rig.playing("pgm"), "cam2");
-  }
-}
-
-TEST(FullLinks, NoTakeSharesTheRoomOfASwapThatMayYetBeCancelled) {
-  FullWithADeadSource rig("cam1");
-  rig.tap = [node = rig.process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
-  ASSERT_EQ(rig.submit({.id = "swap", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
-  EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
-  rig.tap = {};
-  rig.run(2s);
-  EXPECT_EQ(rig.submit(rig.cameras(2, 2))->outcome, Outcome::accepted);
-}
-
-TEST(FullLinks, NorOfOneThatIsStillBeingStored) {
-  FullWithADeadSource rig("cam1");
-  const ProcessId leader = rig.leader();
-  rig.sim.inject(
-      {.kind = FaultKind::disk_slow, .start = rig.sim.now(), .targets = rig.plant.replicas, .amount = 15ms});
-  const SalvoRequest swap{.id = "swap", .routes = {rig.route("pgm", "cam2")}};
-  rig.on(leader, [&](LocalTime now) { rig.registry(leader).submit(now, swap, [](const auto&) {}); });
-  EXPECT_THAT(rig.submit(leader, rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
-}
-
-TEST(FullLinks, KnownIssueNorOfOneWhoseCancelIsNotYetConfirmed) {
-  FullWithADeadSource rig("cam1");
-  rig.tap = [node = rig.process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
-  ASSERT_EQ(rig.submit({.id = "swap", .routes = {rig.route("pgm", "cam2")}})->outcome, Outcome::accepted);
-  rig.cancel("swap");
-  EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity"));
-}
-
-TEST(FullLinks, ARouteGetsTheRoomThatAnEarlierOneOfItsSalvoFrees) {
-  Narrow rig(kRoomForTwo);
-  rig.sim.kill(rig.process("in1"), true);
-  rig.run(2s);
-  const SalvoRequest request{
-      .id = "rescue", .require_all = true, .routes = {rig.route("pgm", "cam1"), rig.route("mon2", "cam2")}};
-  EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted);
-}
-
-TEST(FullLinks, OutputsThatShareADeadSourceLeaveItTogetherOrNotAtAll) {
-  FullWithADeadSource rig("first");
-  SalvoRequest request{.id = "one", .routes = {rig.route("pgm", "cam2")}};
-  EXPECT_EQ(rig.submit(request)->outcome, Outcome::rejected);
-
-  request.id = "both, but one is refused";
-  request.routes.push_back(rig.route("aux1", "cam2"));
-  request.routes.back().refusal = "no";
-  EXPECT_EQ(rig.submit(request)->outcome, Outcome::rejected);
-
-  request.id = "both";
-  request.routes.back().refusal.clear();
-  request.require_all = request.dry_run = true;
-  EXPECT_EQ(rig.submit(rig.leader(), request)->outcome, Outcome::accepted);
-  EXPECT_EQ(rig.submit(rig.cameras(3, 3))->outcome, Outcome::rejected) << "a dry run frees nothing";
-  request.dry_run = false;
-  EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted);
-}
-
-TEST(FullLinks, SeveralOutputsLeaveTheirOwnDeadSources) {
-  for (const bool together : {true, false}) {
-    Narrow rig(kRoomForTwo);
-    rig.submit({.id = "clear", .routes = {{rig.plant.destination_ids.at("pgm"), {kNoFlow}}}});
-    rig.run(1s);
-    ASSERT_EQ(rig.submit(rig.cameras(1, 2))->outcome, Outcome::accepted);
-    rig.run(1s);
-    rig.sim.kill(rig.process("in2"), true);
-    rig.run(2s);
-    SalvoRequest request{
-        .id = "rescue", .require_all = true, .force = true, .routes = {rig.route("mon1", "first")}};
-    if (!together) {
-      EXPECT_EQ(rig.submit(std::exchange(request, {.id = "next", .force = true}))->outcome,
-                Outcome::accepted);
-    }
-    request.routes.push_back(rig.route("mon2", "cam3"));
-    EXPECT_EQ(rig.submit(request)->outcome, Outcome::accepted) << together;
   }
 }
 
@@ -342,23 +179,6 @@ TEST(FullLinks, KnownIssueRoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
   EXPECT_LE(on_the_narrow_way(16), 250);
 }
 
-// Two outputs leave one dead source together. One's node hears nothing, and the salvo is cancelled.
-TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksNothing) {
-  Narrow rig(kRoomForTwo);
-  rig.submit({.id = "fill", .routes = {rig.route("mon2", "first"), rig.route("mon1", "cam1")}});
-  rig.run(1s);
-  rig.sim.kill(rig.process("in1"), true);
-  rig.run(2s);
-  rig.tap = [node = rig.process("out2")](ProcessId, ProcessId to, std::string_view) { return to != node; };
-  rig.submit({.id = "rescue", .routes = {rig.route("pgm", "cam2"), rig.route("mon2", "cam2")}});
-  rig.run(1s);
-  rig.cancel("rescue");
-  rig.tap = {};
-  rig.sim.start(rig.process("in1"));
-  rig.run(5s);
-  EXPECT_LE(rig.packets_to("red2", 1s), 250);
-}
-
 // The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one
 // destination.
 TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
@@ -406,10 +226,8 @@ TEST(FullLinks, KnownIssueASalvoCutsWholeThoughANewLeaderFillsItsLink) {
   Narrow rig("14.2Mbit/s");
   SalvoRequest first = rig.cameras(1, 2);
   first.routes.push_back(rig.route("aux1", "first"));
-  const ProcessId leader = rig.leader();
   rig.submit(first);
-  rig.submit({.id = "drain", .intent = ask::Drain{rig.plant.processes[leader].name, {1'000'000}}});
-  for (int waited = 0; waited < 100 && rig.leader() == leader; ++waited) rig.run(1ms);
+  rig.change_leader();
   rig.submit(rig.cameras(3, 12));
   rig.run(3s);
   EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
