@@ -12,7 +12,12 @@ have left with the word. But each connection recovers by itself, so they came la
 
 **Cost.** A leader that is held up for that long makes a whole salvo miss slightly more often.
 
-**What is left.** A follower whose own connection recovered sooner than the seconding one's can still vouch for the frame. No fix was tried:
-`registry.LostHints.KnownIssueASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower`.
+**A leader that reached only one follower** still split a salvo, as a model showed that read this fix. Only the nearest follower seconded the hints. A farther
+one had the word in time, committed the entry with the leader, and pushed it to nodes that had had no hint, so only the warm routes cut.
+Now every follower seconds them, and the frame allows for the slowest one that a commit could rest on. Marking the far follower's push late
+was considered instead: it cannot know that the hints were lost, and the frame often counts on its push.
 
-**Tests.** The drill `seed-610065006`.
+**Cost.** A salvo of several routes that the leader hints sends its hints once more for each further follower. With cold sources it cuts later by up to the difference
+between the followers' ways to its nodes and sources. Single takes, and salvos that a follower hints, are as before.
+
+**Tests.** The drill `seed-610065006`, and `registry.LostHints.ASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower`.

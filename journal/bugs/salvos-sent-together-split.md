@@ -26,7 +26,9 @@ join, which is the earlier salvo's cut. It is then given the time to do without 
 At first a salvo scheduled half a second ahead held others up too, though it needs no backfill. A model that tested the fix found that.
 
 **Cost.** Backfill is given a third more time on links, and a salvo behind others up to its link offset and a frame. One that waits to join cuts up to its link offset and four frames
-after the earlier one, and a frame that it asks for before that is refused as too soon. A new leader does not know of its predecessor's backfill, which is open:
-`registry.FullLinks.KnownIssueASalvoCutsWholeThoughANewLeaderFillsItsLink`. No fix was tried.
+after the earlier one, and a frame that it asks for before that is refused as too soon.
+
+**A new leader** knew nothing of its predecessor's backfill, so its first salvo could fill the link and split that one. Before it plans, it now books the backfill of every salvo
+on the timelines that is about to cut, as if none had come yet. So a salvo just after a hand-over may cut a little later than it need.
 
 **Tests.** `registry.FullLinks.ASalvoCutsWholeThough*`, `registry.FullLinks.TakesKeepTheirOrderBehindBackfill`, `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill` and `mesh.Forwarder.WhatIsWaitingItsTurn*`.

@@ -7,6 +7,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/planning/earlier_backfill.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/undo.h"
 #include "registry/state/soundness.h"
@@ -79,6 +80,7 @@ void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
   errand.request = resolve(context_, under_way_, errand.request);
   if (line_.blocks(*errand.request)) return wait(entry);
   if (awaits_reports(errand)) return wait(node);
+  if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (verb_of(errand.request->intent) == Verb::undo) {
     plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
@@ -241,7 +243,7 @@ bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
 
 // It leads again only once it has applied all that came before, so it needs these guards no longer.
 void Leader::on_deposed() {
-  swept_ = false;
+  swept_ = knows_backfill_ = false;
   line_.take_all();
   for (const auto& [number, settled] : std::exchange(unsettled_, {})) settled();
 }

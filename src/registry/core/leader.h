@@ -77,7 +77,8 @@ class Leader {
   std::map<std::uint64_t, SalvoKey> proposed_cancels_;  // by call
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
-  bool swept_ = false;  // for impossible takes, since it began to lead
+  bool swept_ = false;           // for impossible takes, since it began to lead
+  bool knows_backfill_ = false;  // of earlier leaders' salvos
   std::deque<Errand> queue_;
   WaitingLine line_;
   SteadyTime next_try_;   // of those

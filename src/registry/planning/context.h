@@ -89,15 +89,6 @@ struct Context {
   // Whether it plays routes that this registry has lost, and so is to be given no others.
   bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
   bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
-  // Of this replica, if it leads.
-  std::optional<ProcessId> nearest_follower() {
-    std::optional<std::pair<Nanos, ProcessId>> nearest;
-    for (const ProcessId replica : plant.replicas) {
-      const auto way = replica != self && log->hears(replica) ? transit.between(self, replica) : std::nullopt;
-      if (way && (!nearest || *way < nearest->first)) nearest = {*way, replica};
-    }
-    return nearest ? std::optional(nearest->second) : std::nullopt;
-  }
   bool in_service() const { return log->serving() && same_plant() && knows_time(); }
 };
 

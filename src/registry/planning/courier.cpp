@@ -97,17 +97,16 @@ std::optional<Hinted> Courier::hint(SalvoKey key, const SalvoRequest& request, c
   return sure ? std::optional(hinted) : std::nullopt;
 }
 
-// A leader cannot tell how long it was held up before its hints left, so its followers time this word. The
-// nearest gets the routes too, and seconds them.
+// A leader cannot tell how long it was held up before its hints left, so its followers time this word. Each
+// seconds them, since the leader may reach no other, and its push would cut the warm routes.
 void Courier::tell_followers(pb::Control& message, const SalvoRequest& request, const Plan& plan) {
   pb::Hint& word = *message.mutable_hint();
-  const auto second = context_.nearest_follower();
+  word.clear_destinations();
+  word.clear_flows();
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state == TakeState::accepted) add_route(word, request.routes[i]);
+  }
   for (ProcessId replica : context_.plant.replicas) {
-    word.clear_destinations();
-    word.clear_flows();
-    for (std::size_t i = 0; replica == second && i < plan.result.routes.size(); ++i) {
-      if (plan.result.routes[i].state == TakeState::accepted) add_route(word, request.routes[i]);
-    }
     if (replica != context_.self) context_.channel.send(replica, message);
   }
 }

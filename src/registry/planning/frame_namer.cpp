@@ -149,16 +149,27 @@ PlantTime FrameNamer::last_join(const Plan& plan, const Parties& parties) {
   return last;
 }
 
-// The leader seconds a follower's hints, and its nearest follower seconds its own.
+// The leader seconds a follower's hints, and each follower seconds the leader's. The entry may commit with
+// the slowest of them alone.
 PlantTime FrameNamer::when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
                                     const Steps& steps) {
-  Hinted second{context_.self, context_.time()};
-  if (steps.hinted.by == context_.self) {
-    const auto follower = context_.nearest_follower();
-    if (!follower) return {};
-    second = {*follower, steps.hinted.at + context_.transit.between(context_.self, *follower).value_or(0ns) +
-                             timing::kWakeUp};
+  if (steps.hinted.by != context_.self)
+    return when_hinted({context_.self, context_.time()}, request, plan, parties, steps);
+  std::vector<PlantTime> times;
+  for (const ProcessId follower : plant_.replicas) {
+    if (follower == context_.self || !context_.log->hears(follower)) continue;
+    if (const auto way = context_.transit.between(context_.self, follower))
+      times.push_back(
+          when_hinted({follower, steps.hinted.at + *way + timing::kWakeUp}, request, plan, parties, steps));
   }
+  if (times.empty()) return {};
+  std::ranges::sort(times, std::greater{});
+  const std::size_t needed = std::clamp<std::size_t>(plant_.replicas.size() / 2, 1, times.size());
+  return times[needed - 1];
+}
+
+PlantTime FrameNamer::when_hinted(Hinted second, const SalvoRequest& request, const Plan& plan,
+                                  const Parties& parties, const Steps& steps) {
   PlantTime ready =
       second.at + time_for_media(context_, second.by, request, plan) + steps.media_margin.typical;
   for (const auto& [node, party] : parties) {

@@ -70,6 +70,8 @@ class FrameNamer {
   void set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps);
   PlantTime when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
                           const Steps& steps);
+  PlantTime when_hinted(Hinted second, const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                        const Steps& steps);
   FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
                              const Steps& steps);
   std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;

@@ -222,7 +222,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextSharesNoSourceWithIt) {
   EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
 }
 
-TEST(FullLinks, KnownIssueASalvoCutsWholeThoughANewLeaderFillsItsLink) {
+TEST(FullLinks, ASalvoCutsWholeThoughANewLeaderFillsItsLink) {
   Narrow rig("14.2Mbit/s");
   SalvoRequest first = rig.cameras(1, 2);
   first.routes.push_back(rig.route("aux1", "first"));
@@ -307,17 +307,16 @@ TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
   }
 }
 
-// That follower may not be the one that seconds the hints.
-TEST(LostHints, KnownIssueASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower) {
+TEST(LostHints, ASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower) {
   std::string hall(kFarHall);
   constexpr std::string_view kReplicas = R"("{reg1,reg2,reg3}", delay = "8ms" })";
   hall.replace(hall.find(kReplicas), kReplicas.size(),
                R"("{reg1,reg2}", delay = "1ms" }, { a = "hub", b = "reg3", delay = "15ms" })");
-  for (const std::size_t place : {0, 1, 2}) {
+  for (int variant = 0; variant < 12; ++variant) {
     Rig rig("", hall);
-    rig.start(5s);
+    rig.start(5s + variant / 3 * 5ms);
     const ProcessId leader = rig.leader();
-    const ProcessId reached = rig.plant.replicas[place];
+    const ProcessId reached = rig.plant.replicas[variant % 3];
     if (reached == leader) continue;
     rig.tap = [&](ProcessId from, ProcessId to, std::string_view) { return from != leader || to == reached; };
     rig.submit(leader, {.id = "s", .routes = {rig.route("aux", "warm"), rig.route("mon", "cold")}});
@@ -325,7 +324,7 @@ TEST(LostHints, KnownIssueASalvoCutsWholeThoughTheLeaderReachesOnlyOneFollower) 
     rig.tap = {};
     rig.run(1s);
     const Answer answer = rig.lookup("s");
-    EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame) << place;
+    EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame) << variant;
   }
 }
 
