@@ -59,13 +59,17 @@ class Narrow : public Rig {
     run(2s);
   }
 
-  // Its node, "out1", is still heard, but gets no push.
-  void swap_unheard(std::vector<RouteRequest> routes) {
-    tap = [node = process("out1")](ProcessId, ProcessId to, std::string_view bytes) {
+  // That node is still heard.
+  void withhold_pushes(const std::string& name) {
+    tap = [node = process(name)](ProcessId, ProcessId to, std::string_view bytes) {
       pb::Control message;
       return to != node || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
              !message.has_push();
     };
+  }
+
+  void swap_unheard(std::vector<RouteRequest> routes) {
+    withhold_pushes("out1");
     EXPECT_EQ(submit({.id = "swap", .require_all = true, .routes = std::move(routes)})->outcome,
               Outcome::accepted);
   }
