@@ -21,6 +21,5 @@ is connected, or for lack of a free spare, moves for all who play it.
 is held back, so only the destination that has both is marked. `SharedSound.*` in `edge_test` and `Pairs.test_a_late_picture_leaves_*` show it. At first a take of sound that was already muted,
 even one scheduled for later, blacked out its picture. Only routes that play count now, and such sound stays muted.
 
-**Still open.** If others play the picture without that sound too, the sound is still muted. `Pairs.test_known_issue_*` shows it. Moving the sound to
-another spare in the picture's salvo would refuse a controller's PATCH of the sound at that moment with 423, or cut over it. A second spare for the picture
-would be taken at most changes of picture under a shared commentary, and run nodes out of them. Neither was built.
+**If others play that picture too.** The sound was still muted for all, since the source could only withhold a stream from everyone. Now both stay where they are, and
+[their cohorts](spares-taken-at-once-start-out-of-step.md) mark the sound only where both are played. See `Pairs.test_a_late_picture_that_is_shared_too_*` and `SharedSound.AndASharedPicture*`.

@@ -14,5 +14,8 @@ and a buffer is rounded to its source's.
 
 **What failed first.** A take an hour ahead paired its spares at once, and so could mute sound that was on air. Spares are now paired from 3 s before their take.
 
-**Still open.** Sound that is played with two foreign pictures is kept in step with only the first. Joining the second picture to them would move a picture that is on air, and
-could not remove the difference of the two pictures' phases. It was not built. `Pairs.test_known_issue_sound_is_kept_in_step_with_only_one_of_its_pictures` is expected to fail.
+**Sound with two pictures** was kept in step with only the first, and played out of step with the second, unmarked. [Cohorts](spares-taken-at-once-start-out-of-step.md) now mark it there, and
+`fabric why` says to give it a spare of its own. See `Pairs.test_sound_is_marked_beside_a_second_picture_*`.
+
+**Still open.** That sound is muted, where it could often play. Joining the second picture to the others would move a picture that is on air, with its own sound, and could not remove the difference of
+the two pictures' phases. It was not built. `Pairs.test_known_issue_sound_plays_with_only_one_of_its_pictures` is expected to fail.

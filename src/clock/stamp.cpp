@@ -17,6 +17,10 @@ constexpr unsigned kEraMask = (1U << clock::kEraBits) - 1;
 constexpr unsigned kBudget =
     (Nanos{kNanosPerSecond / kSampleRate} - clock::kUndetectableStep) / ClockStamp::kBoundUnit;
 
+// Of an assumed stamp's previous era.
+constexpr unsigned kHasCohort = 1U << (clock::kEraBits - 1);
+constexpr int kCohortShift = clock::kEraBits - 1 - Cohort::kFamilyBits - Cohort::kRankBits;
+
 // The first eight bytes of a stamp.
 struct Claim {
   bool assumed;
@@ -26,27 +30,36 @@ struct Claim {
   unsigned previous_era;
   unsigned bound;
   unsigned bridge;
+  Cohort cohort{};
 
   static Claim of(std::uint64_t bits) {
     const auto field = [bits](int shift, unsigned mask) {
       return static_cast<unsigned>(bits >> shift) & mask;
     };
-    return {field(63, 1) != 0,   field(48, ClockStamp::kPassMask),
-            field(44, 15),       field(30, kEraMask),
-            field(16, kEraMask), field(8, 255),
-            field(0, 255)};
+    Claim claim{field(63, 1) != 0,   field(48, ClockStamp::kPassMask),
+                field(44, 15),       field(30, kEraMask),
+                field(16, kEraMask), field(8, 255),
+                field(0, 255)};
+    if (claim.assumed && claim.previous_era >= kHasCohort)
+      claim.cohort = Cohort::unpack(claim.previous_era >> kCohortShift);
+    return claim;
+  }
+
+  unsigned previous_mask() const {
+    return !assumed ? kEraMask : (cohort.family == 0 ? kHasCohort : 1U << kCohortShift) - 1;
   }
 
   std::uint64_t bits() const {
     const auto field = [](unsigned value, int shift) { return std::uint64_t{value} << shift; };
+    const unsigned spared = cohort.family == 0 ? 0 : kHasCohort | cohort.packed() << kCohortShift;
     return field(assumed, 63) | field(pass & ClockStamp::kPassMask, 48) | field(run & 15, 44) |
-           field(era & kEraMask, 30) | field(previous_era & kEraMask, 16) |
+           field(era & kEraMask, 30) | field(spared | (previous_era & previous_mask()), 16) |
            field(std::min(bound, kNoBound), 8) | std::min(bridge, kNoBound);
   }
 
   unsigned bound_from(unsigned some_era) const {
     if (some_era == era) return bound;
-    return some_era == previous_era ? bound + bridge : kNoBound;
+    return ((some_era ^ previous_era) & previous_mask()) == 0 ? bound + bridge : kNoBound;
   }
 
   // A claim that is true of both, counted from an era that both know.
@@ -64,7 +77,9 @@ bool narrow_together(std::uint64_t a, std::uint64_t b) {
   const Claim first = Claim::of(a);
   const Claim second = Claim::of(b);
   const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
-  return std::min(sum_from(first.era), sum_from(first.previous_era)) <= kBudget;
+  // An assumed claim does not have the whole of its previous era.
+  const Claim& whole = first.assumed ? second : first;
+  return std::min({sum_from(first.era), sum_from(second.era), sum_from(whole.previous_era)}) <= kBudget;
 }
 
 unsigned in_units(Nanos bound) {
@@ -141,11 +156,16 @@ ClockStamp ClockStamp::unbounded() const {
   return stamp;
 }
 
-ClockStamp ClockStamp::as_assumed() const {
+ClockStamp ClockStamp::as_assumed(Cohort cohort) const {
+  Claim assumed = Claim::of(claim());
+  assumed.assumed = true;
+  assumed.cohort = cohort;
   ClockStamp stamp = *this;
-  stamp.bytes[0] |= 0x80;
+  boost::endian::store_big_u64(stamp.bytes.data(), assumed.bits());
   return stamp;
 }
+
+Cohort StampSpan::cohort() const { return Claim::of(claim_).cohort; }
 
 // Where the era changes within the frame, each era's packets keep a claim of their own. One claim for both
 // would count the bridge against packets that have no need of it.

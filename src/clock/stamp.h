@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/media/cohort.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -21,6 +22,9 @@ namespace fabric {
 //
 // The last three fields are the word: how far the clock is confirmed against every link that the stamp has
 // crossed.
+//
+// An assumed stamp proves nothing, so it spares some of the previous era: that field is 0 and the era's low
+// 13 bits, or 1, a cohort and its low 4 bits.
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
@@ -90,7 +94,7 @@ struct ClockStamp {
   ClockStamp unbounded() const;
 
   // The same stamp, for a foreign stream that was put on this clock's timeline without proof.
-  ClockStamp as_assumed() const;
+  ClockStamp as_assumed(Cohort cohort = {}) const;
 
   // The same stamp, for a foreign stream whose own clock is declared to be within `bound` of plant time.
   ClockStamp widened(Nanos bound) const;
@@ -148,11 +152,18 @@ class StampSpan {
            (claim_ ^ other.claim_) << 1 >> 49 == 0;
   }
 
+  // Whether both are foreign streams of one node, which says that they began the frame out of step.
+  bool is_out_of_step_with(const StampSpan& other) const {
+    return (claim_ & other.claim_) >> 63 != 0 && shares_clock(other) &&
+           cohort().is_out_of_step_with(other.cohort());
+  }
+
  private:
   friend class ClockLedger;
   enum class Sources : std::uint8_t { none, one, several };
 
   void merge(std::uint64_t claim);
+  Cohort cohort() const;
 
   std::uint64_t claim_ = 0;                 // as in a stamp, and true of every packet in the first one's era
   std::optional<std::uint64_t> other_era_;  // and of the rest

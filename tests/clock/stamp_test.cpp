@@ -228,6 +228,24 @@ TEST_F(Ledger, AForeignStreamIsNeverProven) {
   EXPECT_EQ(judge(span({good(1)}), foreign), assumed);
 }
 
+TEST_F(Ledger, AForeignStreamsCohortCostsItNoBridge) {
+  const auto foreign = [](ProcessId node, const Fields& fields, Cohort cohort) {
+    StampSpan stamps(node);
+    stamps.add(ClockStamp::of(fields).as_assumed(cohort));
+    return stamps;
+  };
+  const Fields later = next_era(good(0), 47, 1us);
+  span({later});
+  for (const Cohort cohort : {Cohort{}, Cohort{1, 0}, Cohort{31, 15}}) {
+    const StampSpan stamps = foreign(0, later, cohort);
+    EXPECT_EQ(judge(stamps, span({good(1)})), assumed);
+    EXPECT_EQ(judge(span({good(1)}), stamps), assumed);
+    EXPECT_EQ(stamps.is_out_of_step_with(foreign(0, good(0), {31, 14})), cohort.family == 31);
+    EXPECT_FALSE(stamps.is_out_of_step_with(foreign(0, good(0), cohort)));
+    EXPECT_FALSE(stamps.is_out_of_step_with(foreign(1, good(0), {31, 14})));
+  }
+}
+
 TEST_F(Ledger, NothingIsProvenOfAnUnknownClockOrOfNoPackets) {
   EXPECT_EQ(judge(span({good(0)}), span({good(999)})), unconfirmed);
   EXPECT_EQ(judge(span({good(0)}), span({})), unconfirmed);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/io/bytes.h"
+#include "base/media/cohort.h"
 #include "base/time/instant.h"
 
 namespace fabric {
@@ -32,6 +33,9 @@ class Input {
 
   // Whether the content was put on this node's timeline without proof.
   virtual bool assumed() const { return false; }
+
+  // Of assumed content that is captured then, and has just been pulled.
+  virtual Cohort cohort(PlantTime /*captured*/) const { return {}; }
 
   // Whether it is meant to come on two legs, and one of them alone would not carry it.
   virtual bool unprotected(PlantTime /*now*/) const { return false; }

@@ -15,7 +15,9 @@ enum class Mark : std::uint8_t {
   incomplete = 4,         // some did not
   clock_unconfirmed = 5,  // it is from another clock, which was not confirmed in time
   clock_bound = 6,        // it is from another clock, and the bounds do not prove one sample
+  out_of_step = 7,        // it is a foreign stream, which its timestamps put out of step with the picture
 };
+inline constexpr Mark kLastMark = Mark::out_of_step;
 
 constexpr std::string_view describe(Mark mark) {
   constexpr std::string_view kTexts[] = {"",
@@ -24,7 +26,8 @@ constexpr std::string_view describe(Mark mark) {
                                          "no media arrived in time",
                                          "packets were lost or late",
                                          "its clock was not confirmed in time",
-                                         "the clocks' bounds are wider than one sample"};
+                                         "the clocks' bounds are wider than one sample",
+                                         "it is out of step with another foreign stream"};
   return kTexts[static_cast<std::size_t>(mark)];
 }
 

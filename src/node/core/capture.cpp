@@ -120,13 +120,8 @@ void Capture::poll(LocalTime now) {
 }
 
 void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
-  const auto stamp_of = [&](bool assumed) {
-    return assumed                      ? stamp.as_assumed()
-           : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
-                                        : stamp;
-  };
   sender.assumed = sender.input->assumed();
-  ClockStamp own = stamp_of(sender.assumed);
+  const ClockStamp own = sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound) : stamp;
   const Packing& packing = sender.cadence.packing();
   const bool big = packing.format().big();
   const PacketNumber end = sender.cadence.next_after(polled_);
@@ -146,10 +141,11 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
       big_shots_.push_back(aim(sender, packing.unit_of(sender.next)));
       break;
     }
-    const bool was_assumed = sender.assumed;
     Run run = capture_run(now, sender, std::min<std::size_t>(end - sender.next, wire::kLongestRun));
-    if (sender.assumed != was_assumed) own = stamp_of(true);
     run.stamp = own.bytes;
+    if (sender.assumed)
+      run.stamp =
+          stamp.as_assumed(sender.input->cohort(packing.capture_time(packing.unit_of(sender.next)))).bytes;
     run.big = big;
     if (run.data != nullptr) send(sender, run);
     sender.next = sender.next + run.count;

@@ -20,9 +20,20 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   }
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
+  const PlantTime time = sample_time(first);
+  if (const Cohort cohort = input_.cohort(time); cohorts_.empty() || cohorts_.rbegin()->second != cohort) {
+    while (cohorts_.size() > 1 && std::next(cohorts_.begin())->first < time - kMaxAudioDelay - kHeardLate)
+      cohorts_.erase(cohorts_.begin());
+    cohorts_[time] = cohort;
+  }
   if (line_->fetch(first.value - delay_, out) > 0) return true;
   std::ranges::fill(out, 0);
   return present && is_first_ && first - delay_ < *began_;
+}
+
+Cohort AudioDelay::cohort(PlantTime captured) const {
+  const Cohort* cohort = value_at(cohorts_, sample_time(sample_at(captured) - delay_));
+  return cohort != nullptr ? *cohort : Cohort{};
 }
 
 }  // namespace fabric::edge

@@ -21,6 +21,7 @@ class AudioDelay final : public Input {
 
   // Trimmed sound is where an operator put it, which no clock can prove right.
   bool assumed() const override { return delay_ != 0 || input_.assumed(); }
+  Cohort cohort(PlantTime captured) const override;
   bool unprotected(PlantTime now) const override { return input_.unprotected(now); }
 
  private:
@@ -28,6 +29,7 @@ class AudioDelay final : public Input {
   std::unique_ptr<Buffer> line_;
   Schedule<std::int64_t> schedule_;
   std::int64_t delay_ = 0;
+  Schedule<Cohort> cohorts_;  // of what the line holds
   std::optional<SampleNumber> began_;
   bool is_first_ = false;  // it began for the first delay, and not for a node that has started again
 };

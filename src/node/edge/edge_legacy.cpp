@@ -17,7 +17,7 @@ Identity decode(const pb::InputLegacy::Sender& sender) { return {sender.ssrc(), 
 
 // In frames or samples from the epoch.
 std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
-  const PlantTime start = origin() + phase() + placement_.hold() + wait();
+  const PlantTime start = origin() + phase() + waits();
   if (!framed()) return sample_at(start).value + ticks;
   return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - phase_ticks_);
 }
@@ -121,6 +121,7 @@ void Inputs::bequeath(PlantTime now, pb::Legacy& out) const {
     pb::InputLegacy& input = *out.add_inputs();
     input.set_flow(flow);
     input.set_basis(foreign.source->sync_of(*foreign.stream).basis());
+    input.set_cohort(foreign.stream->placement().cohort().packed());
     foreign.stream->bequeath(now, input);
   }
 }
@@ -133,6 +134,7 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::Legacy& old) {
     const Foreign& foreign = found->second;
     foreign.source->sync_of(*foreign.stream).raise_basis(input.basis());
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
+    foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }
   return misplaced;
 }

@@ -22,6 +22,7 @@ PlantTime locked_place(const ForeignStream& sound, const ForeignStream& leader) 
 
 void ForeignSource::add(ForeignStream& stream, bool leads) {
   members_.insert(leads ? members_.begin() : members_.end(), {&stream});
+  has_newcomer_ = true;
 }
 
 void ForeignSource::remove(const ForeignStream& stream) {
@@ -29,21 +30,31 @@ void ForeignSource::remove(const ForeignStream& stream) {
   if (!members_.empty() && std::ranges::none_of(members_, &Member::apart)) members_.front().stream->release();
 }
 
-void ForeignSource::shield(const ForeignStream& stream, bool shielded) {
-  std::ranges::find(members_, &stream, &Member::stream)->shielded = shielded;
+void ForeignSource::shield(const ForeignStream& stream, bool shielded, bool leader_too) {
+  Member& member = *std::ranges::find(members_, &stream, &Member::stream);
+  member.shielded = shielded;
+  member.leader_too = leader_too;
 }
 
-void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
+const ForeignStream& ForeignSource::placed_by(PlantTime now, const ForeignStream& stream) const {
+  const ForeignStream* leader = this->leader(now);
+  return leader != nullptr && std::ranges::find(members_, &stream, &Member::stream)->placed ? *leader
+                                                                                            : stream;
+}
+
+bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-  if (event != ForeignStream::Event::none) align(arrived, started ? &stream : nullptr);
-  if (abs(arrived - window_began_) < kWindow) return;
+  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none;
+  if (is_due) align(arrived, started ? &stream : nullptr);
+  if (abs(arrived - window_began_) < kWindow) return is_due;
   window_began_ = arrived;
-  if (started) return;
+  if (started) return true;
   for (const Member& each : members_) each.stream->close_window(arrived);
   align(arrived, nullptr);
   if (!stream.flow().locked_within) follow_drift(arrived);
+  return true;
 }
 
 void ForeignSource::on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet) {
@@ -64,7 +75,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     member.stream->release();
   }
   for (Member& member : members_) {
-    auto& [stream, sync, placed, shielded, given_up, apart] = member;
+    auto& [stream, sync, placed, shielded, leader_too, given_up, apart] = member;
     if (stream == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
@@ -95,7 +106,7 @@ bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& le
   if (holds || member.given_up || flow.locked_within || &leader != members_.front().stream) return false;
   member.apart = true;
   member.placed = false;
-  leader.hold_back(now, -later);
+  if (!member.leader_too) leader.hold_back(now, -later);
   return true;
 }
 

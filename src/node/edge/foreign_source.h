@@ -16,14 +16,18 @@ class ForeignSource {
   void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
   void remove(const ForeignStream& stream);
 
-  // Others play the stream without its leader. If the two are too far apart, it is the leader that is given
-  // up.
-  void shield(const ForeignStream& stream, bool shielded);
+  // Others play the stream without its leader. If the two are too far apart, the stream stays where it is.
+  // The leader is then given up, unless others play that without the stream.
+  void shield(const ForeignStream& stream, bool shielded, bool leader_too);
 
   bool empty() const { return members_.empty(); }
 
-  void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
+  // Returns whether it has looked at the streams' places, as on_rtcp always does.
+  bool on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
   void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
+
+  // The stream against which it is placed, or itself.
+  const ForeignStream& placed_by(PlantTime now, const ForeignStream& stream) const;
 
   LipSync& sync_of(const ForeignStream& stream);
 
@@ -33,6 +37,7 @@ class ForeignSource {
     LipSync sync;
     bool placed = false;  // against a leader
     bool shielded = false;
+    bool leader_too = false;
     bool given_up = false;  // it was too far from its leader before it was shielded, and still is
     bool apart = false;     // it is left where it was, and keeps time by itself
   };
@@ -46,6 +51,7 @@ class ForeignSource {
   Counts& counts_;
   std::vector<Member> members_;
   PlantTime window_began_;
+  bool has_newcomer_ = false;
 };
 
 }  // namespace fabric::edge

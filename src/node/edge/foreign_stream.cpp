@@ -130,7 +130,7 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
   read_by_ = now;
   const SampleNumber next = sample_at(now - flow_.lag) - flow_.format.samples_per_packet - 1;
   if (framed() || !running_ || !placement_.settled(sample_time(next))) return;
-  const SampleNumber start = sample_at(origin() + placement_.hold() + wait());
+  const SampleNumber start = sample_at(origin() + waits());
   read_by_ =
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }

@@ -44,6 +44,7 @@ class ForeignStream final : public Input {
   bool lends_pictures() const override { return true; }
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
+  Cohort cohort(PlantTime captured) const override { return placement_.cohort_at(captured); }
   bool unprotected(PlantTime now) const override;
   InputTrouble trouble(PlantTime now) const;
 
@@ -57,6 +58,9 @@ class ForeignStream final : public Input {
 
   PlantTime origin() const { return placement_.origin(); }
   Nanos phase() const { return placement_.phase(); }
+  Nanos waits() const { return placement_.hold() + wait(); }  // from its place until it is captured
+  const Placement& placement() const { return placement_; }
+  void set_cohort(PlantTime now, Cohort cohort) { placement_.set_cohort(now, cohort); }
   bool unplayed(PlantTime now) const { return now < started_ + flow_.input_buffer / 2; }
 
   // Returns whether that was a slip: a stream that was playing has moved.

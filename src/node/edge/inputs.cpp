@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "node/edge/cohorts.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
 
@@ -16,6 +17,7 @@ namespace {
 constexpr Nanos kLongestUnread = 15ms;
 
 constexpr Nanos kPortRetry = 1s;
+constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
   Binding binding;
@@ -32,8 +34,7 @@ bool can_follow(const Flow& flow, const Flow& leader) {
   if (flow.locked_within.has_value() != leader.locked_within.has_value()) return false;
   if (flow.format.essence != Essence::audio)
     return flow.format.rate == leader.format.rate && flow.input_buffer == leader.input_buffer;
-  return abs(flow.input_buffer - leader.input_buffer) <
-         std::max(frame_period(flow.format.rate), frame_period(leader.format.rate));
+  return wait_alike(flow, leader);
 }
 
 }  // namespace
@@ -110,16 +111,38 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   if (foreign.binding != binding) open(foreign, foreign.stream->flow(), binding);
 }
 
-void Inputs::pair(FlowId flow, FlowId leader, bool shielded) {
+void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   Foreign& foreign = flows_.at(flow);
+  foreign.paired = true;
   if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
   foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
   ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
   if (foreign.source != &next) {
     std::exchange(foreign.source, &next)->remove(*foreign.stream);
     next.add(*foreign.stream, flow == leader);
+    cohorts_reviewed_ = {};
   }
-  next.shield(*foreign.stream, shielded);
+  next.shield(*foreign.stream, shielded, leader_too);
+}
+
+// Locked streams keep their own timestamps, and so are in step wherever they play.
+void Inputs::review_cohorts(PlantTime now) {
+  if (pairings_.empty()) return;
+  std::vector<Spare> spares;
+  bool moved = false;
+  for (auto& [id, foreign] : flows_) {
+    ForeignStream& stream = *foreign.stream;
+    if (!foreign.paired || stream.flow().locked_within) continue;
+    if (stream.active(now)) {
+      spares.push_back({&stream, &foreign.source->placed_by(now, stream)});
+      moved = moved || stream.placement().has_left_cohort();
+    } else {
+      stream.set_cohort(now, {});
+    }
+  }
+  if (!moved && abs(now - cohorts_reviewed_) < kCohortsLast) return;
+  cohorts_reviewed_ = now;
+  sort_into_cohorts(now, std::move(spares));
 }
 
 void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
@@ -222,8 +245,9 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     const auto [foreign, leg, rtcp] = each->second;
     if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
+      review_cohorts(arrived);
     } else if (!claimed || is_for(*each)) {
-      foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
+      if (foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from)) review_cohorts(arrived);
     }
   }
 }

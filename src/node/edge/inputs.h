@@ -32,8 +32,8 @@ class Inputs {
 
   // Keeps a spare in step with `leader`, which follows no other, instead of with the rest of its source. It
   // is alone if that is itself, or is timed differently.
-  // For `shielded`, see ForeignSource::shield.
-  void pair(FlowId flow, FlowId leader, bool shielded);
+  // For the last two, see ForeignSource::shield.
+  void pair(FlowId flow, FlowId leader, bool shielded, bool leader_too = false);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
@@ -55,6 +55,7 @@ class Inputs {
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
+    bool paired = false;  // if only with itself
   };
   struct Listener {
     const Foreign* foreign = nullptr;
@@ -70,6 +71,7 @@ class Inputs {
   void unbind(Foreign& foreign);
   void leave(Foreign& foreign, bool left);
   void find_patient();
+  void review_cohorts(PlantTime now);
 
   Io& io_;
   Counts& counts_;
@@ -81,6 +83,7 @@ class Inputs {
   std::vector<Foreign*> patient_;                       // audio that shares no socket
   std::map<FlowId, std::pair<Flow, Binding>> awaited_;  // until their ports are free
   PlantTime tried_at_;
+  PlantTime cohorts_reviewed_;
   bool rebound_ = false;
   std::int64_t starts_ = 0;
 };

@@ -33,6 +33,21 @@ Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime
 
 Nanos holdable(const Flow& flow) { return flow.input_buffer / 2 + frame_period(flow.format.rate) + 200ms; }
 
+bool wait_alike(const Flow& flow, const Flow& other) {
+  return abs(flow.input_buffer - other.input_buffer) <
+         std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
+}
+
+std::optional<bool> LipSync::are_in_step(const ForeignStream& stream, const ForeignStream& other) {
+  const Evidence best = LipSync().best_evidence(stream, other);
+  if (best.basis == Basis::arrival) return std::nullopt;
+  const Format& format = stream.flow().format;
+  const Nanos tolerance = format.essence == Essence::data ? frame_period(format.rate) / 2
+                          : best.basis == Basis::reports  ? kReportTolerance
+                                                          : Nanos{kNanosPerSecond / kSampleRate};
+  return abs(best.origin + other.waits() - stream.origin() - stream.waits()) <= tolerance;
+}
+
 LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) const {
   const PlantTime stamped = leader.origin() + (stream.stamped_origin() - leader.stamped_origin());
   const Nanos apart = parted(stream, leader, stamped);

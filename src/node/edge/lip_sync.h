@@ -11,12 +11,18 @@ Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime
 // How much later than its leader a stream may come, with both still in their buffers.
 Nanos holdable(const Flow& flow);
 
+// Whether their input buffers are the same but for being rounded to frames.
+bool wait_alike(const Flow& flow, const Flow& other);
+
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {
  public:
   // The origin that the stream should have. `afresh` forgets where it is.
   PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
+
+  // Nothing if only their arrival relates them.
+  static std::optional<bool> are_in_step(const ForeignStream& stream, const ForeignStream& other);
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
 

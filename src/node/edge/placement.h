@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/media/cohort.h"
 #include "plant/plant.h"
 
 namespace fabric::edge {
@@ -48,6 +49,20 @@ class Placement {
   }
   bool settled(PlantTime time) const { return !splice_ || time >= splice_->until; }
 
+  Cohort cohort() const { return cohort_; }
+  Cohort cohort_at(PlantTime time) const { return time < cohort_from_ ? former_cohort_ : cohort_; }
+  bool has_left_cohort() const { return start_ != cohort_start_; }  // it has moved since that was set
+
+  // The frame in progress keeps the one that it began with, since a destination goes by its first packet.
+  void set_cohort(PlantTime now, Cohort cohort) {
+    cohort_start_ = start_;
+    if (cohort == cohort_) return;
+    const PlantTime began = frame_start(frame_at(now - lag_, rate_), rate_);
+    former_cohort_ = cohort_at(began);
+    cohort_ = cohort;
+    cohort_from_ = std::max(began + 1ns, splice_ ? splice_->from : began);
+  }
+
  private:
   struct Splice {
     PlantTime before;
@@ -67,6 +82,11 @@ class Placement {
   Nanos phase_{0};
   Nanos hold_{0};
   std::optional<Splice> splice_;
+
+  Cohort cohort_;
+  Cohort former_cohort_;
+  PlantTime cohort_from_;
+  PlantTime cohort_start_;
 };
 
 }  // namespace fabric::edge

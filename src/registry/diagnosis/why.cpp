@@ -122,7 +122,13 @@ class Inquiry {
     const FlowId marked = route[output.marked_level];
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;
-    if (output.mark != Mark::none && is_flow(marked)) {
+    if (output.mark == Mark::out_of_step) {
+      add({.cause =
+               "its timestamps put it out of step with a foreign stream that is played with it, and others "
+               "play each of the two where it is",
+           .remedy = "connect the stream to this receiver with IS-05, so that it gets a spare of its own"},
+          spec_.levels[output.marked_level].name);
+    } else if (output.mark != Mark::none && is_flow(marked)) {
       add(output.mark >= Mark::clock_unconfirmed ? scene_.clocks(marked, route, output.mark)
                                                  : scene_.losses(marked),
           spec_.levels[output.marked_level].name);

@@ -140,7 +140,7 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
   const Destination& destination = plant_.destinations[blemish.destination()];
   const FrameNumber last = decode_frame(blemish.last_frame());
   const Observation seen{.active = decode_flows(blemish.active()),
-                         .mark = decode_enum(blemish.mark(), Mark::clock_bound),
+                         .mark = decode_enum(blemish.mark(), kLastMark),
                          .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
   const FrameNumber now = first_due(destination, surveyed_);
   const auto recent = [&](FrameNumber frame) { return std::clamp(frame, now - 100'000'000, now + 1'000); };

@@ -99,12 +99,12 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   if (destination.node != from) return;
 
   Observation seen{.active = decode_flows(observation.active()),
-                   .mark = decode_enum(observation.mark(), Mark::clock_bound),
+                   .mark = decode_enum(observation.mark(), kLastMark),
                    .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
                    .alignment = decode_enum(observation.alignment(), Alignment::assumed),
                    .protection = decode_enum(observation.protection(), Protection::both),
                    .losses = {.frames = observation.lost_frames(),
-                              .mark = decode_enum(observation.lost_mark(), Mark::clock_bound),
+                              .mark = decode_enum(observation.lost_mark(), kLastMark),
                               .level = static_cast<std::uint8_t>(observation.lost_level()),
                               .unbroken = observation.lost_unbroken()},
                    .carriers = {!observation.red_fails(), !observation.blue_fails()},

@@ -12,7 +12,7 @@
 namespace fabric {
 namespace {
 
-constexpr std::size_t kMarks = static_cast<std::size_t>(Mark::clock_bound) + 1;
+constexpr std::size_t kMarks = static_cast<std::size_t>(kLastMark) + 1;
 const Flows kNoFlows;
 
 std::string_view explain(Essence essence, Mark mark) {

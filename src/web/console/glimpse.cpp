@@ -85,7 +85,7 @@ std::string read_slot(JsonText& json, const Destination& destination, Bytes slot
     const auto level = record_at<SlotLevel>(slot, sizeof(SlotHeader) + i * sizeof(SlotLevel));
     const Bytes bytes = part(slot, level.offset, level.size);
     json.open('{').key("source").number(level.source == kNoSource ? -1 : std::int64_t{level.source});
-    json.key("mark").text(describe(std::min(Mark{level.mark}, Mark::clock_bound)));
+    json.key("mark").text(describe(std::min(Mark{level.mark}, kLastMark)));
     if (format.essence == Essence::video) picture = shrink(json, format, bytes);
     if (format.essence == Essence::audio) write_peaks(json, format, bytes);
     if (format.essence == Essence::data) {

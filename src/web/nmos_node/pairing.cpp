@@ -24,13 +24,10 @@ Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& 
   return leaders;
 }
 
-bool is_shielded(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId leader) {
-  const auto plays_without = [&](FlowId one, FlowId other) {
-    return std::ranges::any_of(routes, [&](const std::vector<FlowId>& route) {
-      return std::ranges::count(route, one) != 0 && std::ranges::count(route, other) == 0;
-    });
-  };
-  return plays_without(spare, leader) && !plays_without(leader, spare);
+bool plays_without(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId other) {
+  return std::ranges::any_of(routes, [&](const std::vector<FlowId>& route) {
+    return std::ranges::count(route, spare) != 0 && std::ranges::count(route, other) == 0;
+  });
 }
 
 }  // namespace fabric::nmos_node

@@ -15,8 +15,7 @@ using Leaders = std::map<FlowId, FlowId>;  // by each spare that follows one, wh
 // that it had for as long as some route has both, and otherwise takes that of its first route.
 Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before);
 
-// Of the routes that play now: whether one has the spare without its leader, and none has the leader without
-// it.
-bool is_shielded(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId leader);
+// Whether one of the routes has that spare without the other.
+bool plays_without(std::span<const std::vector<FlowId>> routes, FlowId spare, FlowId other);
 
 }  // namespace fabric::nmos_node

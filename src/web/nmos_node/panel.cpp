@@ -212,8 +212,9 @@ void Panel::keep_spares_in_step(PlantTime now) {
   for (const auto& [flow, binding] : spares_) {
     if (!is_open(flow)) continue;
     const FlowId leader = leaders_.contains(flow) ? leaders_.at(flow) : flow;
-    edges_.inputs().pair(flow, leader,
-                         leader != flow && is_shielded(std::span(routes).first(playing), flow, leader));
+    const std::span on_air = std::span(routes).first(playing);
+    edges_.inputs().pair(flow, leader, plays_without(on_air, flow, leader),
+                         plays_without(on_air, leader, flow));
   }
 }
 

@@ -116,6 +116,7 @@ class Studio : public EdgeBench {
         played.picture = wire::get32(bytes.data());
         EXPECT_EQ(bytes, words(bytes.size() / 4, *played.picture, 0)) << "torn";
       }
+      const Cohort pictures = edges.input(0)->cohort(frame_start(next_, rate));
       Packet sound;
       const SampleNumber end = first_sample(next_ + 1, rate);
       bool whole = true;
@@ -124,6 +125,8 @@ class Studio : public EdgeBench {
         bytes.resize(4 * std::min<std::int64_t>(48, end - first));
         played.assumed |= edges.input(1)->assumed();
         whole &= edges.input(1)->samples(first, {}, bytes);
+        if (sound.empty() && played.picture)
+          whole &= !edges.input(1)->cohort(sample_time(first)).is_out_of_step_with(pictures);
         sound.insert(sound.end(), bytes.begin(), bytes.end());
       }
       if (!whole) continue;

@@ -184,15 +184,54 @@ TEST(WrongRate, OfOneInAThousandIsFoundThoughTimestampsAreRounded) {
   }
 }
 
-TEST(Spare, KnownIssueTwoThatAreTakenTogetherAtOnceStartOutOfStep) {
+TEST(Spare, TwoThatAreTakenTogetherAtOnceNeverPlayOutOfStep) {
+  for (const Nanos late : {-90ms, -7ms, 3ms, 90ms}) {
+    for (Nanos taken = 2100ms; taken < 2600ms; taken += 47ms) {
+      SCOPED_TRACE(testing::Message() << late / 1ms << " ms late, taken at " << taken / 1ms);
+      Studio studio;
+      studio.edges.inputs().pair(0, 0, false);
+      studio.edges.inputs().pair(1, 1, false);
+      studio.video({.delay = std::max(-late, 0ns)});
+      studio.audio({.delay = std::max(late, 0ns)});
+      expect_nothing_wrong(studio.play(taken));  // a destination may have both before their node knows
+      studio.edges.inputs().pair(1, 0, false);
+      expect_nothing_wrong(studio.play(taken + 120ms));
+      expect_recovers(studio, 4s);
+    }
+  }
+}
+
+TEST(Spare, TwoThatOnlyArrivalRelatesPlayTogetherUnpaired) {
   Studio studio;
   studio.edges.inputs().pair(0, 0, false);
   studio.edges.inputs().pair(1, 1, false);
-  studio.video({});
-  studio.audio({.delay = 90ms});
-  studio.play(2100ms);
+  studio.video({.offset = kRandom});
+  studio.audio({.offset = 5 * kRandom, .delay = 7ms});
+  studio.play(500ms);
+  EXPECT_EQ(marked(studio.play(4s)), 0);
+}
+
+TEST(Spare, ThatFollowsPlaysOnAfterAStepOfItsOwn) {
+  Studio studio;
+  studio.edges.inputs().pair(0, 0, false);
   studio.edges.inputs().pair(1, 0, false);
-  expect_nothing_wrong(studio.play(4s));
+  studio.video({.until = 8s});
+  studio.audio({.until = 3s});
+  studio.audio({.from = 3s, .until = 8s, .clock = 80ms});
+  expect_nothing_wrong(studio.play(3500ms));
+  EXPECT_EQ(marked(studio.play(7s)), 0);
+}
+
+TEST(SharedSound, AndASharedPictureThatAreTooFarApartBothStayWhereTheyAre) {
+  Studio studio;
+  studio.edges.inputs().pair(0, 0, false);
+  studio.edges.inputs().pair(1, 0, true, true);
+  studio.audio({});
+  studio.video({.from = 1s, .delay = 600ms});
+  studio.play(2s);
+  for (const Played& frame : studio.play(5s)) EXPECT_TRUE(frame.picture && !frame.sound);
+  Packet sound(4);
+  EXPECT_TRUE(studio.edges.input(1)->samples(sample_at(kBegin + 4900ms), {}, sound));
 }
 
 TEST(Spare, OfSoundIsKeptInStepWithAPictureOfAnotherRate) {

@@ -1,9 +1,11 @@
 """Foreign streams are kept in step with what they are played with, whichever spares they have."""
+import contextlib
 import itertools
 import socket
 import struct
 import time
 import unittest
+from collections.abc import Iterator
 from typing import Any
 
 from nmos_plant import (
@@ -122,8 +124,7 @@ class Pairs(PlantTest):
     def test_a_late_picture_leaves_sound_that_was_shared_before_it_came(self) -> None:
         self.assert_shared_sound_outlasts_a_late_picture()
 
-    @unittest.expectedFailure
-    def test_known_issue_a_late_picture_that_is_shared_too_mutes_shared_sound(self) -> None:
+    def test_a_late_picture_that_is_shared_too_leaves_shared_sound(self) -> None:
         self.assert_shared_sound_outlasts_a_late_picture("mon2 video")
 
     def spare_of(self, destination: str, level: str) -> str:
@@ -143,15 +144,29 @@ class Pairs(PlantTest):
             heard = itertools.islice(packets(self.outputs["audio"]), 3000, 3500)
             self.assertIn(0x66, {each[-1] for each in heard})
 
-    @unittest.expectedFailure
-    def test_known_issue_sound_is_kept_in_step_with_only_one_of_its_pictures(self) -> None:
+    @contextlib.contextmanager
+    def sound_with_a_second_picture(self, frames_late: int) -> Iterator[None]:
         first, second, leg = free_port(), free_port(), ("127.0.0.1", free_port())
-        with pictures(first, 0), pictures(second, 6), counting(leg):
+        with pictures(first, 0), pictures(second, frames_late), counting(leg):
             self.connect("mon1 video", VIDEO_SDP.format(first))
             self.connect("mon1 audio", audio_sdp(leg))
             self.connect("show video", VIDEO_SDP.format(second))
             route = {"destination": "show", "audio": self.spare_of("mon1", "audio")}
-            self.plant.post({"id": "both", "force": True, "routes": [route]})
+            self.plant.post({"id": self.id(), "force": True, "routes": [route]})
+            yield
+
+    def test_sound_is_marked_beside_a_second_picture_that_it_is_out_of_step_with(self) -> None:
+        with self.sound_with_a_second_picture(6):
+            wait_until(
+                lambda: "out of step" in self.plant.get("/api/v1/destinations/show").get("reason", ""),
+                "it is marked",
+            )
+            wait_until(lambda: self.plant.get("/api/v1/destinations/mon1")["status"] == "live", "mon1 plays")
+            wait_until(lambda: "spare of its own" in self.plant.fabric("why", "show").stdout, "it says why")
+
+    @unittest.expectedFailure
+    def test_known_issue_sound_plays_with_only_one_of_its_pictures(self) -> None:
+        with self.sound_with_a_second_picture(6):
             self.assertTrue(any(self.is_in_step() for _ in range(100)))
 
     def test_they_play_in_step_at_a_destination_on_another_node(self) -> None:

@@ -1,0 +1,18 @@
+// Sorts a node's spare inputs by which are in step. A destination may take any two together, before their
+// node has heard of it or though neither can move, and must then know whether to play both.
+#pragma once
+
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+
+struct Spare {
+  ForeignStream* stream = nullptr;
+  const ForeignStream* leader = nullptr;  // against which it is placed, or itself
+  Cohort cohort{};
+};
+
+// Gives each its cohort. One that has not moved keeps what it had, if it can.
+void sort_into_cohorts(PlantTime now, std::vector<Spare> spares);
+
+}  // namespace fabric::edge
