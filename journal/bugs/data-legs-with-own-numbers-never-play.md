@@ -18,3 +18,6 @@ A burst that loses its unnamed second field plays without it, as in 0.6.0. See `
 
 **The fix for data in bursts was taken out again.** A model that had written none of it showed that half a frame then played unmarked. So a burst with
 fewer markers than the last is dropped, which is open (`edge.Data.KnownIssueThatComesInBursts*`). `Data.ThatComesInBurstsNeverPlaysHalfOfOne` fails with that fix put back.
+
+**No rule can have both.** After a burst with two markers, take a whole burst with one, and a burst with two whose packets after the first marker are lost. They are the same packets at the same times.
+Only the next packet's sequence number parts them, and in bursts that comes after the frame has played. A sender that names its fields, or sends an empty packet in each frame, has neither fault.

@@ -17,3 +17,10 @@ a rival on the second leg gets. It was not built. `Legs.KnownIssueAFirstThatRest
 
 **The part for data was taken out again.** A model that had written none of it showed that one idle packet in common then let a stray's data play as
 `live`. Losing protection is the smaller fault, and is open (`edge.Data.KnownIssueOfALikeSender*`). `Data.OfAStrayThatWasIdleAlikeForAWhile*` fails with that part put back.
+
+**Why neither mute is fixed.**
+
+- Data: the first leg is of use only for a frame that the second has lost, which is the one frame that cannot be compared. Take a like sender, and a stray that sent the same idle packets or
+  timecode until it sends a caption in that frame. All that the node can compare is the same in both, however long it has compared, so any rule that fills the gap plays the stray's caption.
+- Other timestamps: legs that do not share a timeline cannot mend each other, so moving to the first only changes whose losses go to air. The move restarts the stream, and its new timestamps may
+  relate it to its picture by arrival alone. That would trade marked frames for an unmarked loss of lip sync.

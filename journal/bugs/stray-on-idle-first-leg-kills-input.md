@@ -18,5 +18,8 @@ as the second runs, if that leg has had another sender, or if it does not come f
 **What failed first.** A model that tested this found that a shared silence ended the trial, and that pictures at another phase were never compared at all, on either leg. They are now
 compared by the frame that they are filed under. See `Legs.AStrayThatIsAlikeForAWhile*` and `AnotherCameraIsFoundAtAnyPhase`.
 
-**Still open.** With no stated address, a longer stray on a first leg that has never delivered is believed. Its packets are those of a true first leg beside a wrongly patched second, so no
-rule gets both right. `Legs.KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated` is expected to fail.
+**Still open, and no rule can close it.** With no stated address, a longer stray on a first leg that has never delivered is believed. Take two runs, each with sender A on the second leg from the
+start, and sender B on the first from 2 s on. In one, A is the true sender and B a stray. In the other, B is the true sender and the second leg is wrongly patched, as in
+`Legs.TheSecondNeverPlaysAnotherSenderWhicheverCameFirst`. The node has the same settings and gets the same packets at the same times, so it plays the same in both. Either sender is wrong in one
+of them. Playing neither would let any stray take a sound input off air. So the first leg wins, `fabric why` says that the legs differ, and a `source_ip` parts the two cases.
+`Legs.KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated` is expected to fail.

@@ -23,8 +23,35 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
   if (!own && ((leg.sender && !leg.dead) || !other.sender || other.dead)) return false;
   Piece joined = piece;
   locate(joined, {.first_timestamp = first_timestamp_});
-  return abs(joined.punctual_origin - arrival_origin_) <
-         (own || other.has_ssrc(piece.sender.ssrc) ? kFarJump : patience());
+  const bool vouched =
+      other.has_ssrc(piece.sender.ssrc) && (flow_.format.essence == Essence::data || echoes(piece.sender));
+  return abs(joined.punctual_origin - arrival_origin_) < (own || vouched ? kFarJump : patience());
+}
+
+// A leg that is only slow brings the same content for the same timestamps.
+void ForeignStream::listen_for_echo(const Leg& leg, const Piece& piece) {
+  if (leg.sender == piece.sender) {
+    if (echo_ && echo_->leg != &leg) compare(echo_->likeness, leg, piece);
+    return;
+  }
+  if (legs_.size() == 1 || (leg.sender && !leg.dead)) return;
+  Piece joined = piece;
+  locate(joined, {.first_timestamp = first_timestamp_});
+  if (!is_plausible(joined)) return;
+  if (!echo_ || echo_->leg != &leg || echo_->sender != piece.sender) echo_ = {&leg, piece.sender};
+  compare(echo_->likeness, leg, joined);
+}
+
+bool ForeignStream::echoes(const Identity& sender) const {
+  return echo_ && echo_->sender == sender && echo_->likeness.agree();
+}
+
+// Pictures go by where they are filed, since another sender's may be at another phase.
+void ForeignStream::compare(Likeness& likeness, const Leg& leg, const Piece& piece) const {
+  const std::int64_t place =
+      framed() ? frame_index(flow_.format, piece.place.ticks - phase_ticks_) : piece.place.ticks;
+  likeness.compare(piece.arrived, kFarJump + patience(), &leg - legs_.data(), flow_.format, place,
+                   piece.packet.payload);
 }
 
 void ForeignStream::join(Leg& leg, const Identity& sender) {
@@ -37,6 +64,7 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
                                    : former.has_value() || lost_first_.value_or(sender) != sender)};
     }
     likeness_ = {};
+    echo_.reset();
     leg.origin.reset();
   }
   leg.first_timestamp = first_timestamp_;
@@ -55,17 +83,22 @@ bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
   return claimant_->last - claimant_->first > kLongestStray;
 }
 
-// Timestamps so far apart cannot be of one sender, once there has been time for a restart to reach both legs.
+// A sender that cannot join is another, once there has been time for a restart to reach both legs, unless its
+// content shows otherwise. That of data shows nothing.
 void ForeignStream::note_rival(const Leg& leg, const Piece& piece) {
   if (&leg == legs_.data() || leg.sender || piece.arrived - legs_[0].heard > patience()) return;
   Piece joined = piece;
   locate(joined, {.first_timestamp = first_timestamp_});
-  if (is_plausible(joined)) return;
+  if (is_plausible(joined) && flow_.format.essence == Essence::data) return;
   if (!rival_ || rival_->sender != piece.sender) {
     rival_ = {piece.sender, piece.arrived};
     kinship_ = {};
   }
   rival_->last = legs_[0].heard;
+}
+
+bool ForeignStream::has_rival() const {
+  return rival_ && rival_->last - rival_->first > patience() && !echoes(rival_->sender);
 }
 
 // It does not play even once the first leg has stopped.
@@ -124,10 +157,7 @@ bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
   if (legs_.size() == 1) return false;
   const std::size_t index = &leg - legs_.data();
   review_trial(leg, piece.arrived);
-  // Pictures go by where they are filed, since another sender's may be at another phase.
-  const std::int64_t place =
-      framed() ? frame_index(flow_.format, piece.place.ticks - phase_ticks_) : piece.place.ticks;
-  likeness_.compare(piece.arrived, patience(), index, flow_.format, place, piece.packet.payload);
+  compare(likeness_, leg, piece);
   if (index == 1) rival_.reset();
   if (keeps_data_out()) return index == 0;
   if (!likeness_.differ()) return index == 0 && is_unproven(piece.arrived);

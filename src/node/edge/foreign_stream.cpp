@@ -35,6 +35,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   likeness_ = {};
   rival_.reset();
   claimant_.reset();
+  echo_.reset();
   trial_.reset();
   lost_first_.reset();
   kinship_ = {};

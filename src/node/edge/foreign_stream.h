@@ -118,13 +118,16 @@ class ForeignStream final : public Input {
   void note_rival(const Leg& leg, const Piece& piece);
   std::optional<Identity> impostor() const;
   void close_leg_windows(PlantTime now);
-  bool has_rival() const { return rival_ && rival_->last - rival_->first > patience(); }
+  bool has_rival() const;
   bool is_barred(const Piece& piece) const;
   bool is_outvoted(const Leg& leg) const;
   bool is_unproven(PlantTime now) const;
   bool has_one_ssrc() const;
   bool keeps_data_out() const;
   void compare_with_rival(const Leg& leg, const Piece& piece);
+  void listen_for_echo(const Leg& leg, const Piece& piece);
+  bool echoes(const Identity& sender) const;
+  void compare(Likeness& likeness, const Leg& leg, const Piece& piece) const;
   void review_trial(const Leg& leg, PlantTime now);
   bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
@@ -206,6 +209,15 @@ class ForeignStream final : public Input {
   std::optional<Rival> rival_;
   std::optional<Rival> claimant_;  // likewise on an idle first leg
   Kinship kinship_;                // of the rival
+
+  // A sender that has not joined, with timestamps under a second off. It may be a slow leg, or another
+  // sender.
+  struct Echo {
+    const Leg* leg = nullptr;
+    Identity sender;
+    Likeness likeness;
+  };
+  std::optional<Echo> echo_;
 
   // A new sender on the first leg, which fits the timeline that the second has been playing alone.
   struct Trial {

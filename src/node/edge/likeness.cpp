@@ -45,7 +45,8 @@ void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const For
   reached_[leg] = {picture, first + std::ssize(payload)};
   if (reached_[leg] <= reached_[1 - leg]) return;
   Kept& own = kept_[leg];
-  if (abs(now - own.at) < (own.bytes.empty() ? kBetweenLooks : patience)) return;
+  const bool waits = !own.bytes.empty() && reached_[1 - leg] <= std::pair(own.picture, own.first);
+  if (abs(now - own.at) < (waits ? patience : kBetweenLooks)) return;
   own.at = now;
   own.picture = picture;
   own.first = first;
@@ -64,6 +65,7 @@ void Likeness::weigh(Bytes one, Bytes other) {
   } else if (doubt_ > 0 && !std::ranges::all_of(one, std::logical_not())) {
     --doubt_;
   }
+  weighed_ = true;
   differ_ = doubt_ >= (differ_ ? 1 : kSureToDiffer);
 }
 

@@ -15,12 +15,13 @@ namespace fabric::edge {
 // A little of each leg is kept until the other brings the same place, so their packets need not be cut alike.
 class Likeness {
  public:
-  // `ticks` is the packet's first sample, or its picture. What the other leg has not brought in `patience` is
-  // given up.
+  // `ticks` is the packet's first sample, or its picture. What the other leg has passed, or has not brought
+  // in `patience`, is given up.
   void compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format, std::int64_t ticks,
                Bytes payload);
 
   bool differ() const { return differ_; }
+  bool agree() const { return weighed_ && doubt_ == 0; }
   void take_as_differing();  // on the word of another process
 
  private:
@@ -37,6 +38,7 @@ class Likeness {
   std::array<std::optional<std::pair<std::int64_t, std::int64_t>>, 2> reached_;  // picture and byte
   int doubt_ = 0;
   bool differ_ = false;
+  bool weighed_ = false;
 };
 
 }  // namespace fabric::edge

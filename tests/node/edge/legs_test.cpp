@@ -286,14 +286,56 @@ TEST(Legs, APauseOnBothIsNoReasonToTakeOneWithOtherTimestamps) {
   EXPECT_EQ(studio.count("edge_stream_starts"), 2);
 }
 
-TEST(Legs, KnownIssueAnotherSenderOnTheSecondWithTimestampsNearbyPlaysOnceTheFirstStops) {
-  Studio studio;
-  bind_two_legs(studio);
-  studio.both({.until = 3s});
-  send_second(studio, {.from = 500ms, .clock = -300ms, .phase = 5ms, .ssrc = 9, .other_sound = 7});
-  studio.play(3300ms);
-  EXPECT_TRUE(std::ranges::none_of(studio.play(5s),
-                                   [](const Played& frame) { return frame.picture || frame.sound; }));
+TEST(Legs, AnotherSenderOnTheSecondWithTimestampsNearbyNeverPlays) {
+  for (const std::uint32_t ssrc : {1, 9}) {
+    for (const Nanos clock : {-900ms, -300ms, -180ms, 200ms, 300ms, 900ms}) {
+      SCOPED_TRACE(testing::Message() << "SSRC " << ssrc << ", " << clock / 1ms << " ms");
+      Studio studio;
+      bind_two_legs(studio);
+      studio.both({.until = 3s});
+      send_second(studio, {.from = 500ms, .clock = clock, .phase = 5ms, .ssrc = ssrc, .other_sound = 7});
+      studio.play(400ms);
+      const std::vector<Played> frames = studio.play(2900ms);
+      expect_only_the_true_sender(frames);
+      EXPECT_EQ(marked(frames), 0);
+      EXPECT_EQ(studio.trouble(1).fault, InputFault::unlike_legs);
+      studio.play(3300ms);
+      for (const Played& frame : studio.play(5s)) ASSERT_FALSE(frame.picture || frame.sound);
+    }
+  }
+}
+
+TEST(Legs, AStrayWithTheSendersSsrcAndTimestampsNearbyNeverDisplacesTheSecond) {
+  for (const Nanos clock : {-300ms, 200ms, 600ms}) {
+    SCOPED_TRACE(clock / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 1s});
+    send_second(studio, {});
+    studio.both({.from = 2s, .clock = clock, .phase = 5ms, .peer = 2, .other_sound = 7});
+    studio.play(500ms);
+    const std::vector<Played> frames = studio.play(5s);
+    expect_only_the_true_sender(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, ASecondThatIsOnlySlowPlaysOnceTheFirstStops) {
+  for (const std::uint32_t ssrc : {1, 9}) {
+    for (const Nanos delay : {200ms, 300ms, 900ms}) {
+      SCOPED_TRACE(testing::Message() << "SSRC " << ssrc << ", " << delay / 1ms << " ms");
+      Studio studio;
+      bind_two_legs(studio);
+      studio.both({.until = 3s});
+      send_second(studio, {.until = 9s, .delay = delay, .ssrc = ssrc});
+      studio.play(2900ms);
+      EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::weak_leg, 2}));
+      studio.play(6s);
+      const std::vector<Played> frames = studio.play(8s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
 }
 
 TEST(Legs, KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed) {
