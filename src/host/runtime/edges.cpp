@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "host/runtime/host_network.h"
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
 
@@ -140,8 +139,15 @@ void Edges::send(Sender& sender, std::span<const EdgeBatch> batches, std::vector
   }
 }
 
+// An interface with no carrier takes packets without a word. Those for a host may leave by another, unless
+// the plane names its own.
 bool Edges::unsent(const EdgeAddress& to) const {
   const Address address(to.address, to.port);
+  if (unplugged_[static_cast<std::size_t>(to.plane)]) {
+    const Interface own = interface_in(process_, to.plane);
+    if (address.multicast() || (!own.name.empty() && to.address != own.address && !address.loopback()))
+      return true;
+  }
   return std::ranges::binary_search(switched_off_, address.host()) ||
          std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });
 }

@@ -8,6 +8,7 @@
 
 #include "base/io/counters.h"
 #include "host/oscillator/oscillator.h"
+#include "host/runtime/host_network.h"
 #include "host/runtime/outlet.h"
 #include "plant/plant.h"
 
@@ -44,10 +45,12 @@ class Edges {
   void hand_over(EdgeSocket socket, std::span<const Received> packets, const Oscillator& oscillator,
                  Machine& machine);
 
-  // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() too.
+  // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() and
+  // unplugged_planes() too.
   void tend(TrueTime now);
   bool sends_afar() const;
   void note_unresolved(std::vector<std::uint32_t> hosts);
+  void note_unplugged(Unplugged planes) { unplugged_ = planes; }
 
   // Reopens the sockets whose interface has gone, and those in a group on a plane whose address has come
   // back.
@@ -74,7 +77,8 @@ class Edges {
   std::map<EdgeSocket, EdgePort> unjoined_;  // until the host has their plane's address
   std::vector<std::uint32_t> unresolved_;    // at the last look
   std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer
-  std::vector<epoll_event> events_;          // one for each socket
+  Unplugged unplugged_{};
+  std::vector<epoll_event> events_;  // one for each socket
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing
   std::optional<ReceiveBatch> batch_;

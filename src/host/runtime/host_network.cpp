@@ -13,6 +13,25 @@
 #include "plant/networks.h"
 
 namespace fabric::runtime {
+namespace {
+
+// Calls visit(plane's index, interface) for those that have the process's addresses. False if they are
+// unknown.
+bool visit_interfaces(const Process& process, const auto& visit) {
+  ifaddrs* all = nullptr;
+  if (getifaddrs(&all) != 0) return false;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> release(all, freeifaddrs);
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const std::string address = Address(*reinterpret_cast<const sockaddr_in*>(each->ifa_addr)).host_text();
+    for (const Plane plane : kPlanes) {
+      if (interface_in(process, plane).address == address) visit(static_cast<std::size_t>(plane), *each);
+    }
+  }
+  return true;
+}
+
+}  // namespace
 
 SocketOptions options_at(const Process& process, const std::string& address, std::uint32_t dscp) {
   const auto has_it = [&](const std::optional<Interface>& own) { return own && own->address == address; };
@@ -34,18 +53,18 @@ void warn_of_absent_addresses(const Process& process) {
 
 std::optional<InterfaceNumbers> interface_numbers(const Process& process) {
   InterfaceNumbers numbers{};
-  ifaddrs* all = nullptr;
-  if (!reaches_afar(process) || getifaddrs(&all) != 0) return std::nullopt;
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> release(all, freeifaddrs);
-  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    const std::string address = Address(*reinterpret_cast<const sockaddr_in*>(each->ifa_addr)).host_text();
-    for (const Plane plane : kPlanes) {
-      if (interface_in(process, plane).address == address)
-        numbers[static_cast<int>(plane)] = if_nametoindex(each->ifa_name);
-    }
-  }
-  return numbers;
+  const auto note = [&](std::size_t plane, const ifaddrs& own) {
+    numbers[plane] = if_nametoindex(own.ifa_name);
+  };
+  return reaches_afar(process) && visit_interfaces(process, note) ? std::optional(numbers) : std::nullopt;
+}
+
+Unplugged unplugged_planes(const Process& process) {
+  Unplugged unplugged{};
+  visit_interfaces(process, [&](std::size_t plane, const ifaddrs& own) {
+    unplugged[plane] = (own.ifa_flags & IFF_RUNNING) == 0;
+  });
+  return unplugged;
 }
 
 bool reaches_afar(const Process& process) {

@@ -18,6 +18,10 @@ void warn_of_absent_addresses(const Process& process);
 using InterfaceNumbers = std::array<unsigned, std::size(kPlanes)>;
 std::optional<InterfaceNumbers> interface_numbers(const Process& process);  // none on loopback, or if unknown
 
+// By plane, whether the interface that has the process's address is down, or has no carrier.
+using Unplugged = std::array<bool, std::size(kPlanes)>;
+Unplugged unplugged_planes(const Process& process);
+
 // Whether either plane's address is beyond loopback.
 bool reaches_afar(const Process& process);
 

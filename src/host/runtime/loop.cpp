@@ -86,6 +86,9 @@ void Loop::tend_sockets(TrueTime now) {
   const auto hosts = std::make_shared<std::vector<std::uint32_t>>();
   aside([hosts] { *hosts = unresolved_hosts(); },
         [this, hosts](LocalTime) { edges_.note_unresolved(std::move(*hosts)); });
+  const auto planes = std::make_shared<Unplugged>();
+  aside([this, planes] { *planes = unplugged_planes(process_); },
+        [this, planes](LocalTime) { edges_.note_unplugged(*planes); });
 }
 
 // After a failure it tries again at the next look.

@@ -154,6 +154,26 @@ TEST_F(TwoCables, AGroupIsSentAndJoinedInOnePlaneEvenIfItsAddressComesLate) {
   EXPECT_THAT(heard_by(Plane::blue), testing::ElementsAre(blue));
 }
 
+TEST_F(TwoCables, NothingCountsAsSentByAnInterfaceWithNoCarrier) {
+  const Process process{.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1"}}};
+  Edges edges(process, {});
+  edges.open({"127.0.0.1", 0});
+  const auto comes_to = [&](const std::string& address, Plane plane, bool unsent) {
+    for (int look = 0; look < 2000; ++look, std::this_thread::sleep_for(10ms)) {
+      edges.note_unplugged(unplugged_planes(process));
+      if (edges.unsent({.address = address, .plane = plane}) == unsent) return true;
+    }
+    return false;
+  };
+  shell("ip link set red-end down");
+  EXPECT_TRUE(comes_to("239.1.1.1", Plane::red, true));
+  EXPECT_TRUE(comes_to("198.51.100.1", Plane::red, true));
+  EXPECT_TRUE(comes_to("239.1.1.1", Plane::blue, false));
+  shell("ip link set red-end up && ip link set blue down");
+  EXPECT_TRUE(comes_to("239.1.1.1", Plane::red, false));
+  EXPECT_TRUE(comes_to("239.1.1.1", Plane::blue, true));
+}
+
 struct Marking {
   std::string sender;
   int dscp = 0;
