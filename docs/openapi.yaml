@@ -198,7 +198,7 @@ paths:
                 items:
                   type: object
                   additionalProperties: false
-                  required: [source, level, node, sender_id, label, legs]
+                  required: [source, level, node, sender_id, label, legs, spare]
                   properties:
                     source: {type: string}
                     level: {type: string}
@@ -206,6 +206,7 @@ paths:
                     sender_id: {type: [string, "null"]}
                     label: {type: [string, "null"]}
                     legs: {type: array, items: {type: string}}
+                    spare: {type: boolean, description: "Any receiver may give it a stream; false if its source takes a registered sender"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/inputs/{name}:
     parameters: *source

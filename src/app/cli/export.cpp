@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <set>
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
@@ -13,15 +14,32 @@ namespace {
 namespace json = boost::json;
 using registry::kEstranged;
 
-json::object as_salvo(const json::array& destinations) {
+// Their names say nothing of which streams they will have.
+std::set<std::string> spares_among(const json::array& inputs) {
+  std::set<std::string> spares;
+  for (const json::value& input : inputs) {
+    if (input.at("spare").as_bool()) spares.insert(text_of(input, "source"));
+  }
+  return spares;
+}
+
+std::string why_left_out(const json::value* levels, const std::set<std::string>& spares) {
+  if (levels == nullptr) return "no route could give it what it has now";
+  for (const auto& [level, source] : levels->as_object()) {
+    if (source.is_string() && spares.contains(std::string(source.get_string())))
+      return fmt::format("it plays {}, a spare input that may have another stream by then",
+                         std::string_view(source.get_string()));
+  }
+  return {};
+}
+
+json::object as_salvo(const json::array& destinations, const std::set<std::string>& spares) {
   json::array routes;
   for (const json::value& destination : destinations) {
     const bool foreign = destination.at("status") == "unverified";
     const json::value* levels = destination.as_object().if_contains(foreign ? "put_back" : "wanted");
-    if (levels == nullptr) {
-      std::cerr << printable(fmt::format("{} is left out: no route could give it what it has now",
-                                         text_of(destination, "name")))
-                << '\n';
+    if (const std::string why = why_left_out(levels, spares); !why.empty()) {
+      std::cerr << printable(fmt::format("{} is left out: {}", text_of(destination, "name"), why)) << '\n';
       continue;
     }
     json::object route{{"destination", destination.at("name")}};
@@ -38,7 +56,8 @@ struct Export {
   }
 
   Exit run() const {
-    const auto [body, confirmed, asked] = Replicas(client).read("/api/v1/destinations" + selection.query());
+    Replicas replicas(client);
+    const auto [body, confirmed, asked] = replicas.read("/api/v1/destinations" + selection.query());
     if (!confirmed)
       throw Failure(Exit::unreachable, "no replica has a quorum, so the current routes are not known");
     if (body.as_array().empty()) throw Failure(Exit::error, "no destination matches");
@@ -46,7 +65,8 @@ struct Export {
       if (text_of(destination, "reason") == kEstranged)
         throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), kEstranged));
     }
-    const json::object salvo = as_salvo(body.as_array());
+    const json::object salvo =
+        as_salvo(body.as_array(), spares_among(replicas.read("/api/v1/inputs").body.as_array()));
     if (salvo.at("routes").as_array().empty()) throw Failure(Exit::error, "no route is left to export");
     if (client.json) {
       print_json(salvo);

@@ -52,7 +52,8 @@ json::object input_json(const Plant& plant, FlowId id, const pb::Connection& con
     legs.emplace_back(fmt::format("{}:{}", leg.port.address, leg.port.port));
   return {{"source", plant.source_of(id).name},      {"level", flow.level},
           {"node", plant.processes[flow.node].name}, {"sender_id", or_null(connection.peer())},
-          {"label", or_null(connection.label())},    {"legs", std::move(legs)}};
+          {"label", or_null(connection.label())},    {"legs", std::move(legs)},
+          {"spare", plant.is_open_spare(id)}};
 }
 
 class SettingsApi {

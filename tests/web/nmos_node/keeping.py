@@ -60,6 +60,16 @@ class LentSpare(Keeping):
             wait_until(is_reused, "the spare is free again")
 
 
+class Exported(Keeping):
+    def test_a_destination_that_plays_a_spare_is_left_out_and_named(self) -> None:
+        self.connect(("127.0.0.1", free_port()))
+        wait_until(lambda: "speaker is left out: it plays spare" in self.plant.fabric("export").stderr, "it says so")
+        done = self.plant.fabric("export")
+        self.assertEqual(done.returncode, 0)
+        self.assertIn("mon1", done.stdout)
+        self.assertNotIn("spare", done.stdout)
+
+
 class CalledOff(Keeping):
     """A sender's scheduled activation that will never happen."""
 
