@@ -264,8 +264,24 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
     if (under_way_.borrows(flow) || is_lent(context_, flow))
       return fmt::format("a destination on another node has just taken {}; ask again",
                          describe_flow(plant_, flow));
+    if (is_awaited(context_, flow))
+      return fmt::format("another destination has just taken {}; ask again", describe_flow(plant_, flow));
   }
   return {};
+}
+
+// The take then waits for its stream, and fails if that does not come.
+bool Checker::wakes(FlowId flow, const RouteRequest& route, Plan& plan) const {
+  if (!plant_.flows[flow].spare || context_.is_drained(plant_.flows[flow].node)) return false;
+  if (std::ranges::count(plan.borrowed, flow) == 0) {
+    if (under_way_.takes_spare(flow) || !is_resting(context_, flow)) return false;
+    under_way_.borrow(flow, plan);
+  } else if (!is_resting(context_, flow)) {
+    return false;
+  }
+  const Nanos wait = time_to_wake(plant_.flows[flow], plant_.destinations[route.destination]);
+  plan.relayable = std::max(plan.relayable, context_.time() + wait);
+  return true;
 }
 
 // New flows would cost the programme that still plays. But a destination that loses no frames, or loses them
@@ -303,6 +319,7 @@ std::string Checker::check_evidence(const SalvoRequest& request, const RouteRequ
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     const bool forced = plant_.is_open_spare(flow) ? request.force : force;
+    if (!forced && wakes(flow, route, plan)) continue;
     if (std::string cause = check_source(context_, flow, forced, warning); !cause.empty()) return cause;
   }
   return {};

@@ -1,26 +1,32 @@
 #include "registry/planning/loans.h"
 
+#include "control/timing.h"
+
 namespace fabric::registry {
 namespace {
 
-bool is_routed(const Plant& plant, const State& state, SourceId source) {
-  const auto has_source = [&](const Flows& flows) {
-    return std::ranges::any_of(
-        flows, [&](FlowId flow) { return is_flow(flow) && plant.flow_sources[flow] == source; });
+bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> any_of) {
+  const auto has_one = [&](const Flows& flows) {
+    return std::ranges::find_first_of(flows, any_of) != flows.end();
   };
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     const Timeline& timeline = state.timeline(id);
-    if (has_source(timeline.base) || std::ranges::any_of(timeline.takes, has_source, &Take::flows))
-      return true;
+    if (has_one(timeline.base) || std::ranges::any_of(timeline.takes, has_one, &Take::flows)) return true;
   }
   return false;
 }
 
+// Null if it has never been given a stream. Empty if it was released.
+const std::string* stream_of(const Plant& plant, const State& state, FlowId flow) {
+  const SettingPtr input = find_setting(
+      state.settings().of(plant.processes[plant.flows[flow].node].name).by_key, input_key(plant, flow));
+  return input && input->values_size() > 0 ? &input->values(0).content() : nullptr;
+}
+
 bool is_released(const Plant& plant, const State& state, const Source& source) {
   return std::ranges::all_of(source.flows, [&](FlowId flow) {
-    const SettingPtr input = find_setting(
-        state.settings().of(plant.processes[plant.flows[flow].node].name).by_key, input_key(plant, flow));
-    return input && input->values_size() > 0 && input->values(0).content().empty();
+    const std::string* stream = stream_of(plant, state, flow);
+    return stream != nullptr && stream->empty();
   });
 }
 
@@ -80,7 +86,7 @@ std::string check_adoptions(const Context& context, const SalvoRequest& request)
     };
     if (source.sender == kAnySender && is_released(plant, state, source) &&
         std::ranges::any_of(request.settings, binds) &&
-        (is_routed(plant, state, id) ||
+        (is_routed(plant, state, {source.flows.data(), source.flows.size()}) ||
          std::ranges::any_of(source.flows, std::bind_front(has_third_party, std::cref(context)))))
       return "\"" + source.name + "\" was released, and takes no other sender while it is routed";
   }
@@ -89,6 +95,31 @@ std::string check_adoptions(const Context& context, const SalvoRequest& request)
 
 bool is_lent(const Context& context, FlowId spare) {
   return has_third_party(context, spare) || lent_to_nodes(context.plant, context.state).contains(spare);
+}
+
+bool is_resting(const Context& context, FlowId flow) {
+  const Plant& plant = context.plant;
+  if (!plant.is_open_spare(flow) || context.evidence.age(plant.flows[flow].node) > timing::kContact)
+    return false;
+  const std::string* stream = stream_of(plant, context.state, flow);
+  return stream != nullptr && !stream->empty() && !has_third_party(context, flow) &&
+         !is_routed(plant, context.state, {&flow, 1});
+}
+
+// Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.
+Nanos time_to_wake(const Flow& spare, const Destination& destination) {
+  constexpr Nanos kToJoin = 100ms;
+  return timing::kReportPeriod + kToJoin + 3 * frame_period(destination.rate) + spare.input_buffer +
+         destination.link_offset;
+}
+
+bool is_awaited(const Context& context, FlowId spare) {
+  const auto awaits = [&](const Take& take) {
+    return !take.force && std::ranges::count(take.flows, spare) != 0;
+  };
+  return std::ranges::any_of(context.state.busy().all(), [&](DestinationId id) {
+    return std::ranges::any_of(context.state.timeline(id).takes, awaits);
+  });
 }
 
 void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {

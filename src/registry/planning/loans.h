@@ -14,6 +14,14 @@ inline bool is_loan(const Plant& plant, DestinationId destination, FlowId flow) 
 // Now, or by a take that waits. The state's ids must be the plant's.
 bool is_lent(const Context& context, FlowId spare);
 
+// A node stops listening to a spare that nothing is routed to. So one that still has its stream is absent
+// whether or not that is running, and only a take wakes it.
+bool is_resting(const Context& context, FlowId flow);
+Nanos time_to_wake(const Flow& spare, const Destination& destination);
+
+// Whether an operator's take waits for it, of which its node may not yet have heard.
+bool is_awaited(const Context& context, FlowId spare);
+
 // Why the request may not give a stream to a "*" source that was released and is still routed, or nothing.
 std::string check_adoptions(const Context& context, const SalvoRequest& request);
 

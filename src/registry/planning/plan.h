@@ -35,10 +35,10 @@ struct Plan {
   bool hintless = false;   // or that it gets no hints
   bool undecided = false;  // it must be tried again: a lock or swap is under way, or a node may be silent
 
-  std::vector<std::string> orders;               // one for each relayed route
-  std::vector<FlowId> borrowed;                  // the spare inputs that those take
-  std::set<std::string> receivers;               // that its routes have named so far
-  PlantTime relayable;                           // the earliest that their devices can be told
+  std::vector<std::string> orders;  // one for each relayed route
+  std::vector<FlowId> borrowed;     // the spare inputs that those take, and any that it wakes
+  std::set<std::string> receivers;  // that its routes have named so far
+  PlantTime relayable;              // the earliest that their devices can be told, and those spares play
   std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock
 };
 

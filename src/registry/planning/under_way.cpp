@@ -10,6 +10,7 @@ void UnderWay::hold(const RouteRequest& route) {
   for (const FlowId flow : route.flows) {
     if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
     if (is_loan(plant_, route.destination, flow)) loans_.insert(flow);
+    if (is_flow(flow) && plant_.flows[flow].spare) spares_.insert(flow);
   }
 }
 
@@ -30,6 +31,7 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, flow);
       if (is_loan(plant_, request.routes[i].destination, flow)) loans_.erase(loans_.find(flow));
+      if (is_flow(flow) && plant_.flows[flow].spare) spares_.erase(spares_.find(flow));
     }
   }
 }

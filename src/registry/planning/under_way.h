@@ -16,7 +16,7 @@ class UnderWay {
 
   // An accepted route holds its capacity, and any spare input, until its plan is released.
   void hold(const RouteRequest& route);
-  void borrow(FlowId spare, Plan& plan);  // for a third party
+  void borrow(FlowId spare, Plan& plan);  // for a third party, or to wake it
   void release(const SalvoRequest& request, const Plan& plan);
   std::uint32_t takes(DestinationId destination) const { return takes_[destination]; }
   bool is_changing(DestinationId destination) const { return takes(destination) > 0; }
@@ -24,6 +24,7 @@ class UnderWay {
   void note_swap(DestinationId destination) { swapping_.insert(destination); }  // which is changing
   bool is_swapping_any() const { return !swapping_.empty(); }
   bool borrows(FlowId spare) const { return loans_.contains(spare); }
+  bool takes_spare(FlowId spare) const { return borrows(spare) || spares_.contains(spare); }  // on any node
 
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
@@ -37,6 +38,7 @@ class UnderWay {
   std::vector<std::uint32_t> takes_;  // by destination
   std::set<DestinationId> swapping_;
   std::multiset<FlowId> loans_;
+  std::multiset<FlowId> spares_;
   std::map<DestinationId, int> locking_;  // kNoDestination stands for all third parties
 };
 

@@ -70,6 +70,51 @@ class Exported(Keeping):
         self.assertNotIn("spare", done.stdout)
 
 
+class RestingSpare(Keeping):
+    def leave_it(self) -> str:
+        """Takes the speaker away from its spare, and waits until that has been closed."""
+        wait_until(lambda: "spare" in str(self.plant.wanted()["speaker"]["audio"]), "the replica shows it")
+        spare = str(self.plant.wanted()["speaker"]["audio"])
+        self.assertEqual(self.plant.fabric("take", "speaker", "cam2").returncode, 0)
+        self.plant.wait_for("speaker", audio="cam2")
+
+        def is_absent() -> bool:
+            return any(each["name"] == spare and each["status"] == "absent" for each in self.plant.get("/api/v1/sources"))
+
+        wait_until(is_absent, "its node has stopped listening")
+        return spare
+
+    def test_an_undo_goes_back_to_its_stream(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.connect(leg)
+            self.hear(0x11)
+            spare = self.leave_it()
+            done = self.plant.fabric("undo")
+            self.assertEqual(done.returncode, 0, done.stdout)
+            self.plant.wait_for("speaker", audio=spare)
+            self.hear(0x11)
+
+    def test_a_take_on_another_node_fails_only_if_the_stream_has_stopped(self) -> None:
+        leg = ("127.0.0.1", free_port())
+
+        def result(salvo: str, spare: str) -> list[str]:
+            self.plant.post({"id": salvo, "routes": [{"destination": "far", "source": spare}]})
+            path = f"/api/v1/history/{salvo}"
+            wait_until(lambda: {"cut", "failed"} & set(self.plant.get(path)["results"]), "it has ended")
+            return list(self.plant.get(path)["results"])
+
+        with tone(0x22, leg):
+            self.connect(leg)
+            self.hear(0x22)
+            spare = self.leave_it()
+            self.assertEqual(result("running", spare), ["cut"])
+            self.take("far", "cam1")
+            self.connect(leg)
+            spare = self.leave_it()
+        self.assertEqual(result("stopped", spare), ["failed"])
+
+
 class CalledOff(Keeping):
     """A sender's scheduled activation that will never happen."""
 
