@@ -19,6 +19,7 @@ Take decode(const pb::Take& take) {
           .immediate = take.immediate(),
           .renames = static_cast<std::uint8_t>(take.renames()),
           .closing = take.closing(),
+          .overdue = take.overdue(),
           .restates = take.restates(),
           .barred = take.barred(),
           .late = take.late(),
@@ -261,6 +262,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_immediate(take.immediate);
   out.set_renames(take.renames);
   out.set_closing(take.closing);
+  out.set_overdue(take.overdue);
   out.set_restates(take.restates);
   out.set_barred(take.barred);
   out.set_notice(take.notice);

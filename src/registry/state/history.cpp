@@ -110,20 +110,20 @@ void History::count(const Record& record) {
   }
 }
 
-void History::release(Record& record) {
+void History::release(Record& record, std::uint32_t rules) {
   aside_.erase(record.key);
   aside_load_.remove(record);
   record.aside = false;
-  record.turn = last_turn_ + 1;
+  if (rules < 3 || !was_cancelled(record.result)) record.turn = last_turn_ + 1;
   count(record);
 }
 
 // Keys are digests, so each is soon come to, and every replica picks the same.
-void History::release_some(SalvoKey from, const Waits& waits) {
+void History::release_some(SalvoKey from, const Waits& waits, std::uint32_t rules) {
   for (int i = 0; i < kReviewedAtOnce && !aside_.empty(); ++i) {
     const auto next = aside_.upper_bound(from);
     from = next == aside_.end() ? *aside_.begin() : *next;
-    if (!waits(*record(from))) release(*edit(from));
+    if (!waits(*record(from))) release(*edit(from), rules);
   }
 }
 

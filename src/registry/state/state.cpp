@@ -75,7 +75,7 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   const auto still_waits = [&](const Record& each) { return waits(each, asked); };
   record.aside = rules_ > 0 && !entry.immediate() && !is_edit(record.result.verb) && still_waits(record);
   history_.put(std::move(record));
-  history_.release_some(key, still_waits);
+  history_.release_some(key, still_waits, rules_);
   history_.trim(still_waits, rules_ > 0);
   return changed;
 }

@@ -26,7 +26,10 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - one that a scheduled override would spoil keeps its take until the override has cut;
 // - a take that passed one lock is judged afresh by the next.
 // From 3:
-// - a setting that is called off says so on its salvo's record.
+// - a setting that is called off says so on its salvo's record;
+// - a node that restarts may start on a closing take that was due before its lock was asked for;
+// - a salvo that is cancelled while it waits keeps its age in the history;
+// - a salvo that a lock lets pass does not keep that lock's id.
 inline constexpr std::uint32_t kRules = 3;
 
 // The processes that are out of service for maintenance.

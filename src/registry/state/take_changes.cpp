@@ -219,7 +219,7 @@ Changed TakeChanges::commit() {
       takes.erase(std::remove_if(takes.begin(), takes.end(), is_gap), takes.end());
     });
   }
-  const std::vector<Record*> records = drafts_.finish();
+  const std::vector<Record*> records = drafts_.finish(rules_);
   for (Record* drafted : records) {
     Record& record = *drafted;
     const SalvoKey key = record.key;

@@ -71,6 +71,7 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
+  stopped_at_ = decode_time(entry.asked());
   if (!entry.settings().empty()) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
@@ -132,6 +133,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
   follows_lock_ = true;
+  if (rules_ > 2) stopped_at_ = result.asked;
   Following following;
   for (const auto& [key, locked] : find_waiting(entry, result)) {
     Record* record = drafts_.record(key);
@@ -151,6 +153,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
     // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
     const bool under_way = whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, is_under_way);
     const RouteResult* first_stopped = nullptr;
+    const std::size_t met_before = result.stopped.size();
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
       RouteResult& route = salvo.routes[place];
       const auto by = locked.find({route.destination, route.name});
@@ -171,7 +174,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route));
     }
     record->closes_whole = record->closes_whole || under_way;
-    record->locks.push_back(digest(result.id));
+    if (rules_ < 3 || result.stopped.size() > met_before) record->locks.push_back(digest(result.id));
     following.add(salvo);
     drop_settings_if_void(*record);
   }
@@ -229,7 +232,9 @@ void TakeChanges::set_closing(const Record& record, RouteResult& route, bool clo
   assert(schedule_.holds(route.destination, record.entry));
   advance(Holder::log, route.state, closing ? TakeState::closing : TakeState::accepted);
   schedule_.edit(route.destination, [&](Timeline& timeline) {
-    std::ranges::find(timeline.takes, record.entry, &Take::entry)->closing = closing;
+    Take& take = *std::ranges::find(timeline.takes, record.entry, &Take::entry);
+    take.closing = closing;
+    take.overdue = closing && schedule_.due(route.destination, take.frame) <= stopped_at_;
   });
 }
 
@@ -258,13 +263,15 @@ void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const 
 }
 
 void TakeChanges::update_locks(std::span<Record* const> salvos) {
-  std::map<SalvoKey, Following> locks;
+  Following following;
+  std::set<SalvoKey> locks;
   for (const Record* salvo : salvos) {
-    for (const SalvoKey key : salvo->locks) {
-      if (history_.record(key)) locks[key].add(salvo->result);
-    }
+    if (!salvo->locks.empty()) following.add(salvo->result);
+    locks.insert(salvo->locks.begin(), salvo->locks.end());
   }
-  for (const auto& [key, following] : locks) following.update(history_.edit(key)->result);
+  for (const SalvoKey key : locks) {
+    if (Record* lock = history_.edit(key)) following.update(lock->result);
+  }
 }
 
 }  // namespace fabric::registry

@@ -150,6 +150,25 @@ TEST_F(Scheduled, SalvosThatWaitPushOutNothingThatHasPlayed) {
   EXPECT_TRUE(has("f"));
 }
 
+TEST_F(Scheduled, NorDoTheyOnceTheyAreCancelled) {
+  for (int i = 0; i < 6; ++i) add(fmt::format("cue{}", i), 1);
+  play("real");
+  for (int i = 0; i < 6; ++i) {
+    pb::Entry cancel;
+    cancel.mutable_cancel()->set_key(digest(fmt::format("cue{}", i)));
+    apply_by_rules(cancel);
+    pb::Entry confirm;
+    pb::TakeReport& word = *confirm.mutable_amend()->add_confirmed();
+    word.set_destination(1);
+    word.set_key(cancel.cancel().key());
+    word.set_state(static_cast<std::uint32_t>(TakeState::cancelled));
+    apply_by_rules(confirm);
+  }
+  play("next");
+  for (const char* id : {"real", "next", "cue5"}) EXPECT_TRUE(has(id)) << id;
+  EXPECT_FALSE(has("cue0"));
+}
+
 // As a new leader may name them.
 TEST_F(Scheduled, TakesThatWereAskedForAtOnceKeepTheirOrderWhateverTheirInstants) {
   add("first", 0, "ada", PlantTime{20ms});

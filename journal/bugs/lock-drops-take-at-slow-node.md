@@ -1,0 +1,12 @@
+# A lock just after a take cancelled it at a slow node
+
+Found by a model that tested the core and had written none of the code.
+
+**How it showed.** Control to one node was 300 ms late, so its take was given a later frame than the rest of the salvo. A lock sent after the answer
+cancelled that take, and the rest cut.
+
+**Cause.** A take whose frame was not its place was taken to have missed.
+
+**Fix.** It has missed only if it has been given a new frame.
+
+**Tests.** `registry.Lead.ALockJustAfterATakeKeepsItAtASlowNode`.
