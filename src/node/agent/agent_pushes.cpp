@@ -21,7 +21,7 @@ bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
       contacts_.report_by({});
       return true;
     }
-    waiting.first_word = arrivals_.on_push(now, waiting.from, push);
+    waiting.first_word = arrivals_.on_push(now, waiting.from, push, push.revision() > revision_);
     // Another replica's copy can only vouch for a frame.
     if (push.revision() <= revision_ && awaiting_vouching_ == 0) return true;
   } else {

@@ -29,9 +29,11 @@ bool Arrivals::on_hint(PlantTime now, SalvoKey key) {
 }
 
 // An entry is in time only if its replica could reach every node of the salvo.
-bool Arrivals::on_push(PlantTime now, ProcessId replica, const pb::Push& push) {
+bool Arrivals::on_push(PlantTime now, ProcessId replica, const pb::Push& push, bool is_news) {
   if (!push.has_forecast()) return false;
   Watch* known = find(push.salvo());
+  // A late copy of an entry that this node has long had says nothing of how late entries are.
+  if (!is_news && (known == nullptr || !known->forecast)) return false;
   Watch& watch = known != nullptr ? *known : begin(now, push.salvo());
   const Nanos behind = decode_time(push.behind()).time_since_epoch();
   const Nanos late = std::max(now - decode_time(push.forecast().entry_at()), behind);

@@ -15,7 +15,7 @@ class Arrivals {
 
   // Each returns whether it is the first word of that salvo. Then call await() for each of its routes.
   bool on_hint(PlantTime now, SalvoKey key);
-  bool on_push(PlantTime now, ProcessId replica, const pb::Push& push);
+  bool on_push(PlantTime now, ProcessId replica, const pb::Push& push, bool is_news);
   void await(DestinationId destination, const Flows& flows, FrameNumber from);
 
   // Call it before and after backfill is stored. Live media is not timed: it comes when it is captured.

@@ -53,6 +53,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   runs_ = std::move(runs);
   dropped_ = std::move(dropped);
   cut_frame_ = kNever;
+  updated_ = next;
   // If the take that replaced one has turned out to be cancelled, that one is wanted after all. One that an
   // earlier run may have fired must not fire again, and is left to the repair.
   for (std::size_t i = runs_.size(); i-- > 0;) {
@@ -71,7 +72,8 @@ void Crosspoint::start(FrameNumber next) {
   starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
   lost_a_take_ = lost_a_take_ || std::ranges::any_of(timeline_.takes, &Take::repair);
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    if (timeline_.takes[i].frame >= next || timeline_.takes[i].closing) continue;
+    const Take& take = timeline_.takes[i];
+    if (take.frame >= next || (take.closing && !take.overdue)) continue;
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
@@ -103,18 +105,31 @@ Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
   const Take* known = find_same(take);
   const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
   Run run = was < runs_.size() ? std::move(runs_[was]) : Run{};
+  if (known != nullptr && run.starved_since) note_wait(run, *known);
   if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
-  // A long wait for a new frame, as when this node was cut off, shows nothing about the source.
-  const Nanos period = frame_period(spec_.rate);
-  const std::int64_t waited = known != nullptr ? media_.next_frame(id_) - known->frame - 1 : 0;
-  if (run.starved_since && waited * period > timing::kContact)
-    run.starved_since = *run.starved_since + (waited - timing::kStarvation / 4 / period);
   run.short_of_media = run.displaced = false;
   run.lacking = kNoFlow;
   run.named_at = now;
   run.heard_too_late = take.frame < media_.next_frame(id_);
   return run;
+}
+
+// A long wait with no news, as when this node was cut off, shows nothing about the source. One behind later
+// takes does, or each of those would get its second in turn, and one might cut long after it was asked for.
+void Crosspoint::note_wait(Run& run, const Take& take) const {
+  const FrameNumber next = media_.next_frame(id_);
+  const Nanos period = frame_period(spec_.rate);
+  if (const std::int64_t waited = next - std::max(take.frame, updated_) - 1;
+      waited * period > timing::kContact)
+    run.starved_since = *run.starved_since + (waited - timing::kStarvation / 4 / period);
+  if (run.state != TakeState::overtaken) return;
+  const auto lacking = std::ranges::find_if(
+      take.flows, [&](FlowId flow) { return is_flow(flow) && !media_.begun(id_, flow, next); });
+  if (lacking == take.flows.end()) return run.starved_since.reset();
+  run.short_of_media = true;
+  run.lacking = *lacking;
+  run.starved_until = next;
 }
 
 // Those that it knows come first, in the order that they had.
@@ -265,7 +280,8 @@ bool Crosspoint::cuts_without(std::size_t take, std::size_t level) const {
 // From the first frame that it missed for want of media, to the one named now.
 Nanos Crosspoint::starved(std::size_t take) const {
   const auto since = runs_[take].starved_since;
-  return since ? due_at(spec_, timeline_.takes[take].frame) - due_at(spec_, *since) : 0ns;
+  const FrameNumber until = std::max(timeline_.takes[take].frame, runs_[take].starved_until);
+  return since && until > *since ? due_at(spec_, until) - due_at(spec_, *since) : 0ns;
 }
 
 void Crosspoint::played(FrameNumber frame) {

@@ -65,6 +65,7 @@ class Crosspoint {
     bool short_of_media = false;  // when last asked for its present frame
     FlowId lacking = kNoFlow;     // then one of the flows, or of another take that held that frame back
     std::optional<FrameNumber> starved_since;
+    FrameNumber starved_until;    // if that went on while it waited for a new frame
     PlantTime named_at;           // when its present frame was heard of
     bool heard_too_late = false;  // that frame had been written
     bool displaced = false;       // by a take that has since been withdrawn
@@ -93,6 +94,7 @@ class Crosspoint {
 
   const Take* find_same(const Take& take) const;
   Run carry_over(const Take& take, PlantTime now);
+  void note_wait(Run& run, const Take& take) const;
   std::vector<Run> drop(std::span<const Withdrawal> withdrawals);
   Run drop(const Withdrawal& withdrawal);
   void start(FrameNumber next);
@@ -135,6 +137,7 @@ class Crosspoint {
   bool lost_a_take_ = false;          // an earlier run may have played one that is off the timeline
   std::bitset<kMaxLevels> unmarked_;  // the levels on which this run has played something
   bool awaits_vouching_ = false;      // some take is marked late
+  FrameNumber updated_;               // the next frame, when the timeline last changed
   FrameNumber started_;               // an earlier run of this node may have output the frames before it
   FrameNumber starts_;                // the first frame that its first route is fetched for
 };

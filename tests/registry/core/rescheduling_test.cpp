@@ -63,5 +63,17 @@ TEST(ManyMisses, GetTheirNewFramesInTheOrderInWhichTheyMissed) {
   EXPECT_TRUE(std::ranges::is_sorted(frames));
 }
 
+using CloseCues = Life;
+
+TEST_F(CloseCues, AllFailSoonAfterTheirSourcesHaveBeenAbsentForASecond) {
+  std::vector<std::string> cues;
+  for (int i = 0; i < 10; ++i) cues.push_back(take(i % 2 == 0 ? "cam2" : "cam3", 1s + i * 200ms));
+  lose("cam2", 4600ms);
+  lose("cam3", 4600ms);
+  run(10s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  for (const std::string& id : cues) EXPECT_EQ(state(id), TakeState::failed) << id;
+}
+
 }  // namespace
 }  // namespace fabric::test
