@@ -9,6 +9,8 @@ record as `replaced` by one for 8.3 s. The judge reported `lost_change`.
 could be committed, so neither take reached its node before its frame. Both requests were answered 504, and the later take then cut first. The judge
 allows that only within 2 s of a fault, and took the fault to have ended at 5.0 s.
 
-**Fix.** For this one check, a slow disk counts until its last slow write can have ended.
+Seed 1100094206 is the same for a put-back: the followers restarted at 4.8 s, their first write ended at 9.2 s, and the put-back cut at 9.4 s.
 
-**Tests.** `judge.Takes.ATakeMayBeReplacedWhileASlowDisksLastWriteLasts`, and the drill `seed-600017372`.
+**Fix.** For these two checks, a slow disk counts until its last slow write can have ended.
+
+**Tests.** `judge.Takes.ATakeMayBeReplacedWhileASlowDisksLastWriteLasts`, `judge.Excuses.APutBackMayWait*`, and the drills of both seeds.

@@ -107,7 +107,7 @@ class CutCheck {
     const Window before{cut.window.from - kCalm, cut.window.from};
     const LevelState& level = levels_[cut.level];
     if (hearing_.options.strict && level.owner && level.owner->withdrawn() &&
-        tape_.due(level.since) < before.from &&
+        tape_.due(level.since) < before.from && !hearing_.faults.may_await_a_write(before) &&
         !hearing_.faults.may_delay_take(destination_.node, cut.route, before))
       blame("P5", "withdrawn_fired", "over 3 s after the last fault that could delay it");
   }

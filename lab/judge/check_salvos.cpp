@@ -25,14 +25,6 @@ Nanos time_played(const Tape& tape, std::int64_t from, std::int64_t until) {
   return frames * tape.grid().period();
 }
 
-// A write that begins as a disk's slowness ends still takes the whole of that time.
-bool may_await_a_write(const Hearing& hearing, Window window) {
-  return std::ranges::any_of(hearing.faults.all(), [&](const FaultNote& fault) {
-    return fault.kind == FaultNote::Kind::disk && fault.amount > 0ns &&
-           overlaps(fault, {window.from - fault.amount, window.until});
-  });
-}
-
 bool is_starved(const Hearing& hearing, Window window) {
   return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window);
 }
@@ -51,7 +43,7 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool 
       return !other->precedes(take) &&
              (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
               hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
-              may_await_a_write(hearing, before) ||
+              hearing.faults.may_await_a_write(before) ||
               (or_while_starved && is_starved(hearing, {tape.due(take.named.back()), before.until})));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;

@@ -135,6 +135,13 @@ bool FaultLog::may_delay_take(ProcessId node, std::span<const FlowId> flows, Win
   return may_hold_up(node, window) || std::ranges::any_of(flows, is_troubled);
 }
 
+bool FaultLog::may_await_a_write(Window window) const {
+  return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+    return fault.kind == Kind::disk && fault.amount > 0ns &&
+           overlaps(fault, {window.from - fault.amount, window.until});
+  });
+}
+
 bool FaultLog::is_down(ProcessId process, Window window) const {
   return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
     return fault.kind == Kind::down && covers(fault, window) && aims_at(fault, process);

@@ -68,6 +68,9 @@ class FaultLog {
   // The same as may_hold_up for a take of these flows, which also waits for their sources and paths.
   bool may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const;
 
+  // A write that begins as a disk's slowness ends still takes the whole of that time.
+  bool may_await_a_write(Window window) const;
+
   // All through the window.
   bool is_down(ProcessId process, Window window) const;
   bool lacks_quorum(ProcessId process, Window window) const;

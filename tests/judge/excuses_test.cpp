@@ -122,6 +122,23 @@ TEST(Excuses, OnlyAFaultThatCanDelayATakeExcusesALateReplacementOrPutBack) {
   }
 }
 
+TEST(Excuses, APutBackMayWaitForASlowDisksLastWriteAndNoLonger) {
+  for (const Nanos slower_by : {1300ms, 1100ms}) {
+    Stage stage;
+    stage.judge().note({.kind = Kind::disk,
+                        .from = stage.due(15),
+                        .until = stage.due(40),
+                        .processes = stage.plant().replicas,
+                        .amount = slower_by});
+    stage.post("dropped", 10, "accepted", 30, {{"mon1", "cam2"}});
+    stage.ask("DELETE", "dropped", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.play(450, [](Shot& shot) {
+      if (shot.destination == "mon1") shot.show(shot.number >= 30 && shot.number < 250 ? "cam2" : "cam1");
+    });
+    EXPECT_EQ(stage.finish().violation_counts["withdrawn_fired"] > 0, slower_by == 1100ms);
+  }
+}
+
 TEST(Excuses, ARequestExplainsNoCutThatWasOutputBeforeIt) {
   for (const Nanos written : {-4ms, 15ms}) {
     Stage stage({.strict = false});
