@@ -16,6 +16,7 @@
 #include "app/launch/succession_words.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
+#include "host/runtime/true_clock.h"
 #include "web/http/server.h"
 
 namespace fabric::launch {
@@ -104,6 +105,8 @@ Inheritance::Inheritance(const ProcessOptions& options, Origin& origin)
       throw std::runtime_error("cannot take over: " + *cause);
     keep_socket(*message);
     if (message->text == words::kGuardian) origin.guardian = std::move(message->file);
+    if (const auto anchor = words::after(words::kAnchor, message->text))
+      runtime::set_time_anchor(Nanos{std::stoll(*anchor)});
     if (const auto started = words::after(words::kWelcome, message->text)) {
       started_ns_ = std::stoll(*started);
       runtime::tenure::set_on_air(false);

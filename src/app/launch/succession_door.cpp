@@ -15,6 +15,7 @@
 #include "app/launch/succession_words.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
+#include "host/runtime/true_clock.h"
 
 namespace fabric::launch {
 namespace {
@@ -122,6 +123,7 @@ std::string Door::restart(const std::stop_token& stop) {
 void Door::welcome(const runtime::LocalSocket& successor) const {
   if (!pass_new_sockets(successor)) throw std::runtime_error("the successor did not take the sockets");
   if (around_.origin.guardian.get() >= 0) successor.send(words::kGuardian, around_.origin.guardian.get());
+  successor.send(words::say(words::kAnchor, std::to_string(runtime::time_anchor().count())));
   successor.send(words::say(words::kWelcome, std::to_string(around_.started_ns)));
 }
 

@@ -13,6 +13,7 @@ inline constexpr std::string_view kRestart = "restart";
 inline constexpr std::string_view kSucceed = "succeed ";   // the relay's version, with its memory
 inline constexpr std::string_view kSocket = "socket ";     // its name, with the socket
 inline constexpr std::string_view kGuardian = "guardian";  // with a handle on that process
+inline constexpr std::string_view kAnchor = "anchor ";     // of its true time
 inline constexpr std::string_view kWelcome = "welcome ";   // when simulated drift began
 inline constexpr std::string_view kWebPortFree = "web-port-free";
 inline constexpr std::string_view kPassed = "passed ";    // the frame and the successor's process id

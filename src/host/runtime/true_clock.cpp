@@ -56,6 +56,9 @@ void adopt_time_anchor(const std::filesystem::path& dir) {
   if (std::ifstream(dir / kAnchorFile) >> saved >> boot && boot == boot_id()) anchor() = Nanos{saved};
 }
 
+Nanos time_anchor() { return anchor(); }
+void set_time_anchor(Nanos value) { anchor() = value; }
+
 Nanos realtime_to_true() { return anchor().load() - realtime_minus_monotonic(); }
 
 }  // namespace fabric::runtime

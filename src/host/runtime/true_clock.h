@@ -15,6 +15,10 @@ TrueTime true_time_of(Nanos unix_time);
 void save_time_anchor(const std::filesystem::path& dir);
 void adopt_time_anchor(const std::filesystem::path& dir);
 
+// A successor must have its predecessor's, whatever the folder holds.
+Nanos time_anchor();
+void set_time_anchor(Nanos value);
+
 // Add this to a reading of CLOCK_REALTIME, such as a packet's kernel stamp, to get true time.
 Nanos realtime_to_true();
 

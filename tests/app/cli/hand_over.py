@@ -115,6 +115,9 @@ class HandOver(unittest.TestCase):
         self.in_background(record, self.ports[3], sounds)
         wait_until(lambda: sum(any(each[0][12:]) for each in sounds[-1500:]) == 1500, "it plays")
         del pictures[:], sounds[:]
+        # As if the host's date had been set since the nodes started by themselves.
+        anchor, boot = (self.plant.dir / "time-anchor").read_text().split()
+        (self.plant.dir / "time-anchor").write_text(f"{int(anchor) + 10**9} {boot}")
         done = self.restart("--all")
         self.assertEqual(done.returncode, 0, done.stderr)
         self.assertEqual(len(done.stdout.splitlines()), 2)
