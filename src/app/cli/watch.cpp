@@ -99,11 +99,12 @@ struct Watch {
     }
     if (event != "tick") return true;
     last_id = next_id;
-    drop_unlisted();
+    const bool confirmed = api::parse_json(data).at("confirmed").as_bool();
+    if (confirmed) drop_unlisted();
     if (std::exchange(lost, false)) {
       for (auto& [name, known] : shown) show_change(json::value(known.row));
     }
-    return api::parse_json(data).at("confirmed").as_bool() && !is_over();
+    return confirmed && !is_over();
   }
 
   // A destination is shown as it leaves a status as well as when it enters it.

@@ -24,6 +24,14 @@ json::object core(std::string_view id, PlantTime version, std::string_view label
           {"tags", json::object{}}};
 }
 
+// It grows with each of them. A cut can be shown after an edition that was made a little later, and must
+// still give a new version.
+PlantTime version_after(PlantTime cut, PlantTime made) {
+  constexpr int kSqueezedBy = 100'000;
+  const PlantTime edge = made + 1ms;
+  return made == PlantTime{} ? cut : std::max({cut, made, edge - (edge - cut) / kSqueezedBy});
+}
+
 // BCP-002-01. A colon would end the group's name.
 void add_group_hint(json::object& resource, std::string group, std::string_view role) {
   std::ranges::replace(group, ':', '_');
@@ -258,7 +266,7 @@ json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
                                  const Subscription& subscription) const {
   const Destination& destination = plant_->destinations[receiver.destination];
   const Level& level = destination.levels[receiver.level];
-  json::object resource = core(receiver_id(receiver), std::max(version, plant_->edition.made),
+  json::object resource = core(receiver_id(receiver), version_after(version, plant_->edition.made),
                                destination.name + ' ' + level.name, destination.label);
   add_group_hint(resource, destination.name, level.name);
   resource["device_id"] = device_id(destination.node);

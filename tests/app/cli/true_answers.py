@@ -98,6 +98,20 @@ class Scripted(unittest.TestCase):
         self.assertIn("mon1  live", watched)
         self.assertNotIn("removed", watched)
 
+    def test_watch_believes_no_removal_from_a_replica_without_a_quorum(self) -> None:
+        row = {"name": "mon1", "status": "live", "wanted": {}, "active": {}, "protection": "both"}
+        reset = "event: reset\ndata: {}\n\n"
+        tick = 'id: a-1\nevent: tick\ndata: {{"confirmed": {}}}\n\n'
+        whole = f"{reset}event: destinations\ndata: {json.dumps([row])}\n\n{tick.format('true')}"
+        streams = iter([whole, reset + tick.format("false")])
+
+        def events(_: str, target: str, __: bytes) -> tuple[int, str]:
+            return 200, next(streams, whole) if "events" in target else "[]"
+
+        watched = fabric("watch", "--for", "3", "--url", self.serve(events)).stdout
+        self.assertIn("mon1  live", watched)
+        self.assertNotIn("removed", watched)
+
     def test_nested_braces_are_refused(self) -> None:
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
             print('name = "p"\nregistry = [{ name = "{a,b{1,2}}" }]', file=file, flush=True)
