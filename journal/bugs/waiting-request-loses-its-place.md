@@ -25,6 +25,6 @@ request. The leader now holds its place for 300 ms.
 **Tests.** `registry.Order.*`.
 
 **What a fourth model found.** An undo that waited held up its user's unlocks and acknowledgements, and others' locks behind those. It now holds only
-takes and locks. A fire that is read again kept its place only for the destinations that it had before the edit. It now holds its user's later takes
-too, but not another user's.
-That is open (`registry.Order.KnownIssue*`): the leader cannot read the new routes, and holding every take would stall the plant.
+takes and locks. A fire that is read again kept its place only for the destinations that it had before the edit. The leader cannot read the new
+routes, and holding every take would stall the plant. But only one replica's requests have an order. So it now holds the later takes and locks
+of its user and of its replica, for up to 300 ms.

@@ -13,6 +13,7 @@ struct Errand {
   std::optional<PlantTime> asked;
   std::optional<Hinted> hinted;
   SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
+  ProcessId via = 0;                       // the replica that it came through
   std::optional<SteadyTime> lined_up;      // since when it has waited at the leader for more than a commit
 };
 

@@ -74,11 +74,12 @@ void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
   }
   // A cue could cut while its lock waited.
   const bool urgent = verb_of(intent) == Verb::lock && line_.awaits_node() && waited > kLockPatience;
-  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request)) return wait(entry);
-  if (awaits_earlier(*errand.request)) return wait(entry);
+  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request, asked.via))
+    return wait(entry);
+  if (awaits_earlier(*errand.request)) return wait(verb_of(intent) == Verb::fire ? save : entry);
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   errand.request = resolve(context_, under_way_, errand.request);
-  if (line_.blocks(*errand.request)) return wait(entry);
+  if (line_.blocks(*errand.request, asked.via)) return wait(entry);
   if (awaits_reports(errand)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   Plan plan = planner_.plan(*errand.request, errand.hinted);
@@ -178,6 +179,7 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
+  entry.mutable_cancel()->set_asked(epoch_ns(context_.time()));
   name_part(*errand.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
       handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));

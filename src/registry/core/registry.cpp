@@ -101,6 +101,11 @@ void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> 
   replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
 }
 
+Nanos Registry::time_to_hear_all() const {
+  constexpr Nanos kRoundOfReports = 1500ms;
+  return std::max(kRoundOfReports - replica_->context.evidence.listening_for(), 0ns);
+}
+
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 bool Registry::is_gleaning() const { return replica_->is_gleaning(); }

@@ -68,9 +68,12 @@ class Registry {
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
 
-  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 
+  // A replica that has just started, woken or rejoined takes for down what it has not yet heard from.
+  Nanos time_to_hear_all() const;
+
+  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
   bool nodes_are_estranged() const;
   bool is_gleaning() const;                         // it has yet to fetch some of what the nodes hold

@@ -299,7 +299,11 @@ void Replica::hand_over_if_unfit() {
     for (const ProcessId other : context.plant.replicas) {
       if (hand_over(other)) return;
     }
-  } else if (const auto swifter = context.log->swifter(); swifter && hand_over(*swifter)) {
+  } else if (const auto keener = earshot_.keener(context); keener && hand_over(*keener)) {
+    spdlog::warn("this replica cannot reach a node that \"{}\" can, so it hands the lead to that one",
+                 context.plant.processes[*keener].name);
+  } else if (const auto swifter = context.log->swifter();
+             swifter && hears_as_many(context, *swifter) && hand_over(*swifter)) {
     spdlog::warn("this replica's host or disk keeps holding it up, so it hands the lead to \"{}\"",
                  context.plant.processes[*swifter].name);
   }

@@ -7,6 +7,7 @@
 #include "registry/core/arrival_order.h"
 #include "registry/core/desk.h"
 #include "registry/core/drain_watch.h"
+#include "registry/core/earshot.h"
 #include "registry/core/mender.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
@@ -101,6 +102,7 @@ class Replica final : public log::Application {
   ArrivalOrder arrivals_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
+  Earshot earshot_;
   SteadyTime next_warning_;
   DrainWatch drain_watch_;
   const Stalls* stalls_ = nullptr;

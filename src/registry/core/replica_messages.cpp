@@ -149,6 +149,7 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
                   message.call()};
     if (message.has_asked()) errand.asked = decode_time(message.asked());
     errand.expires = *expires;
+    errand.via = from;
     errand.hinted = planner_.as_heard(from, message);
     for (const Errand& ready : arrivals_.admit(std::move(errand), message.after())) leader_.consider(ready);
   }

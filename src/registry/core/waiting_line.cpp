@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMostWaiting = 16'384;  // a replica forwards any other again
 
+std::uint64_t concern_of(std::string_view subject) { return digest("subject " + std::string(subject)); }
+
 // All third parties count as one, since a name may be a label or an id.
 std::vector<std::uint64_t> concerns_of(const SalvoRequest& request) {
   std::vector<std::uint64_t> concerns{digest(request.id)};
@@ -14,7 +16,7 @@ std::vector<std::uint64_t> concerns_of(const SalvoRequest& request) {
   for (const SettingChange& change : request.settings)
     concerns.push_back(digest("setting " + change.node + " " + change.key));
   if (const std::string_view subject = subject_of(request.intent); !subject.empty())
-    concerns.push_back(digest("subject " + std::string(subject)));
+    concerns.push_back(concern_of(subject));
   return concerns;
 }
 
@@ -29,11 +31,11 @@ bool is_undo(const SalvoRequest& request) { return verb_of(request.intent) == Ve
 
 bool WaitingLine::has(const Errand& errand) const { return calls_.contains(errand.call); }
 
-bool WaitingLine::blocks(const SalvoRequest& request) const {
+bool WaitingLine::blocks(const SalvoRequest& request, ProcessId via) const {
   if (empty()) return false;
   const Verb verb = verb_of(request.intent);
   const bool keeps_users_order = !is_edit(verb) || verb == Verb::lock;
-  return shares_any(request, concerns_) ||
+  return shares_any(request, concerns_) || (keeps_users_order && rereading_.contains(via)) ||
          (keeps_users_order &&
           (is_undo(request) ? users_ : unresolved_).contains(digest(user_of(request.who))));
 }
@@ -52,7 +54,8 @@ void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime no
   if (errands_.size() == kMostWaiting) return;
   if (awaits == Awaits::reading) places_[digest(resolved.id)] = errands_.size();
   awaits_node_ = awaits_node_ || awaits == Awaits::node;
-  if (!errand.lined_up || (awaits == Awaits::entry && !awaits_node_)) errand.lined_up = now;
+  if (!errand.lined_up || ((awaits == Awaits::entry || awaits == Awaits::save) && !awaits_node_))
+    errand.lined_up = now;
   errands_.push_back(errand);
   calls_.insert(errand.call);
   const std::vector<std::uint64_t> concerns = concerns_of(resolved);
@@ -62,8 +65,11 @@ void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime no
   } else {
     users_.insert(digest(user_of(resolved.who)));
   }
-  const bool may_be_edited = verb_of(resolved.intent) == Verb::fire && awaits == Awaits::entry;
-  if (is_undo(resolved) || may_be_edited || awaits == Awaits::reading)
+  const bool is_fire = verb_of(resolved.intent) == Verb::fire;
+  const bool is_reread = awaits == Awaits::save || awaits == Awaits::reading ||
+                         (is_fire && edited_.contains(concern_of(subject_of(resolved.intent))));
+  if (is_reread) rereading_.insert(errand.via);
+  if (is_undo(resolved) || is_reread || (is_fire && awaits == Awaits::entry))
     unresolved_.insert(digest(user_of(resolved.who)));
   routes_ += 1 + resolved.routes.size();
 }

@@ -10,15 +10,16 @@ namespace fabric::registry {
 
 class WaitingLine {
  public:
-  enum class Awaits : std::uint8_t { entry, node, reading };  // the last is out of date, and holds a place
+  // A fire awaits a `save` of its salvo, and then is out of date, and holds a place for a new `reading`.
+  enum class Awaits : std::uint8_t { entry, node, save, reading };
 
   bool empty() const { return errands_.empty(); }
   bool has(const Errand& errand) const;
   bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
 
   // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
-  // concerns all of its user's takes and locks, and so does a request that must be read again.
-  bool blocks(const SalvoRequest& request) const;
+  // concerns all of its user's takes and locks. A request that must be read again concerns its replica's too.
+  bool blocks(const SalvoRequest& request, ProcessId via) const;
   bool has_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
 
   // `resolved` is its request with an undo's routes.
@@ -35,6 +36,7 @@ class WaitingLine {
   boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits
   boost::unordered_flat_set<std::uint64_t> users_;
   boost::unordered_flat_set<std::uint64_t> unresolved_;  // users with a request whose routes are not yet sure
+  boost::unordered_flat_set<ProcessId> rereading_;       // replicas with a request that they must read again
   std::map<SalvoKey, std::size_t> places_;               // that are held
   std::size_t routes_ = 0;
   bool awaits_node_ = false;

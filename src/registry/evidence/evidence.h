@@ -75,8 +75,9 @@ class Evidence {
 
   // Silence means something only while this replica was there to listen, and was not the one cut off.
   void note_deafness() { listening_since_ = clock_.now(); }
+  Nanos listening_for() const { return clock_.now() - listening_since_; }
   bool silent_for(ProcessId process, Nanos time) const {
-    return age(process) > time && clock_.now() - listening_since_ > time;
+    return age(process) > time && listening_for() > time;
   }
 
   const std::vector<Testimony>& all() const { return testimony_; }

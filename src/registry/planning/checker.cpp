@@ -112,7 +112,7 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
     const pb::Lock* lock = refusal.empty() ? context_.state.timeline(route.destination).lock.get() : nullptr;
     if (lock != nullptr && passes_lock(request, route)) {
       if (!request.frame) {
-        plan.undecided = plan.undecided || hangs_on_closing_take(route);
+        plan.undecided = plan.undecided || hangs_on_open_take(route);
         result.state = TakeState::kept;
         result.reason = "unchanged: it has these sources already, and is " + describe(*lock);
         continue;
@@ -241,17 +241,23 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
   return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
          !under_way_.is_changing(id) &&
          changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows) &&
-         (request.frame || !hangs_on_closing_take(route) ||
+         (request.frame || !hangs_on_open_take(route) ||
           !context_.evidence.silent_for(plant_.destinations[id].node, timing::kContact));
 }
 
-// A take that a lock has met may yet be withdrawn, and leave other sources on air.
-bool Checker::hangs_on_closing_take(const RouteRequest& route) const {
-  return std::ranges::any_of(context_.state.timeline(route.destination).takes, [&](const Take& take) {
+// A take that a lock has met may yet be withdrawn, and one that has not cut may fail. Either would leave
+// other sources on air.
+bool Checker::hangs_on_open_take(const RouteRequest& route) const {
+  const DestinationId id = route.destination;
+  const auto is_under_way = [&](const Take& take) {
+    return !take.barred && (take.immediate || take.place <= frame_at_instant(id)) &&
+           !has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state);
+  };
+  return std::ranges::any_of(context_.state.timeline(id).takes, [&](const Take& take) {
     Flows others = take.flows;
     strike_out(others, Flows(route.flows.begin(), route.flows.end()));
-    return take.closing && others != take.flows &&
-           !changes_nothing(context_.state.timeline(route.destination).base, route.flows);
+    return (take.closing || is_under_way(take)) && others != take.flows &&
+           !changes_nothing(context_.state.timeline(id).base, route.flows);
   });
 }
 

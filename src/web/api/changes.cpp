@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/timing.h"
 #include "web/api/operations_json.h"
 
 namespace fabric::api {
@@ -13,6 +14,15 @@ constexpr std::size_t kSalvosAtFirst = 50;
 
 bool holds(const Records& records, std::size_t at, const std::shared_ptr<const registry::Record>& record) {
   return at >= records.first() && at < records.end() && records[at] == record;
+}
+
+// Until its time comes, a row changes only with its record, or with the timeline of its only route.
+bool waits_as_before(const StatusSnapshot& status, const registry::Timelines& before,
+                     const SalvoResult& salvo) {
+  if (salvo.time <= status.time() + timing::kContact) return false;
+  const registry::Timelines& now = status.contents().timelines;
+  const DestinationId id = salvo.routes.size() == 1 ? salvo.routes[0].destination : kNoDestination;
+  return now.size() == before.size() && (id >= now.size() || now[id] == before[id]);
 }
 
 template <class Rows>
@@ -88,12 +98,19 @@ std::string Changes::advance_salvos(const StatusSnapshot& status) {
   for (std::size_t at = before.first(); at < before.end(); ++at) {
     if (!holds(records, at, before[at])) displaced[before[at]->key] = before[at].get();
   }
+  const registry::Timelines timelines = std::exchange(timelines_, status.contents().timelines);
   auto was_open = std::exchange(open_, {});
   std::vector<std::string> changed;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const registry::Record& salvo = *records[at];
     const auto sent = was_open.find(salvo.key);
-    if (!first && sent == was_open.end() && holds(before, at, records[at])) continue;
+    if (!first && holds(before, at, records[at])) {
+      if (sent == was_open.end()) continue;
+      if (waits_as_before(status, timelines, salvo.result)) {
+        open_.insert(was_open.extract(sent));
+        continue;
+      }
+    }
     const bool open =
         !is_edit(salvo.result.verb) &&
         (std::ranges::any_of(salvo.result.routes, is_pending, &RouteResult::state) || is_open(status, salvo));

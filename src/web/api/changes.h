@@ -25,6 +25,7 @@ class Changes {
   std::set<std::string> guests_;
   std::shared_ptr<const registry::Library> library_;
   std::optional<registry::History::Records> records_;  // of the last snapshot
+  registry::Timelines timelines_;                      // likewise
   std::map<SalvoKey, std::string> open_;               // salvos whose rows also depend on what nodes report
 };
 

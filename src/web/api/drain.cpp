@@ -25,7 +25,7 @@ ProcessId process_in(const Call& call, const Plant& plant) {
 }
 
 void judge(const Front& front, ProcessId process, const web::Reply& reply, const Judged& then) {
-  front.with_status([front, process, reply, then](auto status) {
+  front.with_whole_status([front, process, reply, then](auto status) {
     if (status->contents().overtaken) {
       web::Response stale = http::error_response(503, "the plant has just been changed; ask again");
       stale.again = true;
@@ -65,7 +65,7 @@ void show(const Front& front, const Call& call, const web::Reply& reply) {
   });
 }
 
-// While a router's drain waited for faults to show.
+// While the drain waited to be judged.
 bool is_undrained_since(const StatusSnapshot& status, std::string_view process, PlantTime since) {
   const auto& records = status.contents().records;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
@@ -78,24 +78,24 @@ bool is_undrained_since(const StatusSnapshot& status, std::string_view process, 
 // A refusal goes through the log too, so that its id is decided once.
 void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
-  const auto submit = [front, request, reply](std::optional<PlantTime> waited_from) -> Judged {
-    return [=](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+  const auto submit = [front, request, reply](const registry::Context& context) -> Judged {
+    const auto dated = context.knows_time() ? std::optional(context.earliest_time()) : std::nullopt;
+    return [=, came = context.steady()](const StatusSnapshot& status, const diagnosis::Harm& harm) {
       SalvoRequest judged = request;
       auto& intent = std::get<ask::Drain>(judged.intent);
-      const bool called_off = waited_from && is_undrained_since(status, intent.process, *waited_from);
-      intent.judged = {status.revision(),
-                       called_off ? "it was undrained after this was asked for" : harm.objection};
+      const PlantTime asked = dated.value_or(status.time() - (status.contents().taken - came));
+      intent.judged = {status.revision(), is_undrained_since(status, intent.process, asked)
+                                              ? "it was undrained after this was asked for"
+                                              : harm.objection};
       front.submit(std::move(judged), reply);
     };
   };
   front.unless_resent(request, reply, [&] {
     const ProcessId process = process_in(call, front.names->plant());
-    if (front.names->plant().processes[process].role != Role::router)
-      return judge(front, process, reply, submit({}));
     front.io.post([=](LocalTime now) {
-      const registry::Context& context = front.registry.wake(now);
-      const Judged then =
-          submit(context.knows_time() ? std::optional(context.earliest_time()) : std::nullopt);
+      const Judged then = submit(front.registry.wake(now));
+      if (front.names->plant().processes[process].role != Role::router)
+        return judge(front, process, reply, then);
       front.registry.after(now, kTimeToNotice, [=](LocalTime) { judge(front, process, reply, then); });
     });
   });

@@ -33,6 +33,15 @@ void Front::with_status(StatusCallback use, std::optional<SalvoKey> sought) cons
   });
 }
 
+void Front::with_whole_status(StatusCallback use) const {
+  with_status([front = *this, use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
+    const Nanos wait = status->confirmed() ? front.registry.time_to_hear_all() : 0ns;
+    if (wait == 0ns) return use(std::move(status));
+    front.io.post(
+        [=](LocalTime now) { front.registry.after(now, wait, [=](LocalTime) { front.with_status(use); }); });
+  });
+}
+
 void Front::add(Router& router, Endpoint endpoint, Act act) const {
   router.add(std::move(endpoint),
              [front = *this, act = std::move(act)](const Call& call, const web::Reply& reply) {

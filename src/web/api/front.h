@@ -5,6 +5,7 @@
 #include "registry/core/registry.h"
 #include "web/api/background.h"
 #include "web/api/salvo_json.h"
+#include "web/api/save_order.h"
 #include "web/api/status_json.h"
 
 namespace fabric::api {
@@ -19,9 +20,11 @@ struct Front {
   std::shared_ptr<const Names> names;
   Background::Post in_background;
   SenderOnAir sender_on_air = nullptr;
+  std::shared_ptr<SaveOrder> saves = std::make_shared<SaveOrder>();
 
   // `use` runs on the machine's thread. With `sought`, it is confirmed only as a look-up of that id would be.
   void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;
+  void with_whole_status(StatusCallback use) const;  // once every process has had time to report
 
   void show(StatusView view, web::Reply reply, std::optional<SalvoKey> sought = {}) const;
   using WriteResult = web::Response (*)(const SalvoResult&, const Names&);

@@ -42,24 +42,33 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
   return present(names.plant().destinations);
 }
 
+void submit_in_turn(const Front& front, SalvoRequest request, const web::Reply& reply) {
+  const std::string name(subject_of(request.intent));
+  front.saves->in_turn(name, [front, request = std::move(request), reply]() mutable {
+    front.submit(std::move(request), reply);
+  });
+}
+
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
                   const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
-  auto save = [front, request = std::move(request), destinations = std::move(destinations),
-               reply](const std::shared_ptr<const StatusSnapshot>& status) mutable {
-    if (!status->confirmed())
-      return reply(
-          web::Ready{http::error_response(503, "it has no quorum, so its routes may be out of date")});
+  const SaveOrder::Task release = front.saves->hold(std::get<ask::Save>(request.intent).name);
+  auto save = [front, request = std::move(request), destinations = std::move(destinations), reply,
+               release](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     JsonText json;
     json.open('[');
     for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
     std::get<ask::Save>(request.intent).routes = json.close(']').take();
     front.submit(std::move(request), reply);
+    release();
   };
-  front.with_status([front, reply, save = std::move(save)](auto status) mutable {
-    if (front.registry.nodes_are_estranged())
-      return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
-    front.in_background(std::bind_front(std::move(save), std::move(status)));
+  front.with_status([front, reply, release, save = std::move(save)](auto status) mutable {
+    const bool lost = front.registry.nodes_are_estranged();
+    if (!lost && status->confirmed())
+      return front.in_background(std::bind_front(std::move(save), std::move(status)));
+    reply(web::Ready{lost ? http::error_response(409, kRoutesAreLost)
+                          : http::error_response(503, "it has no quorum, so its routes may be out of date")});
+    release();
   });
 }
 
@@ -77,7 +86,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
     if (!current.is_null())
       return save_current(front, request, chosen_destinations(current, *front.names), reply);
     keep_given_routes(body.members["routes"], request);
-    front.submit(request, reply);
+    submit_in_turn(front, request, reply);
   });
 }
 
@@ -87,7 +96,7 @@ void erase(const Front& front, const Call& call, const web::Reply& reply) {
                        .intent = ask::Erase{name},
                        .fingerprint = digest("delete " + name)};
   read_sender(call.request, request);
-  front.submit(std::move(request), reply);
+  submit_in_turn(front, std::move(request), reply);
 }
 
 // It asks no quorum first, so it is as quick as any salvo. If these routes are not the latest,
@@ -104,7 +113,7 @@ void fire(const Front& front, const Call& call, const web::Reply& reply) {
   if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
   asked.revision = known ? saved->revision() : revision.value_or(0);
   asked.latest = !revision;
-  front.submit(std::move(request), reply);
+  submit_in_turn(front, std::move(request), reply);
 }
 
 web::Response write_list(const StatusSnapshot& status) {

@@ -128,22 +128,23 @@ Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> st
 
 void change(const Front& front, Editions& editions, const Hooks& hooks, const Call& call,
             const web::Reply& reply) {
-  front.with_status([front, &editions, hooks, order = read_order(call, *front.names), reply](auto status) {
-    if (status->contents().overtaken)
-      return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
-    if (!status->confirmed())
-      return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
-    if (front.registry.nodes_are_estranged())
-      return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
-    front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
-      try {
-        decide(front, editions, order.request, *now.status,
-               propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
-      } catch (const PlantError& error) {
-        reply(web::Ready{http::error_response(400, error.what())});
-      }
-    });
-  });
+  front.with_whole_status(
+      [front, &editions, hooks, order = read_order(call, *front.names), reply](auto status) {
+        if (status->contents().overtaken)
+          return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
+        if (!status->confirmed())
+          return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
+        if (front.registry.nodes_are_estranged())
+          return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
+        front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
+          try {
+            decide(front, editions, order.request, *now.status,
+                   propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
+          } catch (const PlantError& error) {
+            reply(web::Ready{http::error_response(400, error.what())});
+          }
+        });
+      });
 }
 
 web::Response write_file(const Plant& plant) {

@@ -215,6 +215,32 @@ TEST_F(SavedSalvo, IsNotSplitByALockJustAfterItIsFired) {
   EXPECT_EQ(playing("mon2"), "cam1 cam1");
 }
 
+TEST_F(SavedSalvo, PassesALockOnlyOnceTheOverrideThatItRestatesHasCut) {
+  submit(lock("bob", "mon1"));
+  for (const bool fails : {true, false}) {
+    const SalvoRequest salvo = fire("cam3");
+    if (fails) lose("cam3", 3s);
+    submit(overriding(by("bob", {route("mon1", "cam3")})));
+    EXPECT_EQ(submit(salvo)->outcome, fails ? Outcome::rejected : Outcome::accepted);
+    run(5s);
+    EXPECT_EQ(playing("mon2"), fails ? "cam1 cam1" : "cam2 cam2");
+  }
+}
+
+TEST_F(SavedSalvo, KeepsNoListOfTheLocksThatLetItPass) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(1h);
+  submit(salvo);
+  for (int i = 0; i < 5; ++i) {
+    submit(lock("bob", "mon1"));
+    submit(lock("bob", "mon1", Verb::unlock));
+  }
+  const auto now = status(follower());
+  const auto& records = now->contents().records;
+  for (std::size_t at = records.first(); at < records.end(); ++at) EXPECT_TRUE(records[at]->locks.empty());
+  EXPECT_EQ(state(salvo.id), TakeState::accepted);
+}
+
 TEST_F(SavedSalvo, SetsADestinationThatWasLockedWhenItWasScheduled) {
   submit(lock("bob", "mon1"));
   EXPECT_EQ(submit(later(fire("cam1")))->outcome, Outcome::accepted);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tests/registry/core/rig.h"
+#include "tests/registry/core/life.h"
 
 namespace fabric::test {
 namespace {
@@ -72,6 +72,16 @@ TEST_F(Lead, TheRestDoNotWaitForANodeThatIsOverTwoFramesBehindAndTheReplySaysSo)
   EXPECT_GT(answer->routes[1].frame, answer->routes[0].frame + 2);
   EXPECT_THAT(answer->routes[1].reason, HasSubstr(R"(cuts later than the rest: its node, "out2")"));
   EXPECT_EQ(missed(), 0);
+  EXPECT_EQ(playing("far1"), "cam2 cam2");
+}
+
+TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
+  hold_up("out2", 300ms);
+  run(2500ms);
+  const Answer answer = submit({.id = "take", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
+  ASSERT_TRUE(answer->routes[1].renamed);
+  submit({.id = "lock", .routes = {{plant.destination_ids.at("far1")}}, .intent = ask::Lock{}});
+  run(3s);
   EXPECT_EQ(playing("far1"), "cam2 cam2");
 }
 
@@ -170,6 +180,47 @@ TEST(FarTake, ItsMediaCrossesALongLinkJustBehindTheHint) {
   rig.start(8s);
   // 20 ms to the camera and 80 back, against 60 to the wall and a round trip of 160 from there.
   for (int i = 2; i <= 8; ++i) EXPECT_LT(time_take(rig, "far", "cam" + std::to_string(i)), 130ms);
+}
+
+using PartlyCutOff = Life;
+
+TEST_F(PartlyCutOff, ALeaderThatAloneCannotReachANodeHandsOver) {
+  const ProcessId first = leader();
+  tap = [first, node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+    return std::minmax(from, to) != std::minmax(first, node);
+  };
+  run(6s);
+  const ProcessId second = leader();
+  EXPECT_NE(second, first);
+  take("cam2");
+  run(20s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(leader(), second);
+}
+
+TEST_F(PartlyCutOff, KnownIssueEveryNodeIsSwitchedThoughNoReplicaReachesThemAll) {
+  const std::vector nodes{process("out1"), process("out2"), process("out2")};
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (std::minmax(from, to) == std::minmax(plant.replicas[i], nodes[i])) return false;
+    }
+    return true;
+  };
+  run(10s);
+  EXPECT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
+  EXPECT_EQ(submit(by("ada", {route("far1", "cam2")}))->outcome, Outcome::accepted);
+}
+
+TEST_F(PartlyCutOff, ANodeThatDiesOrReturnsMovesNoLead) {
+  const ProcessId first = leader();
+  for (int round = 0; round < 6; ++round) {
+    sim.kill(process("out1"), false);
+    run(6170ms);
+    EXPECT_EQ(leader(), first);
+    sim.start(process("out1"));
+    run(3s);
+    EXPECT_EQ(leader(), first);
+  }
 }
 
 }  // namespace

@@ -117,7 +117,7 @@ TEST_F(Order, ItDoesBeforeItsUsersTakeThoughTheEditAddedThatDestination) {
   EXPECT_EQ(after_outdated_fire("mon2", "ada"), "cam3 cam3");
 }
 
-TEST_F(Order, KnownIssueItDoesBeforeAnothersTakeThoughTheEditAddedThatDestination) {
+TEST_F(Order, ItDoesBeforeAnothersTakeThoughTheEditAddedThatDestination) {
   EXPECT_EQ(after_outdated_fire("mon2", "eve"), "cam3 cam3");
 }
 

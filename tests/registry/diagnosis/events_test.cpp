@@ -45,5 +45,26 @@ TEST_F(Events, TellThatACancelledTakeFiredAndWasPutBack) {
   EXPECT_THAT(rows.back(), HasSubstr("\"reverted\":1"));
 }
 
+TEST_F(Events, TakesThatOnlyWaitAreNotWrittenAgainForEachTick) {
+  for (int cue = 0; cue < 1000; ++cue) {
+    submit({.id = std::to_string(cue),
+            .frame = frame_in(1h + 1s * cue),
+            .routes = {route(fmt::format("mon{}", 1 + cue % 4), "cam2")}});
+  }
+  const auto now = status(follower());
+  const auto cpu_time = [&](api::Changes& changes) {
+    const std::clock_t began = std::clock();
+    changes.advance(*now);
+    return std::clock() - began;
+  };
+  std::vector<std::clock_t> firsts, nexts;
+  for (int i = 0; i < 9; ++i) {
+    api::Changes changes{std::make_shared<const api::Names>(plant)};
+    firsts.push_back(cpu_time(changes));
+    nexts.push_back(cpu_time(changes));
+  }
+  EXPECT_LT(2 * std::ranges::min(nexts), std::ranges::min(firsts));
+}
+
 }  // namespace
 }  // namespace fabric::test

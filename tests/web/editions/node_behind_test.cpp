@@ -113,6 +113,29 @@ TEST_F(RouterDrain, DoesNotOvertakeTheUndrainThatFollowsIt) {
   EXPECT_THAT(verdict(await(post("drain", "fourth"))), HasSubstr("accepted"));
 }
 
+TEST_F(RouterDrain, NorAtAReplicaThatDoesNotYetKnowTheTime) {
+  const ProcessId asked = follower();
+  sim.kill(asked, false);
+  run(2s);
+  sim.start(asked);
+  const Reply drain = send(asked, "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "first"}});
+  run(100ms);
+  await(send(leader(), "POST", "/api/v1/nodes/blue/undrain", json::object{{"id", "second"}}));
+  EXPECT_THAT(verdict(await(drain)), HasSubstr("undrained after"));
+}
+
+TEST_F(RouterDrain, IsNotRefusedByAReplicaThatHasYetToHearFromTheRest) {
+  const ProcessId asked = follower();
+  sim.kill(asked, false);
+  run(2s);
+  sim.start(asked);
+  run(200ms);
+  const Reply preview = send(asked, "GET", "/api/v1/nodes/blue/drain");
+  const Reply drain = send(asked, "POST", "/api/v1/nodes/spare/drain", json::object{{"id", "drain"}});
+  EXPECT_THAT(serialize(await(preview)), HasSubstr("\"possible\":true"));
+  EXPECT_THAT(verdict(await(drain)), HasSubstr("accepted"));
+}
+
 TEST_F(RouterDrain, IsJudgedAgainIfThePlantChangesMeanwhile) {
   const Reply drain = send(leader(), "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "drain"}});
   ASSERT_THAT(apply({{"source = [", "source = [{ name = \"added\" }, "}}), HasSubstr("accepted"));

@@ -1,0 +1,22 @@
+// Takes need the leader's own contact with their nodes. So the lead goes to a replica that hears every node
+// that the leader does, and more.
+#pragma once
+
+#include "registry/planning/context.h"
+
+namespace fabric::registry {
+
+// Whether that replica says that it hears every node that this one hears.
+bool hears_as_many(const Context& context, ProcessId replica);
+
+class Earshot {
+ public:
+  // A replica that has heard more for longer than any report could be out of date. Call it while leading.
+  std::optional<ProcessId> keener(const Context& context);
+
+ private:
+  SteadyTime looked_;
+  std::map<ProcessId, SteadyTime> keener_since_;
+};
+
+}  // namespace fabric::registry
