@@ -28,7 +28,7 @@ Two special rules went, and gaps are now kept by runs and not by packets.
 |---|---|---|
 | 70042946: `both` never came back | We blamed the 10 s of doubt. In fact a router's clock stepped back between its start and its first turn, and it sent no hello for the 5 s of the step. | The first turn checks for a step too. |
 | 70009314, 70057428: frames lost on a long link | The faults were incidental. A flow was left and joined again within a round trip. What was still on its way made a frame complete, the take cut, and then came the hole. | Each hop drops that tail, so the take sees a cold flow. |
-| 72042626, 72100165, once tails were dropped | A head start had kept the stream coming, and good media was dropped. | Backfill ends the dropping, and every join is answered with a packet at least. |
+| 72042626, 72100165, once tails were dropped | A head start had kept the stream coming, and good media was dropped. | [The head start says so](bugs/old-backfill-passes-for-a-new-join.md), which ends the dropping. |
 | `replant-removes-distant-core`, once tails were dropped | A router timed its wait for an answer by the path's links, and a removed link has no delay. It forgot the first joiner. | It waits for the longest round trip that any route can have. |
 | `slow-machine`: 15 routes without protection | Flows move back to a router 3 s after its stalls end, and the drill asks 1 s later. A far flow's move is too slow for that plane alone, and the move there and the move back made two losses, so a lossy plane. | Losses pair up only on one path, and a leg that has proved itself is forgiven. |
 

@@ -162,6 +162,15 @@ void Forwarder::offer(LocalTime now, PortId port, StreamId stream, std::uint32_t
   want.set_first(first);
   on_want(now, port, want);
   offered_[{port, stream}] = now;
+  downstreams_[port].offers.add_offered(stream);
+  constexpr std::size_t kOfferBytes = 5;
+  if ((downstreams_[port].offers.offered_size() + 1) * kOfferBytes > trunks_.control_room(port))
+    announce_offers(port);
+}
+
+void Forwarder::announce_offers(PortId port) {
+  wire::TrunkMessage& offers = downstreams_[port].offers;
+  if (offers.offered_size() > 0) trunks_.send(port, Lane::urgent, offers);
 }
 
 void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
@@ -277,6 +286,7 @@ bool Forwarder::serve(LocalTime now) {
   bool waiting = false;
   for (PortId port = 0; port < downstreams_.size(); ++port) {
     Downstream& downstream = downstreams_[port];
+    announce_offers(port);  // ahead of their backfill
     // Live packets count toward the link's queue but never wait for it, so backfill gets what they leave.
     const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
     downstream.drained =
@@ -306,8 +316,8 @@ std::optional<std::uint32_t> Forwarder::passed_to(LocalTime now, StreamId stream
   return fanout.passed_at != 0 && age < retention_ ? std::optional(fanout.passed_to) : std::nullopt;
 }
 
-// A join for the future gets the newest packet, so that the neighbour knows that it has taken effect. Where
-// live media is not kept, the backlog cannot tell where an open range ends.
+// A join for the future gets the newest packet. Where live media is not kept, the backlog cannot tell where
+// an open range ends.
 void Forwarder::answer(LocalTime now, PortId port, Request request) {
   const Backlog::Chain chain = fanouts_[request.stream].chain;
   const bool open = request.range.count == 0;

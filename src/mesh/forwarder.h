@@ -112,6 +112,7 @@ class Forwarder {
     std::uint64_t drained = 0;     // how many of them a link of that capacity has carried
     std::uint64_t allowance = 0;   // backfill may go while the count of bytes sent is under this
     LocalTime drained_at;
+    wire::TrunkMessage offers;  // that it has not been told of
   };
 
   static constexpr int kCoarseShift = 20;
@@ -126,6 +127,7 @@ class Forwarder {
   bool may_carry(StreamId stream, PortId port) const;
   void on_want(LocalTime now, PortId port, const wire::Want& want);
   void on_restatement(PortId port, const wire::Hello& hello);
+  void announce_offers(PortId port);
   void make_room_for(StreamId stream);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);

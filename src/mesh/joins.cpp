@@ -32,21 +32,21 @@ void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
   if (auto tail = upstream.left.extract(stream)) upstream.rejoined[stream] = tail.mapped();
 }
 
-Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live) {
+// Backfill is part of a tail too: it may answer a request from before the leave.
+Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs) {
   Run* const end = runs.data() + runs.size();
   if ((stirred_ & port_bit(port)) == 0) return end;
-  Tails& tails = upstreams_[port].rejoined;
-  if (Tails& left = upstreams_[port].left; !live && !left.empty()) {
-    for (const Run& run : runs) left.erase(run.stream);
-  }
+  const Tails& tails = upstreams_[port].rejoined;
   if (tails.empty()) return end;
   return std::remove_if(runs.data(), end, [&](const Run& run) {
     const auto tail = tails.find(run.stream);
-    if (tail == tails.end()) return false;
-    if (live && now < tail->second) return true;
-    tails.erase(tail);
-    return false;
+    return tail != tails.end() && now < tail->second;
   });
+}
+
+void Joins::on_offer(PortId port, StreamId stream) {
+  upstreams_[port].left.erase(stream);
+  upstreams_[port].rejoined.erase(stream);
 }
 
 void Joins::add_join(StreamId stream, std::optional<std::uint32_t> from) {

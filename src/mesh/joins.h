@@ -33,9 +33,11 @@ class Joins {
   void flush(LocalTime now);
 
   // A stream that was left keeps coming for a round trip, and then has a hole until a new join takes effect.
-  // A take must not cut to that tail, so it is removed here, until backfill shows that the stream is joined.
-  // Returns the end of the runs that remain.
-  Run* drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live);
+  // A take must not cut to that tail, so it is removed here. Returns the end of the runs that remain.
+  Run* drop_tails(LocalTime now, PortId port, std::span<Run> runs);
+
+  // The neighbour sends the stream unasked, so no hole will follow.
+  void on_offer(PortId port, StreamId stream);
 
   // Whether the joins on a port have changed since they were last restated in full.
   bool has_news(PortId port) const { return upstreams_[port].unrestated > 0; }

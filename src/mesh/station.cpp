@@ -107,6 +107,7 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   for (const wire::Hurry& hurry : message_.hurries()) hurries_.on_hurry(now, port, hurry);
   if (message_.alarm()) look_again_at_ = now + kAlarmLead;
   for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
+  for (const StreamId stream : message_.offered()) joins_.on_offer(port, stream);
   forwarder_.on_message(now, port, message_);
   return true;
 }

@@ -54,7 +54,7 @@ class Station : public Machine {
     Run* end = runs_.data();
     bool live = true;
     const auto hand_over = [&] {
-      end = joins_.drop_tails(now, port, {runs_.data(), end}, live);
+      end = joins_.drop_tails(now, port, {runs_.data(), end});
       if (end != runs_.data() && is_kin(port)) media(std::span(runs_.data(), end), live);
       end = runs_.data();
     };
