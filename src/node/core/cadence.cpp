@@ -26,7 +26,8 @@ FrameParts Packing::parts(FrameNumber frame, Rate rate) const {
   return {.first = {first / per_packet},
           .end = {(end + per_packet - 1) / per_packet},
           .skip = static_cast<std::uint32_t>(first % per_packet * format_.instant_bytes()),
-          .bytes = static_cast<std::uint32_t>((end - first) * format_.instant_bytes())};
+          .bytes = static_cast<std::uint32_t>((end - first) * format_.instant_bytes()),
+          .straddles = kSampleRate * rate.den % (rate.num * per_packet) != 0};
 }
 
 // Audio leaves when its last sample is in. Other flows are staggered inside their packet time.

@@ -16,6 +16,7 @@ struct FrameParts {
   PacketNumber end;
   std::uint32_t skip = 0;   // audio: bytes of the first packet that belong to the frame before
   std::uint32_t bytes = 0;  // audio: the frame's size
+  bool straddles = false;   // audio: some frames end inside a packet, and so wait longer for their last
 };
 
 // What all flows of one format share.

@@ -80,6 +80,10 @@ Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now) const {
     const bool moved_on = std::exchange(watch.latest_then, latest) < latest;
     watch.trails = std::exchange(watch.was_behind, behind) && behind && moved_on;
   }
+  // A take can play from backfill before the first live packet is due.
+  if (latest == PacketNumber{} && held.shed != plane && lines_[index].feed.last_stored() != PacketNumber{} &&
+      abs(now - held.joined_at) < held.round_trip + frame_period(packing.packet_rate()) + Leg::kSilence)
+    return Carriage::unproven;
   if (behind && !watch.trails) {
     watch.leg.start_again(latest);  // the gap will show whether it or the source was silent
     return Carriage::fails;

@@ -13,13 +13,14 @@ constexpr Nanos kOneDoubt = 1s;  // and noise that holds word back for a round t
 constexpr Nanos kSpell = 500ms;  // late frames that are closer than this, and a frame, belong together
 
 constexpr Nanos kWordPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
+constexpr Nanos kInHand = 2ms;       // for late wake-ups on the way
 
 }  // namespace
 
-void Punctuality::Record::note_late(PlantTime now, Nanos frame, Nanos patience) {
-  if (now >= late_until || now < late_since) late_since = now;
-  late_until = now + kSpell + frame;
-  lasting = now - late_since >= patience;
+void Punctuality::Spell::note(PlantTime now, Nanos frame, Nanos patience) {
+  if (now >= until || now < since) since = now;
+  until = now + kSpell + frame;
+  lasting = now - since >= patience;
 }
 
 // Alone, a plane that is late again and again would leave its output degraded.
@@ -38,6 +39,13 @@ bool Punctuality::is_met(PlantTime now, const Need& need, Plane plane) const {
   return feeds_.ledger().has_word(*need.word, need.start, need.end, spare, plane);
 }
 
+// The plan is for the worst frame, which may be one in a hundred. A plane that is behind the plan must show
+// with every frame that it would have brought that one.
+bool Punctuality::is_close(PlantTime time, const Need& need, Plane plane) const {
+  return !feeds_.has_brought(need.flow, plane, need.packets.end + (need.packets.straddles ? 1 : 0)) &&
+         feeds_.is_behind_plan(need.flow, plane, time);
+}
+
 void Punctuality::note(PlantTime now, const Need& need) {
   if (need.output >= outputs_.size()) outputs_.resize(need.output + 1);
   Level& level = outputs_[need.output][need.level];
@@ -45,30 +53,44 @@ void Punctuality::note(PlantTime now, const Need& need) {
   // Packets that came on time are no evidence that word does.
   const bool word_is_new = !std::exchange(level.needs_word, need.word.has_value()) && need.word;
   for (const Plane plane : kPlanes) {
-    if (word_is_new) level.planes[static_cast<int>(plane)].has_been_on_time = false;
-    if (is_met(now, need, plane)) {
-      level.planes[static_cast<int>(plane)].has_been_on_time = true;
+    Record& record = level.planes[static_cast<int>(plane)];
+    if (word_is_new) record.has_been_on_time = false;
+    if (is_met(now, need, plane) && !is_close(now, need, plane)) {
+      record.has_been_on_time = true;
     } else if (feeds_.is_delivering(need.flow, plane, now)) {
-      behind_.push({need, plane});
+      const PlantTime early = need.due - kInHand;
+      const bool close = is_close(std::max(now, early), need, plane);
+      behind_.push({need, plane, close && record.caught_up ? early : need.due, close});
     } else {
-      level.planes[static_cast<int>(plane)].has_been_on_time = false;
+      record.has_been_on_time = false;
     }
   }
 }
 
 PlantTime Punctuality::review(PlantTime now) {
-  for (; !behind_.empty(); behind_.pop()) {
-    const auto& [need, plane] = behind_.top();
-    if (need.due > now) return need.due;
+  while (!behind_.empty()) {
+    if (behind_.top().look_at > now) return behind_.top().look_at;
+    auto [need, plane, look_at, close] = behind_.top();
+    behind_.pop();
     Level& level = outputs_[need.output][need.level];
     if (level.flow != need.flow || feeds_.find(need.flow) == nullptr) continue;
     Record& record = level.planes[static_cast<int>(plane)];
+    if (look_at < need.due) {
+      close = is_close(now, need, plane);
+      if (close) record.close.note(now, need.end - need.start, kOneDelay);
+    }
     if (is_met(now, need, plane)) {
-      record.has_been_on_time |= need.word || !level.needs_word;
+      record.caught_up = true;
+      record.has_been_on_time |= !close && (need.word || !level.needs_word);
       continue;
     }
+    if (now < need.due) {
+      behind_.push({need, plane, need.due, close});
+      continue;
+    }
+    record.caught_up = false;
     const bool only_word = feeds_.has_brought(need.flow, plane, need.packets.end);
-    record.note_late(now, need.end - need.start, only_word ? kOneDoubt : kOneDelay);
+    record.late.note(now, need.end - need.start, only_word ? kOneDoubt : kOneDelay);
     if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first))
       record.note_saved(now, only_word ? PlaneTrust::kDoubt : timing::kLossWindow);
   }
@@ -81,8 +103,8 @@ Carriages Punctuality::of(PlantTime now, std::size_t output, FlowId flow) const 
   const auto level = std::ranges::find(outputs_[output], flow, &Level::flow);
   if (level == outputs_[output].end()) return found;
   std::ranges::transform(level->planes, found.begin(), [&](const Record& record) {
-    if (record.lasting && record.late_since <= now && now < record.late_until) return Carriage::fails;
-    const bool doubted = record.saved_at <= now && now < record.doubted_until;
+    if (record.late.holds(now)) return Carriage::fails;
+    const bool doubted = record.close.holds(now) || (record.saved_at <= now && now < record.doubted_until);
     return record.has_been_on_time && !doubted ? Carriage::proven : Carriage::unproven;
   });
   return found;

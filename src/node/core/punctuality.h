@@ -32,18 +32,27 @@ class Punctuality {
   Carriages of(PlantTime now, std::size_t output, FlowId flow) const;
 
  private:
+  // Frames with one flaw, each soon after the last.
+  struct Spell {
+    PlantTime since;
+    PlantTime until;  // unless there is another
+    bool lasting = false;
+
+    void note(PlantTime now, Nanos frame, Nanos patience);
+    bool holds(PlantTime now) const { return lasting && since <= now && now < until; }
+  };
+
   struct Record {
     bool has_been_on_time = false;
-    PlantTime late_since;
-    PlantTime late_until;  // unless it is late again
-    bool lasting = false;
+    bool caught_up = false;  // when it was last behind. Only then is it worth a wake-up to see how soon
+    Spell late;
+    Spell close;  // with too little in hand
 
     // Of separate runs of frames that only the other plane saved.
     PlantTime saved_at;
     int saved = 0;
     PlantTime doubted_until;
 
-    void note_late(PlantTime now, Nanos frame, Nanos patience);
     void note_saved(PlantTime now, Nanos window);
   };
 
@@ -56,10 +65,13 @@ class Punctuality {
   struct Behind {
     Need need;
     Plane plane;
-    bool operator<(const Behind& other) const { return need.due > other.need.due; }
+    PlantTime look_at;
+    bool close = false;
+    bool operator<(const Behind& other) const { return look_at > other.look_at; }
   };
 
   bool is_met(PlantTime now, const Need& need, Plane plane) const;
+  bool is_close(PlantTime time, const Need& need, Plane plane) const;
 
   const Feeds& feeds_;
   std::vector<std::array<Level, kMaxLevels>> outputs_;

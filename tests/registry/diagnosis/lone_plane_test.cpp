@@ -56,6 +56,20 @@ TEST(LonePlane, APlaneThatIsLateByAnyPartOfAFrameIsNoProtection) {
   }
 }
 
+// Sound that ends late in its packet misses a slot, which happens to few frames.
+TEST(LonePlane, APlaneThatIsTooLateOnlyForRareFramesIsNoProtection) {
+  std::string studio(kStudio);
+  studio.insert(0, R"(formats.slow = { channels = 1, encoding = "L16", packet_time = "4ms" })");
+  for (std::size_t at; (at = studio.find("mono")) != std::string::npos;) studio.replace(at, 4, "slow");
+  for (Nanos delay = 20ms; delay < 38ms; delay += 2ms) {
+    SCOPED_TRACE(delay / 1ms);
+    SmallPlant rig(studio + "]", 29.97);
+    rig.impair("blue", "out", {.delay = delay});
+    rig.run(1s);
+    loses_nothing_if_protected(rig, "red");
+  }
+}
+
 TEST(LonePlane, APlaneWhoseWordOfTheClocksComesLateIsNoProtection) {
   for (Nanos delay = 30ms; delay < 62ms; delay += 2ms) {
     SCOPED_TRACE(delay / 1ms);
@@ -74,6 +88,25 @@ TEST(LonePlane, APlaneThatHasGrownMuchLongerProtectsWhileItIsWithinTheLinkOffset
     rig.impair("blue", "in", {.delay = delay});
     rig.run(6s);  // so long a silence takes the link down, and the plane is then lossy for a while
     EXPECT_EQ(loses_nothing_if_protected(rig, "red"), delay < 400ms);
+  }
+}
+
+TEST(LonePlane, ATakeThatPlaysFromBackfillRaisesNoAlarm) {
+  SmallPlant rig(R"(
+    router = [{ name = "{red,blue}" }]
+    node = [{ name = "{in,out}" }]
+    source = [{ name = "cam{0..60}", node = "in", video = "small", data = true }]
+    destination = [{ name = "mon", node = "out", video = "small", data = true, link_offset = "60ms", route = "cam0" }]
+    link = [{ a = "red", b = "{reg,in,out}", plane = "red" }, { a = "blue", b = "{reg,in,out}", plane = "blue" }])",
+                 24);
+  for (int take = 1; take <= 60; ++take) {
+    const std::string source = fmt::format("cam{}", take);
+    rig.submit(rig.process("reg"), {.id = source, .routes = {rig.route("mon", source)}});
+    for (int read = 0; read < 41; ++read) {
+      rig.run(7ms);
+      ASSERT_NE(rig.row("mon").protection, Protection::none) << take;
+    }
+    EXPECT_EQ(rig.playing("mon"), fmt::format("{0} {0}", source));
   }
 }
 

@@ -10,8 +10,8 @@ namespace fabric::test {
 
 class SmallPlant : public Rig {
  public:
-  explicit SmallPlant(std::string_view rest, int house_rate = 50)
-      : Rig(rest, fmt::format("house_rate = {}\n{}", house_rate, kCommon)) {
+  explicit SmallPlant(std::string_view rest, double house_rate = 50)
+      : Rig(rest, fmt::format("house_rate = \"{}\"\n{}", house_rate, kCommon)) {
     start(6s);
   }
 
