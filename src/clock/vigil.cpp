@@ -73,8 +73,10 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   unexplained_ =
       std::abs(excess) <= 2 * tolerance || alike ? 0 : unexplained_ + (way.is_held_up_by(before) ? 0 : 1);
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
-  if (std::abs(excess - before.excess) < tolerance) way.level = excess;
-  if (direction == inward) as_before_ = way.level == excess ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
+  const bool as_before = std::abs(excess - before.excess) < tolerance;
+  // Messages that pass together may share one stall, which shows no level.
+  if (as_before && to_double(abs(way.here - before.here)) > tolerance) way.level = excess;
+  if (direction == inward) as_before_ = as_before ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
