@@ -106,6 +106,7 @@ bool Excuses::recovering(ProcessId node, TrueTime due) const {
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
     if (down.kind != Kind::down || !aims_at(down, node) || down.from > due + kOnset) return false;
     return std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
+      if (awaits_votes(other, down.until, due)) return true;
       return ((FaultLog::breaks_links(other) && is_in_its_way(other)) || stops_registry(other, down.until)) &&
              other.from - recovery < down.until && other.until >= down.until &&
              overlaps(other, lately(due, recovery));
@@ -121,6 +122,30 @@ bool Excuses::stops_registry(const FaultNote& fault, TrueTime by) const {
   };
   return fault.kind == Kind::disk && fault.amount == 0ns &&  // a slow one does not
          2 * std::ranges::count_if(hearing_.plant.replicas, went_down) > std::ssize(hearing_.plant.replicas);
+}
+
+// Once most replicas have gone down, none leads until the votes and its first entry are written.
+bool Excuses::awaits_votes(const FaultNote& slow, TrueTime node_back, TrueTime due) const {
+  constexpr int kWrites = 3;  // one after another
+  if (slow.kind != Kind::disk || slow.amount == 0ns) return false;
+  const Nanos recovery = allow(kNodeRecovery);
+  std::ptrdiff_t restarted = 0;
+  TrueTime back = TrueTime::min();
+  for (const ProcessId replica : hearing_.plant.replicas) {
+    const auto down = std::ranges::find_if(faults_.all(), [&](const FaultNote& fault) {
+      return fault.kind == Kind::down && aims_at(fault, replica) &&
+             overlaps(fault, {slow.from, slow.until}) && fault.from - recovery < node_back &&
+             fault.from <= due + kOnset;
+    });
+    if (down == faults_.all().end()) continue;
+    ++restarted;
+    back = std::max(back, down->until);
+  }
+  if (2 * restarted <= std::ssize(hearing_.plant.replicas)) return false;
+  const auto is_writing = [&](TrueTime time) {
+    return time - kWrites * slow.amount <= back && time - slow.amount <= slow.until;
+  };
+  return is_writing(node_back) && is_writing(due - recovery);
 }
 
 // A step of a millisecond or more moves media against its deadlines, whichever clock it is from.

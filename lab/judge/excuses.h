@@ -35,6 +35,7 @@ class Excuses {
   Nanos guessed_delay(FlowId flow, TrueTime due) const;
   bool recovering(ProcessId node, TrueTime due) const;
   bool stops_registry(const FaultNote& fault, TrueTime by) const;
+  bool awaits_votes(const FaultNote& slow, TrueTime node_back, TrueTime due) const;
   bool clock_jumped(ProcessId node, TrueTime due) const;
   bool stepped_while_cut_off(const FaultNote& step, ProcessId node, TrueTime due) const;
   std::ptrdiff_t clock_parts_hit(const FaultNote& fault, bool any_router) const;

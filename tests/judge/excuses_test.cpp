@@ -6,6 +6,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 using Kind = FaultNote::Kind;
 
 // A take for frame 130 is cancelled, fires all the same, and is put back.
@@ -338,6 +339,23 @@ TEST(Excuses, AFullDiskHoldsUpARestartedNodeOnlyIfAReplicaRestartedByThen) {
     stage.fault(Kind::down, {"reg1"}, restart, restart + 5);
     EXPECT_EQ(spoil(stage, 5, 580, lose).empty(), restart == 5);
   }
+}
+
+TEST(Excuses, ASlowDiskHoldsUpARestartedNodeOnlyIfMostReplicasRestarted) {
+  const auto judged = [](const std::vector<std::string>& restarted, std::int64_t until) {
+    Stage stage;
+    stage.fault(Kind::down, {"out"}, 5, 15);
+    stage.judge().note({.kind = Kind::disk,
+                        .from = stage.due(4),
+                        .until = stage.due(200),
+                        .processes = {stage.plant().process_ids.at("reg3")},
+                        .amount = 4s});
+    stage.fault(Kind::down, restarted, 5, 10);
+    return spoil(stage, 5, until, lose);
+  };
+  EXPECT_THAT(judged({"reg1", "reg2"}, 580), IsEmpty());
+  EXPECT_THAT(judged({"reg1", "reg2"}, 620), Not(IsEmpty()));
+  EXPECT_THAT(judged({"reg1"}, 300), Not(IsEmpty()));
 }
 
 TEST(Excuses, AnAddedDestinationMustGoOnOnceItPlaysAndARemovedOneToTheEnd) {
