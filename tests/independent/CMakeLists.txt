@@ -22,3 +22,5 @@ endforeach()
 # A saved record makes the forgeries the same on every machine.
 add_test(NAME independent.Forgeries COMMAND ${independent} --record tests/independent/sample.json.gz --doctor
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME independent.Excuses COMMAND /usr/bin/python3 -B -m unittest tests.independent.history_test
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -151,7 +151,9 @@ def check_locks(
                     verdict.expect("lock lifts", right, lambda: told(record, call))
                 there = takes.get(route["destination"], [])
                 passes = "override" in salvo.body or any(
-                    take.salvo == call.id and may_restate(take, there, call.done) for take in there
+                    may_restate(take, there, record.destinations[route["destination"]], *asked)
+                    for take in there
+                    if take.salvo == call.id
                 )
                 if any(span.surely(*asked) for span in spans) and not passes:
                     verdict.expect("lock rejects", route["state"] == "rejected", lambda: told(record, call))
@@ -159,7 +161,7 @@ def check_locks(
         for span in locks[name]:
             for take in its_takes:
                 check_held(record, name, take, span, verdict)
-                if may_restate(take, its_takes, span.opening.done):
+                if may_restate(take, its_takes, record.destinations[name], span.opening.sent, span.opening.done):
                     continue
                 due = record.destinations[name].due(take.place) if take.acknowledged < NEVER else 0
                 if take.acknowledged < span.opening.sent and span.opening.done + SECOND < due:

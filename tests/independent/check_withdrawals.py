@@ -109,5 +109,9 @@ def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]]
         its_locks = [(span.opening, in_force_by(span, locks[name], met[name])) for span in locks[name]]
         for take in (take for take in its_takes if take.salvo in salvos and take.state != "rejected"):
             check_cancel(record, salvos[take.salvo], name, take, verdict)
-            binding = [(lock, at) for lock, at in its_locks if not may_restate(take, its_takes, at)]
+            binding = [
+                (lock, at)
+                for lock, at in its_locks
+                if not may_restate(take, its_takes, record.destinations[name], lock.sent, at)
+            ]
             check_locks(record, name, take, binding, verdict)

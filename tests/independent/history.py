@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .record import LEVELS, NEVER, Call, Json, Record
+from .record import CLOCK_SLACK, LEVELS, NEVER, Call, Destination, Json, Record
 
 
 @dataclass
@@ -70,11 +70,27 @@ class Take:
         return f"{self.salvo} ({self.state}, first named {self.place}, last {self.frame}, {self.levels})"
 
 
-def may_restate(take: Take, takes: list[Take], by: int) -> bool:
-    """Whether it is a saved salvo's, and another had by then asked for the same sources."""
-    return take.saved and any(
-        other is not take and other.state != "rejected" and other.sent < by and other.levels == take.levels
-        for other in takes
+def may_restate(take: Take, takes: list[Take], destination: Destination, start: int, end: int) -> bool:
+    """Whether it is a saved salvo's, and at some time in this span the destination may have had its sources."""
+
+    def was_replaced(other: Take, level: int) -> bool:
+        return any(
+            later.state == "accepted"
+            and later.frame in later.cuts
+            and other.before(later)
+            and later.levels.get(level, other.levels[level]) != other.levels[level]
+            and destination.due(later.frame) + CLOCK_SLACK < start
+            for later in takes
+        )
+
+    def may_stand(other: Take) -> bool:
+        ended = min(other.cancelled, other.failed)
+        return other.state != "rejected" and other.sent < end and start <= ended and not take.before(other)
+
+    others = [other for other in takes if other is not take and may_stand(other)] if take.saved else []
+    return take.saved and all(
+        any(other.levels.get(level) == source and not was_replaced(other, level) for other in others)
+        for level, source in take.levels.items()
     )
 
 
