@@ -92,6 +92,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
+  drill.keeps_editions = fields.flag("keeps_editions");
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);

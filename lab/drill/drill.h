@@ -37,6 +37,7 @@ struct Drill {
   std::optional<double> cpus;  // all that the plant has, and a real plant's judge too
 
   bool control_only = false;  // the plant carries less media than the one that it stands for
+  bool keeps_editions = false;
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;
   JudgeOptions judge{.strict = true};  // in real time it is never strict

@@ -132,7 +132,7 @@ boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const
   if (from >= until || until > script.length())
     throw std::invalid_argument("--from-s and --until-s must give a part of the measured time");
   JudgeOptions judging = judge_options(plant, drill, true);
-  judging.host_unwatched = true;
+  judging.host_unwatched = judging.hold_ups_unseen = true;
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
     if (std::ranges::count(options.starved, plant.processes[id].host) != 0) judging.slow_nodes.insert(id);
   }

@@ -163,6 +163,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   const std::size_t unasked = ask_last_questions(plant, harness, clients);
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
+  judge.note_hold_ups(harness.hold_ups());
   const std::vector<ProcessId> crashed = harness.crashed();
   const HandOvers hand_overs = harness.hand_overs();
   const TrueTime end = harness.now();
@@ -208,7 +209,9 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   Judge judge(whole, options);
   const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
+  if (drill.keeps_editions) harness->keep_editions();
   if (weather) harness->charge_for_work();
+  if (script.has_cancels() && !options.strict && !options.hitless) harness->watch_hold_ups();
   if (!real && drill.cpus) harness->begin({present(plant.processes), Squeeze{*drill.cpus}, TrueTime::max()});
   boost::json::object report = report_head(plant, drill, !real);
   report["weather"] = weather;

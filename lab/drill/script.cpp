@@ -49,6 +49,8 @@ Script::Script(const Plant& plant, const Drill& drill)
       event.duration = call->scheduled_in.value_or(0ns);
     } else if (call != nullptr && call->kind == Call::Kind::apply) {
       salvo_times[call->id] = event.at;
+    } else if (call != nullptr) {
+      has_cancels_ |= call->kind == Call::Kind::cancel || call->request.method == "DELETE";
     }
   }
   for (const Cue& cue : cues) {

@@ -15,6 +15,7 @@ class Script {
 
   Nanos length() const { return length_; }
   bool has_weather() const { return has_weather_; }
+  bool has_cancels() const { return has_cancels_; }
   const std::set<ProcessId>& slow_nodes() const { return slow_nodes_; }
   void play(Harness& harness, Clients& clients, Injuries& injuries);
 
@@ -42,6 +43,7 @@ class Script {
   Dice dice_;
   Nanos length_{0};
   bool has_weather_ = false;
+  bool has_cancels_ = false;
   std::set<ProcessId> slow_nodes_;
   std::vector<TimedSalvo> traffic_;
   std::multimap<std::pair<Event::Anchor, std::string>, Cue> cues_;

@@ -77,6 +77,13 @@ class Harness {
   virtual void watch_host() {}
   virtual std::vector<Window> host_stalls() { return {}; }
 
+  // The same for each process, whatever the cause: weather and the plant's own work count too.
+  virtual void watch_hold_ups() {}
+  virtual HoldUps hold_ups() { return {}; }
+
+  // A simulated process then starts again on its latest edition, as a real one always does.
+  virtual void keep_editions() {}
+
   // In a simulation, work then takes time.
   virtual void charge_for_work() {}
 

@@ -75,12 +75,17 @@ class RealPlant final : public RealTime {
   Usage usage() override { return processes_.usage(); }
   double load_seconds() override { return processes_.load_seconds(); }
 
-  void watch_host() override {
-    std::vector<pid_t> pids;
-    for (ProcessId id = 0; id < plant_.processes.size(); ++id) pids.push_back(processes_.pid(id));
-    stalls_.emplace(std::move(pids));
-  }
+  void watch_host() override { stalls_.emplace(pids(), StallWatch::Waits::for_strangers); }
   std::vector<Window> host_stalls() override { return stalls_ ? stalls_->finish() : std::vector<Window>{}; }
+
+  // A request leaves this program late if it waits too. The waits are not told apart by process.
+  void watch_hold_ups() override { waits_.emplace(pids(), StallWatch::Waits::any).follow(getpid()); }
+  HoldUps hold_ups() override {
+    if (!waits_) return {};
+    HoldUps all = weather_.hold_ups();
+    std::ranges::copy(waits_->finish(), std::back_inserter(all[plant_.replicas.front()]));
+    return all;
+  }
 
  private:
   // How many of the faults one life of a process has been given.
@@ -89,6 +94,12 @@ class RealPlant final : public RealTime {
     std::size_t count = 0;
     bool busy = false;
   };
+
+  std::vector<pid_t> pids() const {
+    std::vector<pid_t> all(plant_.processes.size());
+    for (ProcessId id = 0; id < all.size(); ++id) all[id] = processes_.pid(id);
+    return all;
+  }
 
   void connect_found() {
     for (; connected_ < plant_.processes.size() && !processes_.url(connected_).empty(); tell(connected_++)) {
@@ -131,6 +142,7 @@ class RealPlant final : public RealTime {
   void follow(ProcessId process) {
     weather_.follow(process, processes_.pid(process));
     if (stalls_) stalls_->follow(processes_.pid(process));
+    if (waits_) waits_->follow(processes_.pid(process));
     tell(process);
   }
 
@@ -162,6 +174,7 @@ class RealPlant final : public RealTime {
   ProcessId connected_ = 0;
   DestinationId watched_ = plant_.edition.first.destinations;
   std::optional<StallWatch> stalls_;
+  std::optional<StallWatch> waits_;
 };
 
 }  // namespace

@@ -65,9 +65,17 @@ void RealWeather::hold(const std::vector<ProcessId>& set, bool held) {
   for (const ProcessId id : set) {
     Subject& subject = subjects_[id];
     subject.stalls += held ? 1 : -1;
-    if (subject.pid != 0 && subject.stalls == (held ? 1 : 0))
+    if (subject.stalls != (held ? 1 : 0)) continue;
+    if (held) subject.held_since = runtime::true_now();
+    if (subject.pid != 0)
       syscall(SYS_pidfd_send_signal, subject.handle.get(), held ? SIGSTOP : SIGCONT, nullptr, 0);
+    if (!held) hold_ups_[id].push_back({subject.held_since, runtime::true_now()});
   }
+}
+
+HoldUps RealWeather::hold_ups() {
+  const std::lock_guard lock(mutex_);
+  return hold_ups_;
 }
 
 void RealWeather::squeeze(const Weather& weather) {

@@ -10,6 +10,7 @@
 #include "host/runtime/pin.h"
 #include "host/runtime/system.h"
 #include "host/runtime/worker.h"
+#include "lab/judge/evidence.h"
 #include "lab/sim/weather.h"
 
 namespace fabric::lab {
@@ -22,12 +23,14 @@ class RealWeather {
   // Pid 0 for a process that is dead, or that the drill has paused and so must not be woken.
   void follow(ProcessId process, pid_t pid);
   void begin(const Weather& weather);
+  HoldUps hold_ups();  // by its stalls so far
 
  private:
   struct Subject {
     pid_t pid = 0;
     runtime::Descriptor handle;  // so that no signal can reach a later process with its number
     int stalls = 0;              // under way
+    TrueTime held_since;
   };
 
   void after(Nanos wait, std::function<void()> task);
@@ -39,6 +42,7 @@ class RealWeather {
   Dice dice_;
   std::mutex mutex_;
   std::map<ProcessId, Subject> subjects_;
+  HoldUps hold_ups_;
   runtime::Worker worker_{"weather"};
 };
 

@@ -43,7 +43,14 @@ class SimulatedPlant final : public Harness {
 
   void inject(const Fault& fault) override { world_.inject(fault); }
   void begin(const Weather& weather) override { world_.begin(weather); }
+  void keep_editions() override { world_.keep_editions(); }
   void charge_for_work() override { world_.charge_for_work(); }
+  void watch_hold_ups() override {
+    world_.on_held_up = [this](ProcessId process, TrueTime from, TrueTime until) {
+      add_window(hold_ups_[process], {from, until});
+    };
+  }
+  HoldUps hold_ups() override { return hold_ups_; }
   void start(ProcessId process) override { world_.start(process); }
   void kill(ProcessId process, bool power_loss) override { world_.kill(process, power_loss); }
   void set_paused(ProcessId process, bool paused) override { world_.set_paused(process, paused); }
@@ -79,6 +86,7 @@ class SimulatedPlant final : public Harness {
   Simulation world_;
   const Plant* edition_ = &world_.plant();
   std::map<ProcessId, log::MemoryStorage> saved_;
+  HoldUps hold_ups_;
 };
 
 }  // namespace

@@ -84,11 +84,11 @@ class Strangers {
 
 // A thread in real time waits only for others that are, which are the plant's own. One that has made itself
 // nicer moves no media and no takes.
-std::vector<Queueing> threads_that_strangers_delay(const std::vector<pid_t>& processes) {
+std::vector<Queueing> threads_to_watch(const std::vector<pid_t>& processes, StallWatch::Waits waits) {
   std::vector<Queueing> threads;
   for (const pid_t process : processes) {
     for (const pid_t thread : runtime::threads_of(process)) {
-      if (sched_getscheduler(thread) == SCHED_OTHER &&
+      if ((waits == StallWatch::Waits::any || sched_getscheduler(thread) == SCHED_OTHER) &&
           getpriority(PRIO_PROCESS, static_cast<id_t>(thread)) <= getpriority(PRIO_PROCESS, 0))
         threads.emplace_back(fmt::format("/proc/{}/task/{}", process, thread));
     }
@@ -98,7 +98,8 @@ std::vector<Queueing> threads_that_strangers_delay(const std::vector<pid_t>& pro
 
 }  // namespace
 
-StallWatch::StallWatch(std::vector<pid_t> processes) : processes_(std::move(processes)) {
+StallWatch::StallWatch(std::vector<pid_t> processes, Waits waits)
+    : waits_(waits), processes_(std::move(processes)) {
   for (const int cpu : runtime::allowed_cpus())
     threads_.emplace_back([this, cpu](const std::stop_token& stop) { probe(stop, cpu); });
   threads_.emplace_back([this](const std::stop_token& stop) { read_queues(stop); });
@@ -135,7 +136,7 @@ void StallWatch::read_queues(const std::stop_token& stop) {
   Strangers strangers;
   strangers.crowded(followed());
   while (!stop.stop_requested()) {
-    std::vector<Queueing> threads = threads_that_strangers_delay(followed());
+    std::vector<Queueing> threads = threads_to_watch(followed(), waits_);
     std::vector<Window> waits;
     for (TrueTime last = runtime::true_now(), census = last + kCensusPeriod; last < census;) {
       std::this_thread::sleep_for(threads.empty() ? kCensusPeriod : kQueuePeriod);
@@ -145,7 +146,7 @@ void StallWatch::read_queues(const std::stop_token& stop) {
       if (longest > kStall) waits.push_back({std::min(last, now - longest), now});
       last = now;
     }
-    if (!strangers.crowded(followed())) continue;
+    if (waits_ == Waits::for_strangers && !strangers.crowded(followed())) continue;
     for (const Window& wait : waits) note(wait);
   }
 }

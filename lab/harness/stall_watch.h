@@ -16,7 +16,10 @@ namespace fabric::lab {
 // by its own work, or waits for the plant's other processes or the judge, is no stall.
 class StallWatch {
  public:
-  explicit StallWatch(std::vector<pid_t> processes);
+  // With `any`, every thread's wait for a CPU counts, whoever had it.
+  enum class Waits : std::uint8_t { for_strangers, any };
+
+  StallWatch(std::vector<pid_t> processes, Waits waits);
 
   void follow(pid_t process);
   std::vector<Window> finish();
@@ -27,6 +30,7 @@ class StallWatch {
   std::vector<pid_t> followed();
   void note(Window stall);
 
+  Waits waits_;
   std::mutex mutex_;  // for the next two
   std::vector<pid_t> processes_;
   std::vector<Window> stalls_;

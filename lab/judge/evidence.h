@@ -30,6 +30,9 @@ struct JudgeOptions {
   // Whether nothing tells when a real host stalled, so that it may have done so at any time.
   bool host_unwatched = false;
 
+  // Whether processes run on other hosts too, where nothing sees them held up.
+  bool hold_ups_unseen = false;
+
   // The nodes that weather is aimed at. That excuses nothing, but the report counts the rest apart.
   std::set<ProcessId> slow_nodes;
 
@@ -73,6 +76,9 @@ struct Exchange {
   std::string reply;
   std::optional<ProcessId> far_desk;  // the router of an operator whose site has no replica
 };
+
+// By process, the times at which it had work and was kept from it: by weather, a lack of CPUs or the host.
+using HoldUps = std::map<ProcessId, std::vector<Window>>;
 
 // An injected fault, reduced to what it may excuse and what it must lead to.
 struct FaultNote {

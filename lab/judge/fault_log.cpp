@@ -44,6 +44,19 @@ void FaultLog::set_host_stalls(std::vector<Window> stalls) {
 bool FaultLog::host_stalled(Window window) const { return meets(host_stalls_, window); }
 bool FaultLog::host_spoiled(Window window) const { return meets(spoiled_, window); }
 
+Nanos FaultLog::held_up_for(ProcessId node, Window window) const {
+  std::vector<Window> parts;
+  for (const auto& [process, times] : hold_ups) {
+    if (process != node && plant_.processes[process].role != Role::registry) continue;
+    for (auto time = std::ranges::lower_bound(times, window.from, {}, &Window::until);
+         time != times.end() && time->from < window.until; ++time)
+      parts.push_back({std::max(time->from, window.from), std::min(time->until, window.until)});
+  }
+  Nanos sum{0};
+  for (const Window& part : merged(std::move(parts))) sum += part.until - part.from;
+  return sum;
+}
+
 Nanos FaultLog::clock_error(Window window) const {
   Nanos error{0};
   for (const FaultNote& fault : faults_) {

@@ -34,6 +34,12 @@ class FaultLog {
   // When the plant may have been starved, and may rightly have shed. In order, and apart.
   std::vector<Window> full_cpus;
 
+  // Each process's are in order, and apart.
+  HoldUps hold_ups;
+
+  // How long in all the node or a replica was held up then.
+  Nanos held_up_for(ProcessId node, Window window) const;
+
   // In order, and apart.
   void set_host_stalls(std::vector<Window> stalls);
   const std::vector<Window>& host_stalls() const { return host_stalls_; }

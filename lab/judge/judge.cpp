@@ -249,6 +249,12 @@ void Judge::note_host_stalls(std::vector<Window> stalls) {
   state_->faults.set_host_stalls(std::move(stalls));
 }
 
+void Judge::note_hold_ups(HoldUps hold_ups) {
+  const std::lock_guard held(state_->mutex);
+  for (auto& [process, times] : hold_ups) times = merged(std::move(times));
+  state_->faults.hold_ups = std::move(hold_ups);
+}
+
 void Judge::note_full_cpus(Window window) {
   const std::lock_guard held(state_->mutex);
   add_window(state_->faults.full_cpus, window);

@@ -7,6 +7,18 @@
 namespace fabric::lab {
 namespace {
 
+constexpr Nanos kWaitForNode = 1s;
+
+// Whether a cancel was seen to be held up on its way to the cut at the end of `way`, or the node's word on
+// its way back for most of the time that the registry waits for it.
+bool met_a_stall(const Hearing& hearing, ProcessId node, TrueTime sent, Window way) {
+  const FaultLog& faults = hearing.faults;
+  if (hearing.options.strict) return false;
+  return hearing.options.hold_ups_unseen || faults.host_spoiled({way.from, way.until + kWaitForNode}) ||
+         (sent < way.until && faults.held_up_for(node, {sent, way.until}) > 0ns) ||
+         faults.held_up_for(node, {way.until, way.until + 2 * kWaitForNode}) > kWaitForNode / 2;
+}
+
 // A cancel or lock met its all-or-nothing salvo, and a fault may have made another of its takes miss.
 bool goes_with_another(const Hearing& hearing, const Take& take, TrueTime until) {
   const Salvo& salvo = *take.salvo;
@@ -40,14 +52,12 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   const TrueTime answered = salvo.cancel_decided.value_or(TrueTime::max());
   const bool too_near =
       salvo.cancel_sent > until - way && salvo.cancel_sent < until + way && answered > until - kWritingAhead;
-  // Where times do not bind or the host stalled, it needs no fault to be held up by that little, and
-  // elsewhere a lossy way will do. But one that was sent after the cut must wait for the node's word.
-  constexpr Nanos kWaitForNode = 1s;
-  const bool may_stall =
-      !hearing_.options.strict &&
-      (!hearing_.options.hitless || hearing_.faults.host_spoiled({until - way, until + kWaitForNode}));
-  const bool held_up = too_near && (may_stall || control_meets_a_fault(hearing_, take, {until, until})) &&
-                       (salvo.cancel_sent < until || answered > *salvo.cancel_sent + kWaitForNode);
+  // A stall or a lossy way can hold it up by that little. But one that was sent after the cut must wait for
+  // the node's word.
+  const bool held_up = too_near &&
+                       (salvo.cancel_sent < until || answered > *salvo.cancel_sent + kWaitForNode) &&
+                       (met_a_stall(hearing_, node, *salvo.cancel_sent, {until - way, until}) ||
+                        control_meets_a_fault(hearing_, take, {until, until}));
   const bool afterwards =
       too_near || unreported_at(salvo.cancel_sent) || unreported_at(salvo.cancel_unanswered);
   const Window window{std::min(withdrawn, until) - kRecovery, until + (afterwards ? kReporting : 0ns)};

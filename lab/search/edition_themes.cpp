@@ -6,9 +6,9 @@ namespace fabric::lab {
 namespace {
 
 // It comes first in the file, so that the file alone would number every source differently.
-void add_guest(Pen& pen, int at) {
+void add_guest(Pen& pen, int at, std::string_view name = "guest") {
   pen.begin("apply", at_ms(at));
-  pen.add(R"(id = "guest", after = "source = [", insert = "{{ name = 'guest', node = 'in{}' }}, ")",
+  pen.add(R"(id = "{0}", after = "source = [", insert = "{{ name = '{0}', node = 'in{1}' }}, ")", name,
           pen.roll(1, 2));
   pen.end();
 }
@@ -42,6 +42,36 @@ void write_missed_apply(Pen& pen) {
   add_takes(pen, 0, back + 1500);
   for (int count = pen.roll(1, 3); count > 0; --count) take_guest(pen, pen.roll(1000, back + 1500));
   take_guest(pen, back + 6000, kMustPass);
+}
+
+// Processes die around each change or after it, so that they come back on different editions. One plane
+// stays whole, or a change would rightly be refused.
+void write_kept_editions(Pen& pen) {
+  constexpr int kApart = 1500;
+  const int changes = pen.roll(1, 3);
+  for (int change = 0; change < changes; ++change)
+    add_guest(pen, 300 + kApart * change, change == 0 ? "guest" : fmt::format("guest{}", change));
+  const int last = 300 + kApart * (changes - 1);
+  Words spared{"in1", "in2", "out1", "out2", "red1", "red2", "registry:follower"};
+  for (int count = pen.roll(1, 4); count > 0; --count) {
+    const int near = 300 + kApart * pen.roll(0, changes - 1) + pen.roll(0, 40);
+    const int at = pen.dice.chance(0.5) ? near : pen.roll(0, last + 1000);
+    const std::string_view target = pen.one_of(spared);
+    std::erase(spared, target);
+    pen.begin(pen.one_of({"kill", "power_loss"}), at_ms(at));
+    pen.add("target = \"{}\"", target);
+    pen.end_after(pen.roll(1, 2000) * 1ms);
+  }
+  const int quiet = last + 3500;
+  if (pen.dice.chance(0.5)) {
+    pen.begin("power_loss", at_ms(quiet));
+    pen.aim_at({"role:registry", "role:registry", "role:node", "role:router", "site:room"});
+    pen.end_after(pen.roll(1, 500) * 1ms);
+  }
+  add_takes(pen, 0, quiet + 1000);
+  for (int count = pen.roll(1, 3); count > 0; --count) take_guest(pen, pen.roll(800, quiet + 1000));
+  take_guest(pen, quiet + 6000, kMustPass);
+  pen.longest = (quiet + 4500) * 1ms;
 }
 
 // The only disk that is left has missed takes, and perhaps a change. It is recovered, or given a backup of

@@ -6,6 +6,7 @@
 namespace fabric::lab {
 
 void write_missed_apply(Pen& pen);
+void write_kept_editions(Pen& pen);
 void write_recovery(Pen& pen);
 
 }  // namespace fabric::lab

@@ -45,6 +45,7 @@ poll_ms = 200
 seconds = {}
 settle_s = 3
 linearizable = {}
+keeps_editions = {}
 event = [
 {}]
 )";
@@ -75,7 +76,7 @@ class Author : Pen {
     if (dice.chance(0.1)) add_hand_over();
     return {name, plant,
             fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0,
-                        !theme_.alone && !theme_.crowded, events)};
+                        !theme_.alone && !theme_.crowded, theme_.keeps_editions, events)};
   }
 
  private:

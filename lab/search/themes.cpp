@@ -280,6 +280,7 @@ constexpr Theme kThemes[] = {
     {.name = "missed-apply", .write = write_missed_apply, .alone = true},
     {.name = "recovery", .write = write_recovery, .alone = true},
     {.name = "absent-and-lossy", .author = make_repair_scenario},
+    {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -290,7 +291,10 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-  const std::size_t choices = seed < 500'000'000 ? 13 : seed < 1'000'000'000 ? 20 : std::size(kThemes) - 2;
+  const std::size_t choices = seed < 500'000'000     ? 13
+                              : seed < 1'000'000'000 ? 20
+                              : seed < 2'000'000'000 ? 23
+                                                     : std::size(kThemes) - 2;
   Dice dice(seed, 4);
   return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }

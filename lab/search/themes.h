@@ -17,6 +17,7 @@ struct Theme {
   Scenario (*author)(std::uint64_t seed) = nullptr;  // for a theme with a plant of its own
   bool crowded = false;    // a fault may leave too many salvos under way at once to try all their orders
   bool half_rate = false;  // its sources and destinations have one frame for two of the house's
+  bool keeps_editions = false;
 };
 
 std::span<const Theme> themes();

@@ -15,6 +15,7 @@ namespace {
 
 // As measured on a loaded host.
 constexpr Nanos kMessageWakeUp = 30us;
+constexpr Nanos kHoldUp = 1ms;
 constexpr Nanos kEarliestTimer = 30us;
 constexpr Nanos kLatestTimer = 150us;
 constexpr Nanos kQuickestWrite = 300us;
@@ -56,10 +57,14 @@ void SimulatedProcess::boot() {
 }
 
 RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
-  const RoleOptions options{.storage = &world_.disk(self_),
-                            .test_signal = true,
-                            .hooks = {.finish = [this](Plant& next) { keep_what_is_needed(next, self_); }}};
+  const RoleOptions options{
+      .storage = &world_.disk(self_), .test_signal = true, .hooks = world_.hooks_of(self_)};
   return world_.start_role()(plant, self_, *this, now, options);
+}
+
+std::shared_ptr<const Plant> SimulatedProcess::edition() const {
+  const std::shared_ptr<const Plant> latest = role_.editions->latest();
+  return latest == first_ ? first_ : latest;  // the role does not own its first
 }
 
 void SimulatedProcess::add_fault(const Fault& fault) {
@@ -119,6 +124,7 @@ void SimulatedProcess::schedule() {
   if (listening_) next = std::min(next, live_.next());
   if (!jobs_.empty()) next = std::min(next, jobs_.front().due);
   if (!posted_.empty() || taken_in_) next = world_.now();
+  wanted_ = std::min(wanted_ <= world_.now() ? wanted_ : TrueTime::max(), std::max(next, world_.now()));
   world_.wake_at(self_, paused_ ? TrueTime::max() : std::max({next, world_.now(), held_until_}));
 }
 
@@ -127,10 +133,12 @@ void SimulatedProcess::schedule() {
 void SimulatedProcess::wake() {
   const TrueTime now = world_.now();
   const bool polls = taken_in_ || !world_.work_costs_time();
+  const TrueTime wanted = std::min(std::exchange(wanted_, TrueTime::max()), now);
   if (!taken_in_) take_in(now);
   if (polls) poll(now);
   taken_in_ = !polls;
   held_until_ = world_.work(self_, std::exchange(spent_, 0ns));
+  if (world_.on_held_up && held_until_ - wanted > kHoldUp) world_.on_held_up(self_, wanted, held_until_);
   schedule();
 }
 

@@ -34,7 +34,7 @@ class SimulatedProcess final : public Io {
   void schedule();
   void charge(Nanos cost);  // for the work of this wake-up, if work costs time
 
-  std::shared_ptr<const Plant> edition() const { return role_.editions->latest(); }
+  std::shared_ptr<const Plant> edition() const;
   const web::Handler& web() const { return role_.web; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
@@ -104,9 +104,10 @@ class SimulatedProcess final : public Io {
   FaultInjector faults_;
 
   bool paused_ = false;
-  bool taken_in_ = false;  // and it polls once that work is done
-  TrueTime held_until_;    // by its work, or a stall
-  Nanos spent_{0};         // in this wake-up
+  bool taken_in_ = false;              // and it polls once that work is done
+  TrueTime held_until_;                // by its work, or a stall
+  TrueTime wanted_ = TrueTime::max();  // since when it has had work, or when it next will
+  Nanos spent_{0};                     // in this wake-up
   bool relays_;
   bool captures_;
   TrueTime timer_;

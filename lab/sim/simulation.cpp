@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "lab/sim/costs.h"
+#include "plant/record.h"
 
 namespace fabric::lab {
 
@@ -32,10 +33,21 @@ void Simulation::add_processes(const Plant& edition) {
   while (hosts_.size() < edition.processes.size()) {
     const bool joins = stored && edition.processes[hosts_.size()].role == Role::registry;
     Host& host = hosts_.emplace_back();
-    if (joins) host.joined = stored;
+    if (joins) host.stored = stored;
     host.plant = joins ? stored.get() : &edition;
   }
   wake_ups_.resize(hosts_.size(), TrueTime::max());
+}
+
+editions::Hooks Simulation::hooks_of(ProcessId process) {
+  editions::Hooks hooks{.finish = [process](Plant& next) { keep_what_is_needed(next, process); }};
+  if (!keeps_editions_) return hooks;
+  hooks.keep = [&host = hosts_[process], process](const Plant& next) {
+    if (next.processes[process].removed) return;
+    host.stored = read_record(next.edition.record, next.edition.seed);
+    host.plant = host.stored.get();
+  };
+  return hooks;
 }
 
 void Simulation::at(TrueTime time, std::function<void()> task) {

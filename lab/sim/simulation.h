@@ -47,6 +47,9 @@ class Simulation {
     for (Host& host : hosts_) host.ring.clear();
   }
 
+  // From now on each process keeps its latest edition on disk, and starts again on that, as a real one does.
+  void keep_editions() { keeps_editions_ = true; }
+
   // From now on work takes time (costs.h), on a CPU of the process's own unless it is squeezed.
   void charge_for_work() { work_costs_time_ = true; }
   bool work_costs_time() const { return work_costs_time_; }
@@ -58,10 +61,14 @@ class Simulation {
 
   HandOvers hand_overs;
 
+  // Told of each wait or stretch of work that is far longer than a timer's lateness.
+  std::function<void(ProcessId, TrueTime from, TrueTime until)> on_held_up;
+
   // For the processes.
   const Plant& plant() const { return plant_; }
   const Plant& plant_of(ProcessId process) const { return *hosts_[process].plant; }
   bool is_replica(ProcessId id) const { return plant_of(id).processes[id].role == Role::registry; }
+  editions::Hooks hooks_of(ProcessId process);
   std::uint64_t seed() const { return seed_; }
   TrueTime started() const { return started_; }
   const StartRole& start_role() const { return start_role_; }
@@ -80,7 +87,7 @@ class Simulation {
   std::shared_ptr<const Plant> as_replicas_have_it(const Plant& edition) const;
 
   struct Host {
-    std::shared_ptr<const Plant> joined;  // an added replica's first edition
+    std::shared_ptr<const Plant> stored;  // an added replica's first edition, or the one last kept
     const Plant* plant = nullptr;
     log::MemoryStorage disk;
     std::map<DestinationId, std::vector<std::uint8_t>> added_rings;
@@ -106,6 +113,7 @@ class Simulation {
   StartRole start_role_;
   Dice dice_;
   Dice weather_dice_;
+  bool keeps_editions_ = false;
   bool work_costs_time_ = false;
   Nanos work_done_{0};
   std::uint64_t requests_ = 0;

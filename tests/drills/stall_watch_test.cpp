@@ -40,13 +40,13 @@ struct Second {
 };
 
 // In which eight processes take turns on one CPU, and the first `in_plant` of them are the plant.
-Second watch_second(std::size_t in_plant) {
+Second watch_second(std::size_t in_plant, StallWatch::Waits waits = StallWatch::Waits::for_strangers) {
   const std::vector<int> cpus = runtime::allowed_cpus();
   runtime::keep_to({&cpus.back(), 1});
   std::list<Spinner> spinners;
   std::vector<pid_t> pids;
   while (spinners.size() < 8) pids.push_back(spinners.emplace_back(cpus.back()).pid());
-  StallWatch watch({pids.data(), pids.data() + in_plant});
+  StallWatch watch({pids.data(), pids.data() + in_plant}, waits);
   Second second;
   for (const pid_t pid : pids) second.used -= cpu_time_of(pid);
   std::this_thread::sleep_for(1s);
@@ -63,6 +63,8 @@ TEST(StallWatch, APlantThatWaitsForItselfIsNot) {
   if (second.used < 950ms) GTEST_SKIP() << "other programs used that CPU";
   EXPECT_LT(second.stalled, 400ms);
 }
+
+TEST(StallWatch, ButItIsHeldUp) { EXPECT_GT(watch_second(8, StallWatch::Waits::any).stalled, 200ms); }
 
 }  // namespace
 }  // namespace fabric::lab

@@ -64,11 +64,22 @@ TEST(Excuses, ANodeThatDiesJustAfterItsCutExcusesOnlyACancelThatCameTooNear) {
   EXPECT_THAT(cancelled_take_fires([](Stage&) {}, 130), ElementsAre("withdrawn_fired"));
 }
 
-TEST(Excuses, WhereTimesDoNotBindOnlyACancelThatWasUnderWayAtTheCutMayBeTooLate) {
-  const auto no_fault = [](Stage&) {};
-  EXPECT_THAT(cancelled_take_fires(no_fault, 130, false), IsEmpty());
-  EXPECT_THAT(cancelled_take_fires(no_fault, 129, false), ElementsAre("withdrawn_fired"));
-  EXPECT_THAT(cancelled_take_fires(no_fault, 134, false), ElementsAre("withdrawn_fired"));
+TEST(Excuses, WhereTimesDoNotBindOnlyACancelThatWasSeenHeldUpAtTheCutMayBeTooLate) {
+  const auto held = [](const std::string& process, std::int64_t from = 127, std::int64_t until = 135) {
+    return [=](Stage& stage) {
+      stage.judge().note_hold_ups(
+          {{stage.plant().process_ids.at(process), {{stage.due(from), stage.due(until)}}}});
+    };
+  };
+  EXPECT_THAT(cancelled_take_fires(held("out"), 130, false), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires(held("reg2"), 130, false), IsEmpty());
+
+  EXPECT_THAT(cancelled_take_fires(held("out"), 129, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(held("out"), 134, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires([](Stage&) {}, 130, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(held("in2"), 130, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(held("out", 110, 120), 130, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(held("out", 131, 140), 130, false), ElementsAre("withdrawn_fired"));
 }
 
 TEST(Excuses, ARealRunThatBindsItsTimesExcusesALateCancelOnlyIfItsHostStalled) {
