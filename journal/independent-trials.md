@@ -53,7 +53,7 @@ After that fix, 3,300 seeds of the three passed.
 | the first show sends its salvo until it is accepted | It waits for its sources, and sends once. Running it often found [another fault](bugs/first-show-waits-for-ever.md). |
 
 The excuses for a late cancel, a needless put-back, an undo and a displaced take were read again, and are as narrow as the thirteenth reading found them.
-A put-back near a cancel still needs no fault under weather, `cpus` or `--timing ignore`. The clock rig still wakes halfway between beats, but for Larkspur.
+Those for a put-back under weather, for the clock rig and for a saved salvo under a lock were [narrowed later](bugs/checks-knew-or-excused-too-much.md).
 
 ## The rare failure
 
