@@ -161,7 +161,8 @@ def check_locks(
         for span in locks[name]:
             for take in its_takes:
                 check_held(record, name, take, span, verdict)
-                if may_restate(take, its_takes, record.destinations[name], span.opening.sent, span.opening.done):
+                lock = span.opening
+                if may_restate(take, its_takes, record.destinations[name], lock.sent, lock.done):
                     continue
                 due = record.destinations[name].due(take.place) if take.acknowledged < NEVER else 0
                 if take.acknowledged < span.opening.sent and span.opening.done + SECOND < due:

@@ -71,7 +71,7 @@ class Take:
 
 
 def may_restate(take: Take, takes: list[Take], destination: Destination, start: int, end: int) -> bool:
-    """Whether it is a saved salvo's, and at some time in this span the destination may have had its sources."""
+    """Whether it is a saved salvo's, and the destination may have had its sources in this span."""
 
     def was_replaced(other: Take, level: int) -> bool:
         return any(
