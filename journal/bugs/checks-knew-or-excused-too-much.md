@@ -14,7 +14,7 @@ A drill can now ask for the other, and the theme `kept-editions` does. 15 of its
 
 | Seeds | Cause |
 |---|---|
-| 13 | The product's. A replica that had just started took the routers and replicas that it had yet to hear for dead, and refused a change because "the registry would lose its quorum". It needs a restart between two changes, which no theme drew. |
+| 13 | The product's. A replica that had just started took the routers and replicas that it had yet to hear for dead, and refused a change because "the registry would lose its quorum". It needs a restart between two changes, which no theme drew. It now waits to hear them, and `drills.seed-2000109303` guards that. |
 | 2 | The theme's. It took down a router in each plane, so the refusal was right. It now keeps one plane whole. |
 
 ## Excuses
