@@ -1,6 +1,7 @@
 #include "registry/admission/prospect.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <set>
 
@@ -8,6 +9,7 @@ namespace fabric {
 namespace {
 
 constexpr std::size_t kMostProspects = 16;
+constexpr std::size_t kMostTried = 64;
 
 // What may come back by itself: a router by its id, or a link by its id after those of all processes.
 using Parts = std::set<std::size_t>;
@@ -39,6 +41,44 @@ std::map<Parts, std::vector<LinkId>> find_down(const Plant& plant, const Paths& 
   return down;
 }
 
+// Where flows begin and end, and the routers that they must pass.
+std::set<ProcessId> find_ends(const Plant& plant) {
+  std::set<ProcessId> ends;
+  for (const ProcessId id : present(plant.processes)) {
+    if (plant.processes[id].role == Role::node) ends.insert(id);
+  }
+  for (const Flow& flow : plant.flows) ends.insert(flow.via.begin(), flow.via.end());
+  return ends;
+}
+
+// Whether a shortest path between two of `ends` crosses a link that is down in `before`.
+bool draws_flows(const Plant& plant, const std::set<ProcessId>& ends, const Paths& before,
+                 const Paths& after) {
+  std::vector<const Link*> back;
+  for (const LinkId id : present(plant.links)) {
+    if (after.link_up(id) && !before.link_up(id)) back.push_back(&plant.links[id]);
+  }
+  const auto from = [&](ProcessId origin, Plane plane) {
+    if (std::ranges::none_of(back, [&](const Link* link) { return link->planes.has(plane); })) return false;
+    const Paths::Hops& hops = after.hops_to(origin, plane);
+    if (std::ranges::all_of(back, [&](const Link* link) { return hops[link->a] == hops[link->b]; }))
+      return false;
+    std::vector<ProcessId> reached(ends.begin(), ends.end());
+    std::vector<bool> is_reached(plant.processes.size());
+    for (std::size_t i = 0; i < reached.size(); ++i) {
+      for (const Port& port : plant.processes[reached[i]].ports) {
+        if (!after.leads_closer(reached[i], port, plane, hops)) continue;
+        if (!before.link_up(port.link)) return true;
+        if (!is_reached[port.peer]) reached.push_back(port.peer);
+        is_reached[port.peer] = true;
+      }
+    }
+    return false;
+  };
+  return std::ranges::any_of(ends,
+                             [&](ProcessId end) { return from(end, Plane::red) || from(end, Plane::blue); });
+}
+
 }  // namespace
 
 std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const FlowTrees& trees) {
@@ -47,13 +87,27 @@ std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const F
   Parts all;
   for (const auto& [parts, links] : down) all.insert(parts.begin(), parts.end());
 
-  // Each is made from one before it, so those with the fewest returns come first.
+  const auto with = [&](const Parts& back) {
+    Paths mended(plant);
+    for (const auto& [parts, links] : down) {
+      for (const LinkId id : links) mended.set_link_up(id, std::ranges::includes(back, parts));
+    }
+    return mended;
+  };
+
+  // Each is made from one before it, so those with the fewest returns come first. If not all can be kept,
+  // none is spent on a return that draws no flow.
+  const bool is_choosy = all.size() >= std::bit_width(kMostProspects);
+  const std::set<ProcessId> ends = is_choosy ? find_ends(plant) : std::set<ProcessId>{};
   std::vector<Parts> returns{{}};
+  std::set<Parts> tried{{}};
   for (std::size_t i = 0; i < returns.size(); ++i) {
+    const Paths before = with(returns[i]);
     for (const auto& [parts, links] : down) {
       Parts more = returns[i];
       more.insert(parts.begin(), parts.end());
-      if (returns.size() < kMostProspects - 1 && std::ranges::count(returns, more) == 0)
+      if (returns.size() < kMostProspects - 1 && tried.size() < kMostTried && tried.insert(more).second &&
+          (!is_choosy || draws_flows(plant, ends, before, with(more))))
         returns.push_back(more);
     }
   }
@@ -62,11 +116,7 @@ std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const F
   std::list<Prospect> prospects;
   for (const Parts& back : returns) {
     if (back.empty() && !down.empty() && !down.contains(back)) continue;  // that is how things stand
-    Paths mended(plant);
-    for (const auto& [parts, links] : down) {
-      for (const LinkId id : links) mended.set_link_up(id, std::ranges::includes(back, parts));
-    }
-    prospects.emplace_front(plant, std::move(mended), trees);
+    prospects.emplace_front(plant, with(back), trees);
   }
   return prospects;
 }

@@ -18,8 +18,8 @@ struct Prospect {
 };
 
 // With the nodes back, and each choice of the routers and links that are down: all choices among four, and
-// past that the whole plant and the smallest choices. Empty if no link that could carry media is down or
-// overbooked.
+// past that the whole plant and the smallest choices that draw flows. Empty if no link that could carry media
+// is down or overbooked.
 std::list<Prospect> prospects_of(const Plant& plant, const Paths& paths, const FlowTrees& trees);
 
 }  // namespace fabric

@@ -1,6 +1,8 @@
 // Every flow that will cross a link is counted, and no one replica's failure splits a salvo.
 #include <gmock/gmock.h>
 
+#include <cstring>
+
 #include "registry/diagnosis/change.h"
 #include "tests/registry/core/narrow.h"
 
@@ -141,8 +143,8 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
 }
 
 // The narrow way is longer than the best, and shorter than the last. Returns its packets in a second: a
-// picture is 100, and there is room for two and a half.
-std::uint64_t on_the_narrow_way(int idle_routers_dead) {
+// picture is 100, and there is room for two and a half. The idle routers have links to `beside`.
+std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside = "last2") {
   constexpr std::string_view kThreeWays = R"(
     house_rate = 25
     formats.picture = { width = 64, height = 40 }
@@ -154,12 +156,13 @@ std::uint64_t on_the_narrow_way(int idle_routers_dead) {
     link = [{ a = "in", b = "{best,narrow1,last1}", plane = "red" },
             { a = "out", b = "{best,narrow2,last3}", plane = "red" },
             { a = "narrow1", b = "narrow2", plane = "red", capacity = "2.8Mbit/s" },
-            { a = "last2", b = "idle{1..16}", plane = "red" },
+            { a = "BESIDE", b = "idle{1..16}", plane = "red" },
             { a = "last2", b = "{last1,last3,reg1,reg2,reg3}", plane = "red" }]
     source = [{ name = "cam{1..4}", node = "in" }]
     destination = [{ name = "mon{1..4}", node = "out" }]
   )";
-  Rig rig("", kThreeWays);
+  std::string hall(kThreeWays);
+  Rig rig("", hall.replace(hall.find("BESIDE"), std::strlen("BESIDE"), beside));
   rig.start(4s);
   for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
   for (int i = 1; i <= idle_routers_dead; ++i) rig.sim.kill(rig.process(fmt::format("idle{}", i)), true);
@@ -175,8 +178,14 @@ std::uint64_t on_the_narrow_way(int idle_routers_dead) {
 
 TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) { EXPECT_LE(on_the_narrow_way(0), 250); }
 
-TEST(FullLinks, KnownIssueRoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
-  EXPECT_LE(on_the_narrow_way(16), 250);
+TEST(FullLinks, RoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
+  for (const char* beside : {"last2", "{last1,last2}"})
+    EXPECT_LE(on_the_narrow_way(16, beside), 250) << beside;
+}
+
+// Each of the idle routers is as good a way as the best.
+TEST(FullLinks, KnownIssueRoutesFitThoughManyDeadRoutersWouldEachDrawThem) {
+  EXPECT_LE(on_the_narrow_way(16, "{in,out}"), 250);
 }
 
 // The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one

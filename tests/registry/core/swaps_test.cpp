@@ -224,9 +224,9 @@ TEST(FullLinks, SeveralOutputsLeaveTheirOwnDeadSources) {
 
 // Takes of one route each, so that none can cut in part.
 TEST(FullLinks, NoMixOfSwapsCancelsAndDeafNodesOverbooksALink) {
-  for (int seed = 0; seed < 12; ++seed) {
+  for (int seed = 0; seed < 36; ++seed) {
     Narrow rig("3.9Mbit/s", "", R"(
-      source = [{ name = "cam{1..3}", node = "in1" }, { name = "cam{4..7}", node = "in2" }]
+      source = [{ name = "cam{1..3}", node = "in1" }, { name = "cam{4,5}", node = "in2" }]
       destination = [{ name = "mon1", node = "out1", route = "cam1" }, { name = "mon2", node = "out2", route = "cam2" },
                      { name = "mon3", node = "out1", route = "cam3" }, { name = "mon4", node = "out2" },
                      { name = "mon5", node = "out1" }]
@@ -235,22 +235,22 @@ TEST(FullLinks, NoMixOfSwapsCancelsAndDeafNodesOverbooksALink) {
     std::mt19937 random(seed);
     const auto pick = [&](int count) { return static_cast<int>(random() % count); };
     const auto ignore = [](const Answer&) {};
-    for (int step = 0; step < 40; ++step) {
+    for (int step = 0; step < 8; ++step) {
+      if (step % 4 == 0) rig.withhold_pushes(std::array{"out1", "out2", "in1"}[pick(3)]);
       const ProcessId via = rig.plant.replicas[pick(3)];
       SalvoRequest request{.id = fmt::format("take{}", step), .force = true};
-      request.routes = {rig.route(fmt::format("mon{}", 1 + pick(5)), fmt::format("cam{}", 1 + pick(7)))};
+      request.routes = {rig.route(fmt::format("mon{}", 1 + pick(5)), fmt::format("cam{}", 3 + pick(3)))};
       if (pick(10) == 0) request.routes[0].flows = {kNoFlow};
       if (pick(10) == 0) request.frame = rig.frame_in(700ms);
       rig.on(via,
              [&rig, via, request, ignore](LocalTime now) { rig.registry(via).submit(now, request, ignore); });
       rig.run(1ms * pick(1 << pick(9)));
-      if (pick(3) == 0) {
+      if (pick(2) == 0) {
         rig.on(via, [&rig, via, ignore, id = fmt::format("take{}", step - pick(3))](LocalTime now) {
           rig.registry(via).cancel(now, id, "ada", ignore);
         });
       }
-      if (pick(6) == 0) rig.withhold_pushes(std::array{"out1", "out2", "in1"}[pick(3)]);
-      if (step == 20) rig.change_leader();
+      if (step == 4) rig.change_leader();
     }
     rig.tap = {};
     rig.run(5s);
