@@ -60,9 +60,7 @@ TEST(FullLinks, TakesKeepTheirOrderBehindBackfill) {
   Narrow rig("8Mbit/s");
   const ProcessId via = rig.follower();
   for (const SalvoRequest& request : {rig.cameras(1, 3), rig.cameras(4, 5)}) {
-    rig.on(via, [&rig, via, request](LocalTime now) {
-      rig.registry(via).submit(now, request, [](const Answer&) {});
-    });
+    rig.send(via, request);
     rig.run(10ms);
   }
   ASSERT_EQ(rig.submit({.id = "last", .routes = {rig.route("mon5", "first")}})->outcome, Outcome::accepted);
@@ -129,9 +127,7 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
       request.routes.push_back(rig.route(fmt::format("aux{}", i), "first"));
       ids.push_back(request.id);
       const ProcessId via = by_one ? rig.follower() : rig.plant.replicas[i % 3];
-      rig.on(via, [&rig, via, request](LocalTime now) {
-        rig.registry(via).submit(now, request, [](const Answer&) {});
-      });
+      rig.send(via, request);
     }
     rig.run(2s);
     for (const std::string& id : ids) {
@@ -203,9 +199,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
     if (scheduled) second.frame = rig.frame_in(650ms);
     const ProcessId via = variant % 3 == 0 ? rig.leader() : rig.follower();
     for (const SalvoRequest& request : {first, second}) {
-      rig.on(via, [&rig, via, request](LocalTime now) {
-        rig.registry(via).submit(now, request, [](const Answer&) {});
-      });
+      rig.send(via, request);
       if (variant % 3 == 2) rig.run(15ms);
     }
     rig.run(5ms);
@@ -229,6 +223,31 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextSharesNoSourceWithIt) {
     });
   rig.run(3s);
   EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+}
+
+// The third's flows are reserved already, so it adds no load, but it would start them.
+TEST(FullLinks, ASalvoCutsWholeThoughAThirdTakesTheFlowsOfOneThatWaits) {
+  constexpr std::string_view kTwoWalls = R"(
+    source = [{ name = "first", node = "in1" }, { name = "cam{1..12}", node = "in2" }]
+    destination = [{ name = "pgm", node = "out1", route = "first" }, { name = "aux{1..12}", node = "out1" },
+                   { name = "mon{1..12}", node = "out2" }]
+  )";
+  for (int variant = 0; variant < 6; ++variant) {
+    Narrow rig("14.2Mbit/s", "", kTwoWalls);
+    SalvoRequest first = rig.cameras(1, 2);
+    first.routes.push_back(rig.route("aux1", "first"));
+    SalvoRequest third{.id = "third"};
+    for (int i = 3; i <= 12; ++i)
+      third.routes.push_back(rig.route(fmt::format("aux{}", i), fmt::format("cam{}", i)));
+    const ProcessId via = variant % 2 == 0 ? rig.leader() : rig.follower();
+    for (const SalvoRequest& request : {first, rig.cameras(3, 12), third}) {
+      rig.send(via, request);
+      rig.run(variant / 2 * 10ms);
+    }
+    rig.run(3s);
+    EXPECT_EQ(rig.playing("aux12"), "cam12");
+    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0) << variant;
+  }
 }
 
 TEST(FullLinks, ASalvoCutsWholeThoughANewLeaderFillsItsLink) {
@@ -269,9 +288,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughABigOneFillsItsLink) {
     const ProcessId via = variant % 2 == 0 ? rig.leader() : rig.follower();
     rig.run(variant / 2 * 20ms);
     for (const SalvoRequest& request : {first, rig.cameras(10, 40)}) {
-      rig.on(via, [&rig, via, request](LocalTime now) {
-        rig.registry(via).submit(now, request, [](const Answer&) {});
-      });
+      rig.send(via, request);
       rig.run(1ms);
     }
     rig.run(3s);

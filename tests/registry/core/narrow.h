@@ -54,6 +54,10 @@ class Narrow : public Rig {
     return counter(process(node), "packets_received") - before;
   }
 
+  void send(ProcessId via, const SalvoRequest& request) {  // and wait for no answer
+    on(via, [=, this](LocalTime now) { registry(via).submit(now, request, [](const Answer&) {}); });
+  }
+
   void lose_first_node() {
     sim.kill(process("in1"), true);
     run(2s);
