@@ -200,8 +200,10 @@ void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& mach
 void Edges::hand_over(EdgeSocket socket, std::span<const Received> packets, const Oscillator& oscillator,
                       Machine& machine) {
   const Nanos to_true = realtime_to_true();
+  const TrueTime now = true_now();
+  stamps_.update(now, to_true);
   for (const Received& packet : packets) {
-    const TrueTime came = packet.stamp ? TrueTime{*packet.stamp + to_true} : true_now();
+    const TrueTime came = packet.stamp ? stamps_.read(now, *packet.stamp) : now;
     if (packet.truncated || packet.segment > kMaxPacketBytes) {
       ++oversized_;
       continue;

@@ -10,6 +10,7 @@
 #include "host/oscillator/oscillator.h"
 #include "host/runtime/host_network.h"
 #include "host/runtime/outlet.h"
+#include "host/runtime/stamp_clock.h"
 #include "plant/plant.h"
 
 namespace fabric::runtime {
@@ -82,6 +83,7 @@ class Edges {
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing
   std::optional<ReceiveBatch> batch_;
+  StampClock stamps_;
   std::vector<Outgoing> outgoing_;
   Outlet::Counts counts_;  // but for those of open senders
   std::uint64_t closed_overflows_ = 0;

@@ -127,7 +127,7 @@ void Links::report_departures(int socket, const Oscillator& oscillator, Machine&
       if (found == departures_.end() || !returned.stamp) continue;
       const Departure departure = std::move(*found);
       departures_.erase(found);
-      const TrueTime left{*returned.stamp + realtime_to_true_};
+      const TrueTime left = stamps_.read(true_now(), *returned.stamp);
       machine.on_clock_sent(departure.port, departure.token, oscillator.read(left));
     }
   }
@@ -156,7 +156,7 @@ std::vector<int> Links::urgent_descriptors() const {
 }
 
 void Links::receive(bool urgent) {
-  realtime_to_true_ = realtime_to_true();
+  stamps_.update(true_now(), realtime_to_true());
   backlogged_ = false;
   for (Socket& socket : sockets_) socket.receives = 0;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
@@ -269,9 +269,9 @@ void Links::admit(const Socket& socket, Traffic traffic, const Received& receive
   ++counts_.receives;
   counts_.bytes_received += received.bytes.size();
 
-  // A stamp from before the host's date was set back reads as the future, and must not hold up the link.
+  // A stamp reads as the future if the date was stepped just now, and must not hold up the link.
   const TrueTime now = true_now();
-  const TrueTime came = received.stamp ? std::min(now, TrueTime{*received.stamp + realtime_to_true_}) : now;
+  const TrueTime came = received.stamp ? std::min(now, stamps_.read(now, *received.stamp)) : now;
   const Entry entry{port->second, traffic, came, hold, queue};
   heard_big_ |= traffic != Traffic::clock && wire::is_big(received.bytes);
   const std::size_t most = received.segment * kMaxBatchDatagrams;

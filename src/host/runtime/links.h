@@ -12,6 +12,7 @@
 #include "host/runtime/due_queue.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/outlet.h"
+#include "host/runtime/stamp_clock.h"
 #include "host/security/seal.h"
 
 namespace fabric::runtime {
@@ -132,7 +133,7 @@ class Links {
   DueQueue<Arrival> live_;
   DueQueue<Arrival> clocks_;
   std::deque<Departure> departures_;
-  Nanos realtime_to_true_{0};
+  StampClock stamps_;
   std::uint64_t urgent_events_ = 0;
   bool backlogged_ = false;
   TrueTime drain_by_ = TrueTime::max();

@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "host/runtime/stamp_clock.h"
+
 namespace fabric::runtime {
 namespace {
 
@@ -31,6 +33,23 @@ TEST(TrueClock, FollowsThePlantsAnchorUnlessThatIsFromAnotherBoot) {
 
   adopt(0h, this_boot);
   std::filesystem::remove_all(dir);
+}
+
+TEST(StampClock, ReadsStampsFromBothSidesOfAStepOfTheDate) {
+  for (const Nanos step : std::initializer_list<Nanos>{200ms, -200ms, 1s, -1s, 1h}) {
+    SCOPED_TRACE(step.count());
+    const TrueTime at{1'800'000'000s};
+    const auto stamp = [&](TrueTime time) {
+      return time.time_since_epoch() - 37s + (time >= at ? step : 0ns);
+    };
+    StampClock stamps;
+    stamps.update(at - 5ms, 37s);
+    for (const Nanos later : std::initializer_list<Nanos>{5ms, 2s, 2h}) {
+      const TrueTime now = at + later;
+      stamps.update(now, 37s - step);
+      for (const TrueTime came : {now - 9ms, now - 1ms}) EXPECT_EQ(stamps.read(now, stamp(came)), came);
+    }
+  }
 }
 
 }  // namespace
