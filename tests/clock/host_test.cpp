@@ -58,6 +58,16 @@ TEST(HostClock, ProvesAlignmentAcrossANetworkThatCannot) {
   expect_clean(network.run(30s));
 }
 
+// The routers share a host whose daemon steers its clock. No source's time moves.
+TEST(HostClock, KnownIssueASlewOfTheRoutersHostMutes) {
+  Hosts network(with_hosts({"west", "core", "east"}));
+  settle(network);
+  for (const Process& process : network.plant().processes) {
+    if (process.role == Role::router) network[process.name].oscillator.change_rate(network.now(), 20);
+  }
+  expect_clean(network.run(3s));
+}
+
 TEST(HostClock, OneThatLosesDisciplineFollowsAnother) {
   Hosts network(with_hosts({"west", "east"}));
   settle(network);
