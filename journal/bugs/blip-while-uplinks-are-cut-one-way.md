@@ -9,8 +9,8 @@ Found by a model that tested the fix for silent uplinks and had written none of 
 | Late messages were judged only when an exchange was completed, and none is without word of an outward one. | They are judged as each comes in. |
 | A blip of under 16 ms could meet only one inward message, which was taken for noise. | A site's uplinks are crossed at every beat. |
 | A step back makes inward messages early, and those too were judged only in an exchange. | They are judged as each comes in. |
-| After a blip of 3 ms the sources saw their own oscillators go back, and called their links blind. That made each a part of its own with no slipped link, so neither was muted. | A clock that reaches most of the plant only through strays is a stray too. |
-| Noise on one of two late messages made them unequal, so that plane did not testify, and joined the site to the plant. | While another link testifies, an uplink with an uncleared message about as late is blind. |
+| After a blip of 3 ms the sources saw their own oscillators go back, and called their links blind. That made each a part of its own with no slipped link, so neither was muted. | A small part with a blind link to a stray is a stray too. |
+| Noise on one of two late messages made them unequal, so that plane did not testify, and joined the site to the plant. | While another link testifies to late messages, an uplink with an uncleared message about as late is blind. |
 
 All of these only add messages or mutes. Of 200 drawn runs of six blips of 8 to 14 ms, nine played misaligned after the first two fixes. None of 500 did after all five.
 

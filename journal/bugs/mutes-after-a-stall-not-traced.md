@@ -8,3 +8,6 @@ Ten simulated minutes of stalls of up to 130 ms muted four.
 
 [A link that kept a wrong rate](link-keeps-a-wrong-rate.md) could give such a mute after a restart, and [a link that concluded too soon](end-of-a-long-delay-taken-for-a-step.md) after a stall. That is a guess.
 No test shows either run's fault, since we cannot bring it about.
+
+**Tried again.** We drew 600 simulated stalls of about 105 ms on two venues: of all processes or of some, with stalled links, or just after a router's restart or step. None muted over 24 frames of three outputs.
+Those after a step muted most, 14 at the median, since [a stall then mutes for a link offset](router-step-mutes-on-a-busy-host.md). The count of 5,940 was over all of Larkspur's outputs, so it need not have lasted long.

@@ -193,9 +193,11 @@ void Clock::testify(LocalTime now) {
   }
   if (rifts_.empty() && !witness_.busy()) return;
   const PlantTime time = plant_time(now);
+  const std::optional<Nanos> slip = rifts_.least_open(now);
   const Witness::Charge charge{.watched = asker_.watched(),
-                               .borders = asker_.duty() == Duty::router ? lookout_.ports() : 0,
-                               .asked = rifts_.least_open(now),
+                               .borders = lookout_.ports(),
+                               .asked = slip.has_value(),
+                               .unproved = rifts_.least_slip_heard(now - kMending) ? std::nullopt : slip,
                                .gross_only = on_hosts()};
   if (const auto testimony = witness_.review(now, time, neighbours_, charge)) {
     ++testimonies_;

@@ -22,6 +22,14 @@ Nanos answer_time(const Plant& plant, const Link& link) {
   return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
+// Whether so many were lost before the latest that a blip could have passed unseen.
+bool follows_lost_syncs(const ptp::Sync& answer) {
+  const auto& latest = answer.received;
+  const auto& before = answer.received_before;
+  return latest && before && static_cast<std::uint16_t>(latest->sequence - before->sequence) > 1 &&
+         latest->time - before->time > kShortestBlip;
+}
+
 }  // namespace
 
 Duty duty_of(const Process& process) {
@@ -90,6 +98,8 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   peer_watches_ = sync.watches;
+  // Media from that time may yet be repaired, and word would then pass over the gap.
+  if (sync.objects && follows_lost_syncs(next_sync_)) vigil_.on_objection(now);
   for (const auto& [port, baseline] : sync.own) entrusted_.put(port, baseline);
   // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
   // it.
@@ -145,6 +155,7 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
 void Neighbour::send_sync(LocalTime now, Haste haste) {
   const bool follow_up = haste == Haste::follow_up;
   next_sync_.awaits = haste == Haste::prompt_answer;
+  next_sync_.objects = vigil_.saw_a_step(now);
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;

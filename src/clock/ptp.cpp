@@ -76,6 +76,7 @@ class Writer {
   }
   void pad_to(std::size_t length) { at_ = std::fill_n(at_, length - offset(), 0); }
   void clock_class(bool on_host) { fixed<1>(on_host ? kLockedClass : kDefaultClass); }
+  void flags(bool low, bool high) { fixed<1>((low ? 1 : 0) | (high ? 2 : 0)); }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
   void count(std::uint8_t count, std::size_t /*most*/) { number<1>(count); }
@@ -133,6 +134,11 @@ class Reader {
   }
   void pad_to(std::size_t /*length*/) {}
   void clock_class(bool& on_host) { on_host = take<1>() == kLockedClass; }
+  void flags(bool& low, bool& high) {
+    const std::uint64_t bits = take<1>();
+    low = (bits & 1) != 0;
+    high = (bits & 2) != 0;
+  }
   void offset(Nanos& offset) {
     offset = Nanos{static_cast<std::int64_t>(take<8>())};
     require(offset >= -kMaxOffset && offset <= kMaxOffset);
@@ -277,7 +283,7 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   codec.stamped(sync.sent);
   codec.stamped(sync.received);
   codec.stamped(sync.received_before);
-  codec.template number<1>(sync.watches);
+  codec.flags(sync.watches, sync.objects);
   codec.template number<1>(sync.awaits);
   if (!codec.present(sync.advert)) {
     batch_layout(codec, sync.own);

@@ -24,7 +24,8 @@ struct Sync {
   std::optional<Stamped> received;         // the latest that it had from the other end
   std::optional<Stamped> received_before;  // in case two came between its own
   bool watches = false;                    // the sender asks as often as a link that joins sources needs
-  bool awaits = false;                     // it wants the answer followed up
+  bool objects = false;  // the receiver's messages have lately come as a step would make them
+  bool awaits = false;   // it wants the answer followed up
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
   std::optional<Advert> advert;

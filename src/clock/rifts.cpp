@@ -1,7 +1,6 @@
 #include "clock/rifts.h"
 
 #include <boost/pending/disjoint_sets.hpp>
-#include <numeric>
 #include <set>
 #include <utility>
 
@@ -17,15 +16,8 @@ constexpr Nanos kLease = 4 * kTestimonyPeriod;
 // A step that comes back may be over before a link that died with it is missed.
 constexpr Nanos kAftermath = 100ms;
 
-// By the process that stands for each part: how many of its clocks may join sources.
-std::vector<std::size_t> sizes_of(const Plant& plant, const Ranking& ranking,
-                                  boost::disjoint_sets_with_storage<>& parts) {
-  std::vector<std::size_t> sizes(plant.processes.size());
-  for (ProcessId id = 0; id < sizes.size(); ++id) {
-    if (may_join_sources(plant, ranking, id)) ++sizes[parts.find_set(id)];
-  }
-  return sizes;
-}
+// A link that falls silent this soon after a frame's end may not have shown a step within the frame.
+constexpr Nanos kTooSoonToShow = 2 * kShortestBlip;
 
 }  // namespace
 
@@ -161,7 +153,8 @@ bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) c
 
 bool Rifts::fell_silent_around(ProcessId clock, PlantTime since, PlantTime end) const {
   const auto is_silent = [end](const Record& record) {
-    return record.testimony.silent && record.until == PlantTime::max() && record.testimony.from <= end;
+    return record.testimony.silent && record.until == PlantTime::max() &&
+           record.testimony.from <= end + kTooSoonToShow;
   };
   const auto is_recent = [&](const Record& record) {
     return is_silent(record) && record.testimony.from > since;
@@ -224,12 +217,27 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
     const Link& link = plant_->links[id];
     if (!broken[id] && joins_sources(*plant_, ranking_, link)) parts.union_set(link.a, link.b);
   }
-  const std::vector<std::size_t> sizes = sizes_of(*plant_, ranking_, parts);
-  const std::size_t all = std::reduce(sizes.begin(), sizes.end());
+  std::vector<std::size_t> sizes(count);
+  std::size_t all = 0;
+  for (ProcessId id = 0; id < count; ++id) {
+    if (!may_join_sources(*plant_, ranking_, id)) continue;
+    ++sizes[parts.find_set(id)];
+    ++all;
+  }
   strays_.resize(count);
-  for (const ProcessId id : suspects) strays_[parts.find_set(id)] = 2 * sizes[parts.find_set(id)] <= all;
+  while (!suspects.empty()) {
+    const std::size_t part = parts.find_set(suspects.back());
+    suspects.pop_back();
+    if (strays_[part] || 2 * sizes[part] > all) continue;
+    strays_[part] = true;
+    // What lies beyond a blind link may have stepped too.
+    for (LinkId id = 0; id < broken.size(); ++id) {
+      const Link& link = plant_->links[id];
+      if (broken[id] && (parts.find_set(link.a) == part || parts.find_set(link.b) == part))
+        suspects.insert(suspects.end(), {link.a, link.b});
+    }
+  }
   for (ProcessId id = 0; id < count; ++id) strays_[id] = strays_[parts.find_set(id)];
-  if (std::ranges::count(strays_, true) != 0) add_enclosed();
 
   std::set<std::pair<ProcessId, ProcessId>> borders;
   for (const auto& [a, b] : steps) {
@@ -240,21 +248,6 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
   for (const auto& [part, other] : borders) against[part] += sizes[other];
   stepped_.resize(count);
   for (ProcessId id = 0; id < count; ++id) stepped_[id] = 2 * against[parts.find_set(id)] > all;
-}
-
-// Clocks that reach most of the plant only through strays may have stepped with them. A blind link does not
-// clear them, and a source's links are blind once it has seen its own oscillator come back.
-void Rifts::add_enclosed() const {
-  boost::disjoint_sets_with_storage<> parts(strays_.size());
-  for (const Link& link : plant_->links) {
-    if (!strays_[link.a] && !strays_[link.b] && joins_sources(*plant_, ranking_, link))
-      parts.union_set(link.a, link.b);
-  }
-  const std::vector<std::size_t> sizes = sizes_of(*plant_, ranking_, parts);
-  const std::size_t all = std::reduce(sizes.begin(), sizes.end());
-  for (ProcessId id = 0; id < strays_.size(); ++id) {
-    if (may_join_sources(*plant_, ranking_, id) && 2 * sizes[parts.find_set(id)] <= all) strays_[id] = true;
-  }
 }
 
 }  // namespace fabric::clock

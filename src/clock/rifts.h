@@ -83,7 +83,6 @@ class Rifts {
   template <class Counts>
   std::optional<Nanos> least_slip(Counts counts) const;
   void find_strays(PlantTime start, PlantTime end) const;
-  void add_enclosed() const;
 
   const Ranking& ranking_;
   ProcessId self_;

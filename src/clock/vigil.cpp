@@ -83,6 +83,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
     thin_until_ = now + assumed_.frame_life;
   steady_ = std::max(std::min(steady_, now), steady);
   doubt_this_clock(now, link, direction, before, on_time || alike);
+  if (direction == inward) watch_for_step(now, link, before);
   if (direction == inward) late_ = !on_time;
   if (direction == inward && on_time) through_ = at;
   if (direction == inward && (on_time || alike)) on_time_at_ = latest.here;
@@ -100,6 +101,13 @@ std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) co
 std::optional<Nanos> Vigil::early(const LinkFilter& link) const {
   const double by = -ways_[inward].excess;
   return by > link.blind_spot() && !alike(link) ? std::optional(to_nanos(by)) : std::nullopt;
+}
+
+void Vigil::watch_for_step(LocalTime now, const LinkFilter& link, const Way& before) {
+  const Way& way = ways_[inward];
+  const double least = std::max(to_double(kCommonNoise), 2 * link.blind_spot());
+  const bool late_twice = std::min(way.excess, before.excess) > least && !way.is_held_up_by(before);
+  if (late_twice || early(link)) saw_a_step_at_ = alike(link) ? LocalTime{} : now;
 }
 
 void Vigil::doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,

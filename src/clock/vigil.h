@@ -26,6 +26,13 @@ class Vigil {
   // The link is about to be measured afresh, for no innocent reason such as a silence.
   void on_jump(LocalTime now) { break_off(now, 0); }
 
+  // Inward messages have lately come as a step would make them. The far end can see that for itself, unless
+  // the outward ones were lost.
+  bool saw_a_step(LocalTime now) const { return abs(now - saw_a_step_at_) < assumed_.frame_life; }
+
+  // The far end says so, and its messages from then were lost.
+  void on_objection(LocalTime now) { break_off(now, 0); }
+
   // The link has long been too noisy to show one sample. No proof rests on it: a bound that counts it is too
   // wide.
   bool blunt() const { return blunt_; }
@@ -93,6 +100,7 @@ class Vigil {
   void on_crossing(LocalTime now, const LinkFilter& link, Direction direction, const Way& latest);
   void doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
                         bool steady);
+  void watch_for_step(LocalTime now, const LinkFilter& link, const Way& before);
   bool can_judge(LocalTime now, const LinkFilter& link);
   bool shows_opposite_changes(const LinkFilter& link) const;
   void break_off(LocalTime now, double early_by);
@@ -104,6 +112,7 @@ class Vigil {
   LocalTime on_time_at_;
   LocalTime steady_out_;  // when the latest outward message left that was on time
   LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
+  LocalTime saw_a_step_at_;
   Doubts doubts_;
   bool compared_ = false;
   bool blunt_ = false;

@@ -8,6 +8,9 @@ namespace {
 // A source asks each parent at least this often, with a wake-up to spare.
 constexpr Nanos kShortestSilence = 20ms;
 
+// A site's own frames cannot wait as long to learn that its router in the other plane has gone.
+constexpr Nanos kBorderSilence = 12ms;
+
 // A link that slipped and was then lost: by now its far side counts from another root, too far to bridge.
 constexpr Nanos kLostForGood = 8s;
 
@@ -73,14 +76,15 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
     if (slip.plain_since) next.age = std::min(next.age, abs(now - *slip.plain_since));
     next.size = std::max(next.size, slip.size);
   }
-  const Nanos silence = std::max(assumed_.showing(), kShortestSilence);
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Neighbour& neighbour = neighbours[port];
     const bool sharp = charge.gross_only || neighbour.link().sharp();
+    const bool border = (charge.borders >> port & 1) != 0;
+    const Nanos silence = border ? kBorderSilence : std::max(assumed_.showing(), kShortestSilence);
     // Noise can keep a blip from making two messages equally late, but not from making one late.
     const bool doubted =
-        (charge.borders >> port & 1) != 0 && charge.asked &&
-        neighbour.vigil().most_late() > std::max(*charge.asked * 3 / 4, ClockStamp::budget());
+        border && charge.unproved &&
+        neighbour.vigil().most_late() > std::max(*charge.unproved * 3 / 4, ClockStamp::budget());
     if ((charge.watched >> port & 1) != 0 &&
         (doubted || !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))
       next.blind |= std::uint64_t{1} << port;

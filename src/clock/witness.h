@@ -26,10 +26,11 @@ class Witness {
   void excuse(PortId port, const LinkFilter& link, bool whatever_its_size);
 
   struct Charge {
-    std::uint64_t watched;       // the ports that join sources
-    std::uint64_t borders;       // of those, where only this link can show that a whole site has stepped
-    std::optional<Nanos> asked;  // some link in the plant has slipped, by at least this
-    bool gross_only;             // a link need not be sharp enough to show one sample
+    std::uint64_t watched;          // the ports that join sources
+    std::uint64_t borders;          // of those, which guard a site
+    bool asked;                     // some link in the plant has slipped
+    std::optional<Nanos> unproved;  // the least such slip, if all of them may be noise
+    bool gross_only;                // a link need not be sharp enough to show one sample
   };
 
   // Returns the testimony if it is time to send it.
