@@ -17,5 +17,8 @@ and a buffer is rounded to its source's.
 **Sound with two pictures** was kept in step with only the first, and played out of step with the second, unmarked. [Cohorts](spares-taken-at-once-start-out-of-step.md) now mark it there, and
 `fabric why` says to give it a spare of its own. See `Pairs.test_sound_is_marked_beside_a_second_picture_*`.
 
-**Still open.** That sound is muted, where it could often play. Joining the second picture to the others would move a picture that is on air, with its own sound, and could not remove the difference of
+**What failed first.** Two like cameras were then a frame apart in two runs of seven, so the sound was muted beside one. A stream was placed by its first packet, which for a paced sender may be
+late in a picture. It now starts only with a picture's beginning. See `Spare.OfAPictureTakesTheSameFrame*`.
+
+**Still open.** If the two pictures come on different frames or at different phases, that sound is muted, where it could often play. Joining the second picture to the others would move a picture that is on air, with its own sound, and could not remove the difference of
 the two pictures' phases. It was not built. `Pairs.test_known_issue_sound_plays_with_only_one_of_its_pictures` is expected to fail.

@@ -193,6 +193,8 @@ void ForeignStream::forget_content() {
 }
 
 bool ForeignStream::start(Leg& leg, Piece piece) {
+  // The rest of a picture cannot play, and if it is paced would put the stream a frame later.
+  if (piece.place.along != 0 && !piece.second_field && !flow_.locked_within) return false;
   if (piece.second_field || (&leg != legs_.data() && is_barred(piece))) {
     ++counts_.stray;
     return false;

@@ -201,6 +201,19 @@ TEST(Spare, TwoThatAreTakenTogetherAtOnceNeverPlayOutOfStep) {
   }
 }
 
+TEST(Spare, OfAPictureTakesTheSameFrameWhereverInAPictureItIsJoined) {
+  std::set<Nanos> delays;
+  for (Nanos joined = 100ms; joined < 140ms; joined += 5ms) {
+    Studio studio;
+    studio.video({.until = 2s, .delay = 2ms});
+    studio.arrivals.erase(studio.arrivals.begin(), studio.arrivals.lower_bound(kBegin + joined));
+    studio.play(1s);
+    const edge::ForeignStream& stream = *studio.edges.inputs().find(0);
+    delays.insert(stream.origin() - stream.stamped_origin());
+  }
+  EXPECT_EQ(delays.size(), 1);
+}
+
 TEST(Spare, TwoThatOnlyArrivalRelatesPlayTogetherUnpaired) {
   Studio studio;
   studio.edges.inputs().pair(0, 0, false);
