@@ -5,13 +5,21 @@
 namespace fabric::registry {
 namespace {
 
-bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> any_of) {
+// What the takes that are due before `since` have replaced does not count.
+bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> any_of, PlantTime since = {}) {
   const auto has_one = [&](const Flows& flows) {
     return std::ranges::find_first_of(flows, any_of) != flows.end();
   };
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
-    const Timeline& timeline = state.timeline(id);
-    if (has_one(timeline.base) || std::ranges::any_of(timeline.takes, has_one, &Take::flows)) return true;
+    Flows route = state.timeline(id).base;
+    for (const Take& take : state.timeline(id).takes) {
+      if (due_at(plant.destinations[id], take.frame) < since) {
+        overlay(route, take.flows);
+      } else if (has_one(take.flows)) {
+        return true;
+      }
+    }
+    if (has_one(route)) return true;
   }
   return false;
 }
@@ -103,7 +111,7 @@ bool is_resting(const Context& context, FlowId flow) {
     return false;
   const std::string* stream = stream_of(plant, context.state, flow);
   return stream != nullptr && !stream->empty() && !has_third_party(context, flow) &&
-         !is_routed(plant, context.state, {&flow, 1});
+         !is_routed(plant, context.state, {&flow, 1}, context.time());
 }
 
 // Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.

@@ -267,23 +267,30 @@ TEST(Data, OfAStrayOnTheFirstLegDoesNotReplaceTheSeconds) {
   EXPECT_EQ(sender.played, 80);
 }
 
-TEST(Data, OfAStrayThatWasIdleAlikeForAWhileDoesNotReplaceTheSeconds) {
-  for (const std::uint32_t alike_until : {22, 30, 70}) {
-    SCOPED_TRACE(alike_until);
-    DataSender sender;
-    sender.parts = 1;
-    sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
-    for (std::uint32_t frame = 0; frame < 120; ++frame) {
-      for (const int leg : {0, 1}) {
-        sender.socket = DataSender::kData + leg * kSecond;
-        sender.sequence = frame;
-        sender.ssrc = leg == 1 ? 4 : frame < 10 ? 3 : 5;
-        sender.other_data = leg == 0 && frame >= alike_until ? 128 : 0;
-        if (leg == 1 || frame < 10 || frame > 20) sender.send(frame, true);
-      }
+// The first leg's sender stops, and another comes there. Returns how many of the 120 frames play.
+int play_with_a_new_first(std::uint32_t alike_until, bool second_loses) {
+  DataSender sender;
+  sender.parts = 1;
+  sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
+  for (std::uint32_t frame = 0; frame < 120; ++frame) {
+    for (const int leg : {0, 1}) {
+      sender.socket = DataSender::kData + leg * kSecond;
+      sender.sequence = frame;
+      sender.ssrc = leg == 1 ? 4 : frame < 10 ? 3 : 5;
+      sender.other_data = leg == 0 && frame >= alike_until ? 128 : 0;
+      if (leg == 0 ? frame < 10 || frame > 30 : !second_loses || frame < 60 || frame % 10 != 0)
+        sender.send(frame, true);
     }
-    sender.play_until(123);
-    EXPECT_EQ(sender.played, 120);
+  }
+  sender.play_until(123);
+  return sender.played;
+}
+
+TEST(Data, OfAStrayThatWasIdleAlikeForAWhileDoesNotReplaceTheSeconds) {
+  for (const std::uint32_t alike_until : {32, 40, 70}) {
+    SCOPED_TRACE(alike_until);
+    EXPECT_EQ(play_with_a_new_first(alike_until, false), 120);
+    EXPECT_GT(play_with_a_new_first(alike_until, true), 100);
   }
 }
 
@@ -302,19 +309,7 @@ TEST(Data, ThatComesInBurstsNeverPlaysHalfOfOne) {
 }
 
 TEST(Data, KnownIssueOfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
-  DataSender sender;
-  sender.parts = 1;
-  sender.edges.inputs().bind(2, {{{"127.0.0.1", 30}, 98}, {{"127.0.0.1", 130}, 98}});
-  for (std::uint32_t frame = 0; frame < 120; ++frame) {
-    for (const int leg : {0, 1}) {
-      sender.socket = DataSender::kData + leg * kSecond;
-      sender.sequence = frame;
-      sender.ssrc = leg == 1 ? 4 : frame < 10 ? 3 : 5;
-      if (leg == 0 ? frame < 10 || frame > 30 : frame < 60 || frame % 10 != 0) sender.send(frame, true);
-    }
-  }
-  sender.play_until(123);
-  EXPECT_EQ(sender.played, 120);
+  EXPECT_EQ(play_with_a_new_first(120, true), 120);
 }
 
 TEST(Data, KnownIssueThatComesInBurstsPlaysOneWithFewerMarkersThanTheLast) {

@@ -63,7 +63,8 @@ class LentSpare(Keeping):
 class Exported(Keeping):
     def test_a_destination_that_plays_a_spare_is_left_out_and_named(self) -> None:
         self.connect(("127.0.0.1", free_port()))
-        wait_until(lambda: "speaker is left out: it plays spare" in self.plant.fabric("export").stderr, "it says so")
+        said = "speaker is left out: it plays spare"
+        wait_until(lambda: said in self.plant.fabric("export").stderr, "it says so")
         done = self.plant.fabric("export")
         self.assertEqual(done.returncode, 0)
         self.assertIn("mon1", done.stdout)
@@ -79,7 +80,8 @@ class RestingSpare(Keeping):
         self.plant.wait_for("speaker", audio="cam2")
 
         def is_absent() -> bool:
-            return any(each["name"] == spare and each["status"] == "absent" for each in self.plant.get("/api/v1/sources"))
+            sources = self.plant.get("/api/v1/sources")
+            return any(each["name"] == spare and each["status"] == "absent" for each in sources)
 
         wait_until(is_absent, "its node has stopped listening")
         return spare
