@@ -19,7 +19,7 @@ the slip, where it had to be under half of it. Noise only adds, so it cannot be 
 
 **Cost.** Up to twice the clock datagrams on those links, for those 3 s.
 
-**Open.** A longer stall still mutes. With 50 runnable processes on 32 cores, six of twelve steps muted 2 to 17 frames.
+**Open.** A longer stall still mutes. With 50 runnable processes on 32 cores, six and four of twelve steps in two runs muted up to 43 frames. Before the fix five did, so those runs show no gain.
 
 - The stall's own frames cannot be played. The stepped plane is being measured afresh and the other has a gap, so a source's blip then would be seen by no link.
 - The others are muted because word is one time, through which all is confirmed, so it cannot leave out a gap. To do so takes another field in every stamp, which has no bit to spare.
