@@ -14,24 +14,38 @@ constexpr Nanos kRelapseDebt = 15ms;
 constexpr Nanos kFullDebt = 100ms;
 constexpr int kForgiveness = 10;  // a debt grows if media is late for over a tenth of the time
 constexpr Nanos kWary = 10s;
+constexpr Nanos kSpan = 1s;
+constexpr Nanos kLevel = 2ms;      // a queue fills or empties by more in that time
+constexpr Nanos kAfterLoss = 60s;  // a long path has so little slack left that trying may cost frames again
 
 }  // namespace
+
+// Lateness that was level, and played, before any queue is the path's own. Afterwards it may be that of a
+// link with no room for the other plane.
+void Congestion::Usual::review(PlantTime now, bool queued) {
+  if (abs(now - since) < kSpan) return;
+  if (late == 0ns && !queued && !useless && abs(worst - worst_before) <= kLevel) late = worst;
+  *this = {.late = late, .since = now, .worst_before = worst};
+}
 
 // A queue grows, which tells it from a longer path. Once found, it is caught again before it costs frames.
 void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
   if (late <= slack / 2) return;
-  const auto known = flows_.find(flow);
-  if (known != flows_.end() && known->second.congested_at) {
-    known->second.late_at = now;
-  } else {
-    Watched& late_one = flows_[flow];
-    if (abs(now - std::exchange(late_one.seen_at, now)) > 2 * kOneArrival) late_one.worst = 0ns;
-    late_one.useless = late > slack;
-    // The first flows to give up a plane may only stop the queue from growing.
-    if (late <= late_one.worst && !(any_lately_ && late_one.useless)) return;
-    late_one.worst = late + kLeastGrowth;
-    late_one.late_at = now;
+  Watched& one = flows_[flow];
+  one.usual.worst = std::max(one.usual.worst, late);
+  one.usual.useless |= late > slack;
+  if (one.congested_at) {
+    if (late > slack && std::exchange(one.trying, false)) one.failed_at = now;
+    const Nanos usual = abs(now - one.failed_at) < kAfterLoss ? 0ns : std::min(one.usual.late, slack);
+    if (late > (usual + slack) / 2) one.late_at = now;
+    return;
   }
+  if (abs(now - std::exchange(one.seen_at, now)) > 2 * kOneArrival) one.worst = 0ns;
+  one.useless = late > slack;
+  // The first flows to give up a plane may only stop the queue from growing.
+  if (late <= one.worst && !(any_lately_ && one.useless)) return;
+  one.worst = late + kLeastGrowth;
+  one.late_at = now;
 }
 
 bool Congestion::review(PlantTime now) {
@@ -42,6 +56,7 @@ bool Congestion::review(PlantTime now) {
   bool changed = forgotten;
   const bool wary = std::exchange(any_lately_, false);
   for (auto& [id, one] : flows_) {
+    one.usual.review(now, one.congested_at.has_value());
     const bool late = abs(now - one.late_at) < kOneArrival;
     one.debt = std::clamp(one.debt + (late ? elapsed : -elapsed / kForgiveness), 0ns, kFullDebt);
     const bool congested =
@@ -50,6 +65,7 @@ bool Congestion::review(PlantTime now) {
     if (std::exchange(one.congested, congested) != congested) {
       changed = true;
       if (congested) one.debt = kFullDebt;
+      one.trying |= !congested;
     }
     if (congested) one.congested_at = now;
     if (one.congested_at && abs(now - *one.congested_at) > kWary) one.congested_at.reset();
@@ -57,7 +73,7 @@ bool Congestion::review(PlantTime now) {
   }
   std::erase_if(flows_, [&](const auto& each) {
     const Watched& one = each.second;
-    return one.debt == 0ns && !one.congested_at && abs(now - one.seen_at) > 2 * kOneArrival;
+    return one.debt == 0ns && !one.congested_at && one.usual.worst + one.usual.worst_before == 0ns;
   });
   return changed;
 }

@@ -22,13 +22,27 @@ class Congestion {
   bool is_late(PlantTime now, FlowId flow) const;  // just now
 
  private:
+  // How late a flow comes with no queue.
+  struct Usual {
+    Nanos late{0};
+    PlantTime since;  // the next two are of the time from then
+    Nanos worst{0};
+    bool useless = false;
+    Nanos worst_before{0};
+
+    void review(PlantTime now, bool queued);
+  };
+
   struct Watched {
+    Usual usual;
     PlantTime late_at;
     PlantTime seen_at;  // late, and the latest that it has been since that began
     Nanos worst{0};
     Nanos debt{0};
     bool useless = false;  // its latest media
     bool congested = false;
+    bool trying = false;                    // both planes again
+    PlantTime failed_at;                    // that made its media useless
     std::optional<PlantTime> congested_at;  // last, if lately
   };
 

@@ -40,8 +40,10 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   if (now - held.lost_since < kTrial) return;
   held.lost_since = now;
   const Plane kept = other_than(*held.shed);
+  const PlantTime restore_at = held.restore_at;
   restore(held);
   shed(index, kept);
+  held.restore_at = restore_at;  // nothing else may come to set it again
 }
 
 // On a full host all speak up, and that must not cost many passes over the flows.

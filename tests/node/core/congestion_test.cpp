@@ -47,6 +47,24 @@ TEST_F(CongestionTest, AQueueConcernsOneFlowUntilASecondAfterItEnds) {
   EXPECT_FALSE(congestion.has(1));
 }
 
+TEST_F(CongestionTest, AQueueEndsOnceMediaIsNoLaterThanBeforeIt) {
+  for (const Nanos before : {0ms, 10ms}) {
+    congestion = {};
+    arrive(before, 3s);
+    arrive(17ms, 80ms, 2ms);
+    ASSERT_TRUE(congestion.has(1));
+    arrive(10ms, 5s);
+    EXPECT_EQ(congestion.has(1), before == 0ms);
+  }
+  arrive(14ms, 40ms);
+  EXPECT_TRUE(congestion.has(1));
+  arrive(17ms, 10ms);
+  arrive(10ms, 55s);
+  EXPECT_TRUE(congestion.has(1)) << "trying has cost a frame";
+  arrive(10ms, 10s);
+  EXPECT_FALSE(congestion.has(1));
+}
+
 TEST_F(CongestionTest, WhatAClockSawWhileItWasAheadDoesNotComeBack) {
   now += 5s;
   arrive(5s, 200ms, 10ms);
