@@ -63,8 +63,8 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.tally("status_destinations", "status", kLivenessWords, by_status);
   out.tally("status_live_destinations", "protection", kProtectionWords, by_protection);
   out.gauge("status_lost_frames", lost_frames);
-  const auto has_alarm = [](const ThirdParty& row) { return !row.alarm.empty(); };
-  out.gauge("status_failed_third_parties", std::ranges::count_if(status.third_parties(), has_alarm));
+  out.gauge("status_failed_third_parties",
+            std::ranges::count_if(status.third_parties(), &ThirdParty::failed));
   out.gauge("status_stale_processes", stale);
   out.gauge("status_leader", status.process(self).leader ? 1 : 0);
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);

@@ -3,7 +3,6 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/split.hpp>
 #include <clocale>
 
 #include "plant/text.h"
@@ -23,8 +22,15 @@ bool fits_pattern(const std::string& pattern, const std::string& text) {
 }  // namespace
 
 Patterns split_patterns(const std::string& list) {
-  Patterns patterns;
-  return boost::split(patterns, list, [](char c) { return c == ','; });
+  Patterns patterns(1);
+  for (std::size_t at = 0; at < list.size(); ++at) {
+    if (list[at] == ',' && list[at + 1] != ' ' && (at == 0 || list[at - 1] != '\\')) {
+      patterns.emplace_back();
+    } else {
+      patterns.back() += list[at];
+    }
+  }
+  return patterns;
 }
 
 bool matches_any(const Patterns& patterns, const std::string& text) {

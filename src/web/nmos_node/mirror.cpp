@@ -218,7 +218,33 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   const std::string group =
       kept_groups_.choose(plant(), end.flow, leg, holds ? legs[static_cast<int>(leg)].address() : "");
   usual.set_address(group.empty() ? leg_address(leg) : group);
+  while (feeds_an_input(usual)) usual.set_port(usual.port() + 4);
   return usual;
+}
+
+// Its stream would then play as that source.
+bool Mirror::feeds_an_input(const pb::Connection::Leg& leg) const {
+  const auto is_near = [&](std::uint32_t port) { return port + 1 >= leg.port() && port <= leg.port() + 1; };
+  if (!plant_inputs_) {
+    plant_inputs_.emplace();
+    for (const Flow& flow : plant().flows) {
+      for (const auto* input : {&flow.input, &flow.second_input}) {
+        if (*input && !flow.removed) plant_inputs_->emplace((*input)->address, (*input)->port);
+      }
+    }
+  }
+  const auto is_listened_on = [&](const std::string& address) {
+    const auto input = plant_inputs_->lower_bound({address, leg.port() - 1});
+    return input != plant_inputs_->end() && input->first == address && is_near(input->second);
+  };
+  const auto has_it = [&](const auto& spare) {
+    return std::ranges::any_of(spare.second.legs(), [&](const pb::Connection::Leg& each) {
+      return each.address().empty() && is_near(each.port());
+    });
+  };
+  const bool is_own = leg.address() == leg_address(0) || leg.address() == leg_address(1);
+  return is_listened_on(leg.address()) ||
+         (is_own && (is_listened_on("0.0.0.0") || std::ranges::any_of(inputs_, has_it)));
 }
 
 End& Mirror::find(Kind kind, const std::string& id) {

@@ -84,6 +84,7 @@ class Mirror {
   void each_resource(nmos::Kind kind, const std::function<void(boost::json::object)>& use) const;
 
  private:
+  bool feeds_an_input(const pb::Connection::Leg& leg) const;
   void add_ends(std::size_t known_flows, std::size_t known_destinations);
   void add(End end);
   std::size_t count_legs(const End& end) const;
@@ -105,6 +106,7 @@ class Mirror {
   std::map<DestinationId, DestinationView> views_;
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
+  mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
   std::vector<FlowId> lent_;
   Agent::Groups others_groups_;
   KeptGroups kept_groups_;

@@ -1,5 +1,7 @@
 #include "web/nmos_registry/filter.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -21,6 +23,7 @@ Filter::Filter(Test test, std::string_view path, std::string value)
       path_(path_key(path)),
       value_(folded(path, std::move(value))),
       number_(number_of(value_)),
+      respelt_(number_ && fmt::to_string(*number_) != value_),
       time_(parse_tai(value_)),
       mark_(Leaves::mark_of(path_, value_)) {}
 
@@ -30,13 +33,14 @@ bool Filter::matches(const Leaves& resource) const {
   if (test_ == Test::all) return std::ranges::all_of(parts_, holds);
   if (test_ == Test::any) return std::ranges::any_of(parts_, holds);
   if (test_ == Test::none) return std::ranges::none_of(parts_, holds);
-  if (test_ == Test::equal && !resource.may_have(mark_)) return false;
+  if (test_ == Test::equal && !resource.may_have(mark_) && !respelt_) return false;
   return resource.any_at(path_, std::bind_front(&Filter::passes, this));
 }
 // NOLINTEND(misc-no-recursion)
 
 bool Filter::passes(std::string_view text, Leaves::Type type) const {
-  if (test_ == Test::equal) return text == value_;
+  if (test_ == Test::equal)
+    return text == value_ || (respelt_ && type == Leaves::Type::number && std::is_eq(compare(text, type)));
   const std::partial_ordering order = compare(text, type);
   if (test_ == Test::less) return std::is_lt(order);
   if (test_ == Test::greater) return std::is_gt(order);

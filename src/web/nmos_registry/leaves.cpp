@@ -1,5 +1,7 @@
 #include "web/nmos_registry/leaves.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -8,12 +10,13 @@ namespace {
 
 constexpr std::size_t kSearchBytes = 256;  // so that a value which is not there costs little
 
+}  // namespace
+
 std::string spelling_of(const boost::json::value& leaf) {
   if (leaf.is_int64()) return std::to_string(leaf.get_int64());
+  if (leaf.is_double()) return fmt::to_string(leaf.get_double());
   return leaf.is_string() ? std::string(leaf.get_string()) : boost::json::serialize(leaf);
 }
-
-}  // namespace
 
 PathKey path_key(std::string_view path) { return std::hash<std::string_view>{}(path); }
 

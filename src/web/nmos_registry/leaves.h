@@ -9,6 +9,8 @@
 namespace fabric::nmos {
 
 using PathKey = std::uint64_t;  // a hash of a dotted path, in which arrays do not show
+std::string spelling_of(const boost::json::value& leaf);  // a number in its shortest form
+
 PathKey path_key(std::string_view path);
 
 // Values are compared as text, and those of tags without regard to case.

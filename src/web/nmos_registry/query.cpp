@@ -108,11 +108,11 @@ Query read_query(Kind kind, Minor minor, std::string_view target) {
     boost::split(parameters, target.substr(mark + 1), [](char c) { return c == '&'; });
   std::erase(parameters, "");
   for (const std::string& parameter : parameters) {
-    const std::size_t equals = std::min(parameter.find('='), parameter.size());
-    const std::string key = percent_decode(parameter.substr(0, equals));
     // Browsers and most libraries write a space as a plus.
-    const std::string value =
-        boost::replace_all_copy(parameter.substr(std::min(equals + 1, parameter.size())), "+", "%20");
+    const std::string spaced = boost::replace_all_copy(parameter, "+", "%20");
+    const std::size_t equals = std::min(spaced.find('='), spaced.size());
+    const std::string key = percent_decode(spaced.substr(0, equals));
+    const std::string value = spaced.substr(std::min(equals + 1, spaced.size()));
     // Those that encode a whole value leave RQL no comma of its own, though some leave its brackets.
     const bool split_first =
         key == "query.rql" && value.find('(') != std::string::npos && value.find(',') != std::string::npos;
@@ -128,7 +128,7 @@ Query read_params(Kind kind, Minor minor, const boost::json::object& params) {
     if (key.starts_with("paging.") || key.starts_with("query.ancestry") || value.is_structured())
       throw BadRequest(fmt::format("a subscription cannot take \"{}\" like that", std::string_view(key)),
                        501);
-    reader.add(key, value.is_string() ? std::string(value.get_string()) : boost::json::serialize(value));
+    reader.add(key, spelling_of(value));
   }
   return reader.finish();
 }

@@ -242,7 +242,7 @@ SteadyTime Registrar::poll() {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
     nodes_.watch_leader();
-    if (desk_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
+    if (desk_ && !(described_ && described) && context_.in_service() && !std::exchange(describing_, true))
       describe([this](const Verdict&) { describing_ = false; });
     tell_others();
     if (context_.log->leading()) collect();

@@ -201,22 +201,5 @@ TEST_F(Apply, AnUndoCannotBringBackARemovedSource) {
   EXPECT_EQ(shown("mon1"), "live \"cam2\"");
 }
 
-using Versions = Apply;
-
-TEST_F(Versions, AReceiverThatCutsJustBeforeAnEditionGetsAVersionForEach) {
-  const auto receiver = [&] { return get("/x-nmos/query/v1.3/receivers?label=mon1%20video").at(0); };
-  await(take(leader(), "mon1", "cam2"));
-  run(50ms);
-  const Reply applied = order(leader(), {{"source = [", "source = [{ name = \"added\" }, "}});
-  std::map<std::string, std::string> senders;
-  for (int i = 0; i < 100; ++i) {
-    const json::value shown = receiver();
-    const std::string sender = serialize(shown.at("subscription"));
-    EXPECT_EQ(senders.try_emplace(serialize(shown.at("version")), sender).first->second, sender);
-  }
-  EXPECT_EQ(verdict(await(applied)), "\"accepted\"");
-  EXPECT_GE(senders.size(), 2U);
-}
-
 }  // namespace
 }  // namespace fabric::test

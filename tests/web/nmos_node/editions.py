@@ -121,6 +121,19 @@ class GroupsOfTwoNodes(WithGroups):
         self.assertEqual([self.activate(f"{name} video") for name in ("cam1", "first")], [kept, shown])
 
 
+class AutoPort(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        guest = '{ name = "visitor", audio = { input = 5004 } }'
+        return plant.replace('{ name = "cam{1..2}"', guest + ', { name = "cam{1..2}"')
+
+    def test_a_sender_keeps_off_a_port_that_an_input_listens_on(self) -> None:
+        sender = self.sender("cam1 audio")
+        self.patch(sender, {"master_enable": True, "activation": NOW})
+        legs = self.get(sender + "/active")["transport_params"]
+        self.assertEqual([leg["destination_port"] for leg in legs], [5008, 5006])
+
+
 class WithTwoRegistries(PlantTest):
     outside: list[Device]
     working = 0

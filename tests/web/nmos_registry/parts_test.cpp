@@ -129,6 +129,9 @@ TEST(Rql, MatchesValuesHoweverTheTextSpellsThem) {
                                                {"gt(n,9)", true},
                                                {"eq(quoted,a%22b)", true},
                                                {"lt(half,0.6)", true},
+                                               {"eq(half,0.5)", true},
+                                               {"eq(half,0.50)", true},
+                                               {"eq(half,0.51)", false},
                                                {"eq(empty,)", true},
                                                {"lt(n,x)", false},
                                                {"eq(list,1)", false},
@@ -150,6 +153,12 @@ TEST(Rql, IsReadHoweverMuchOfItIsEncoded) {
   const Leaves resource(boost::json::parse(text), text);
   for (const std::string rql : {"eq(label,a)", "eq(label%2Ca)", "eq%28label%2Ca%29"})
     EXPECT_TRUE(read_query(Kind::node, 3, "/?query.rql=" + rql).filter.matches(resource)) << rql;
+}
+
+TEST(Filters, TakeAPlusInANameForASpace) {
+  const std::string text = R"({"tags":{"Studio Name":["HQ 1"]}})";
+  EXPECT_TRUE(read_query(Kind::node, 3, "/?tags.Studio+Name=HQ+1")
+                  .filter.matches(Leaves(boost::json::parse(text), text)));
 }
 
 // A socket whose client reads only when the test says so.

@@ -120,6 +120,23 @@ class Api(WithRegistry):
         self.assertEqual(self.labels(f"/senders?id={after['subscription']['sender_id']}"), ["cam2 video"])
         self.assertEqual(self.ask("GET", f"{QUERY}/receivers/{after['id']}", via=2)[1], after)
 
+    def test_a_subscriber_that_only_listens_sees_a_restore(self) -> None:
+        backup = str(self.plant.dir / "backup.json")
+        wait_until(lambda: self.plant.fabric("backup", backup).returncode == 0, "it has a quorum")
+        terms = {"resource_path": "/receivers", "params": {"label": "mon1 video"}, "persist": False}
+        _, made, _ = self.ask("POST", f"{QUERY}/subscriptions", {**terms, "max_update_rate_ms": 10}, via=1)
+        socket = websocket.create_connection(made["ws_href"], timeout=30)
+        self.addCleanup(socket.close)
+
+        def heard() -> Any:
+            return json.loads(socket.recv())["grain"]["data"][-1]["post"]["subscription"]
+
+        first = heard()
+        self.plant.post({"id": "t", "routes": [{"destination": "mon1", "source": "cam2"}]})
+        self.assertNotEqual(heard(), first)
+        self.assertEqual(self.plant.fabric("restore", backup, "--confirm").returncode, 0)
+        wait_until(lambda: heard() == first, "it is told of the old route")
+
 
 class Leases(WithRegistry):
     def test_a_storm_expires_no_one_and_silence_does(self) -> None:

@@ -101,6 +101,12 @@ class Waiting(Takes):
         self.assertIn('"mic" is no longer registered', self.failure_of(salvo))
         self.assertEqual(self.box.patches(self.speaker), [])
 
+    def test_a_take_that_waits_for_a_receiver_that_has_gone_has_not_failed(self) -> None:
+        self.take("mic", frame=self.frame_in(HOUR))
+        self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")
+        wait_until(lambda: "alarm" in self.row("speaker"), "it shows as gone")
+        self.assertRegex(self.plant.get("/metrics"), r"fabric_status_failed_third_parties\{.*\} 0")
+
     def test_a_restore_cancels_a_take_and_names_the_lock_that_it_lifts(self) -> None:
         backup = self.plant.dir / "backup.json"
         wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
