@@ -5,6 +5,8 @@ Found by a model that read the drain's code, and by the test that was written fo
 **How it showed.** A drain that reached a replica before it knew the time could overtake the undrain sent after it. And for its first second, a
 replica refused any drain for good, with "the registry would lose its quorum".
 
+A model that tested the core also saw a node's drain overtake its undrain at any replica, since only routers were checked.
+
 **Cause.** The drain's arrival was dated only if the time was known. A replica has a quorum before the other processes have reported to it, and took
 them all for down.
 

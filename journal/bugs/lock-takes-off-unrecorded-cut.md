@@ -8,10 +8,13 @@ after the cut. The node started on the old source, and the take read `cancelled`
 **Cause.** The lock made the take closing, and the leader left it to its node, since a lost replica might have shown the cut. But a node never starts
 on a closing take, so leaving it there decided against it.
 
-**Fix.** A closing take that was due before its cancel or lock was asked for is marked overdue, and a node starts on it. It then reads `resumed`. The
+**Fix.** A closing take that was due before the leader started is marked overdue, and a node starts on it. It then reads `resumed`. The
 mark is set as the entry applies, since the node may be back before any later entry.
 
 **What was not done.** Recording the cut at once, behind the missing take, would leave the same fault for the 100 ms before any record.
+
+**What failed.** At first any take that was due before the lock was marked. The independent check then saw a take for a node that was
+already dead air through a lock, 13 s later. A leader that was running at the time knows better.
 
 **Cost.** If that take had in fact missed, the restarted node plays it though the destination is now locked. The lock's answer says that it is
 unconfirmed, or that it still cuts.

@@ -41,7 +41,7 @@ struct Take {
   bool immediate = false;
   std::uint8_t renames = 0;
   bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
-  bool overdue = false;   // unless it was due before it was stopped, for then it may have been shown as cut
+  bool overdue = false;   // unless its cut was reported, or was due before the leader started
   bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
   bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
   bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it

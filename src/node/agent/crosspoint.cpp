@@ -30,6 +30,12 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
 
+  // Nothing has been output yet, so it can still start without a take that has been withdrawn.
+  if (is_resuming() && !timeline.withdrawn.empty()) {
+    timeline_ = {};
+    runs_.clear();
+    active_.clear();
+  }
   const FrameNumber next = media_.next_frame(id_);
   if (active_.empty()) started_ = next;
   // A clock that goes back takes none out of sight.

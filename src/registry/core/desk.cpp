@@ -353,7 +353,13 @@ void Desk::cancel_if_it_comes(const Waiting& cancel) {
 Nanos Desk::open_for() const {
   Nanos longest = contacts_.open_for({});
   for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
+  for (const auto& [key, came] : expected_) longest = std::max(longest, context_.steady() - came);
   return longest;
+}
+
+void Desk::stop_expecting(SalvoKey key) {
+  if (const auto found = expected_.lower_bound(key); found != expected_.end() && found->first == key)
+    expected_.erase(found);
 }
 
 void Desk::on_leading() {
@@ -384,7 +390,8 @@ void Desk::ask_quorum(Confirmation confirmation) {
   ++confirming_;
   const bool thorough = confirmation.sought && may_change(*confirmation.sought);
   const auto is_unknown = [this, key = confirmation.sought] { return !context_.state.history().knows(*key); };
-  const bool held_here = thorough && waiting_.contains(*confirmation.sought);
+  const bool held_here =
+      thorough && (waiting_.contains(*confirmation.sought) || expected_.contains(*confirmation.sought));
   const bool held_elsewhere = thorough && is_unknown() && !sendings_.have_ended(confirmation.began);
   auto on_read = [=, this, confirmation = std::move(confirmation)](LocalTime, bool current) mutable {
     --confirming_;

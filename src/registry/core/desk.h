@@ -35,6 +35,10 @@ class Desk {
   SteadyTime poll();
   Nanos open_for() const;  // see Report
 
+  // A request that is judged before it is submitted is open from when it came.
+  void expect(SalvoKey key) { expected_.emplace(key, context_.steady()); }
+  void stop_expecting(SalvoKey key);
+
  private:
   struct Waiting {
     Errand errand;
@@ -94,6 +98,7 @@ class Desk {
   Leader& leader_;
   const Contacts& contacts_;
   std::multimap<SalvoKey, Waiting> waiting_;
+  std::multimap<SalvoKey, SteadyTime> expected_;
   std::vector<Stopping> stopping_;
   SteadyTime next_look_;           // at those
   std::deque<SalvoKey> in_doubt_;  // answered `unknown`, so a resend must not be called rejected

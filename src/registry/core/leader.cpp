@@ -179,7 +179,7 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
-  entry.mutable_cancel()->set_asked(epoch_ns(context_.time()));
+  entry.mutable_cancel()->set_leader_started(epoch_ns(context_.started()));
   name_part(*errand.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
       handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));

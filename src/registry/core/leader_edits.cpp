@@ -91,7 +91,10 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   salvo.set_binds_from(
       epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
   entry.set_reach_by(salvo.binds_from());
-  if (verb_of(request.intent) == Verb::lock) spare_saved_salvos(context_, destinations, salvo);
+  if (verb_of(request.intent) == Verb::lock) {
+    spare_saved_salvos(context_, destinations, salvo);
+    salvo.set_leader_started(epoch_ns(context_.started()));
+  }
 
   under_way_.note_locking(destinations, 1);
   proposed_[key] = std::make_shared<const Plan>(std::move(plan));

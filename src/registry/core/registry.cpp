@@ -101,6 +101,13 @@ void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> 
   replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
 }
 
+void Registry::expect(LocalTime now, SalvoKey key) {
+  replica_->wake(now);
+  replica_->desk.expect(key);
+}
+
+void Registry::stop_expecting(SalvoKey key) { replica_->desk.stop_expecting(key); }
+
 Nanos Registry::time_to_hear_all() const {
   constexpr Nanos kRoundOfReports = 1500ms;
   return std::max(kRoundOfReports - replica_->context.evidence.listening_for(), 0ns);

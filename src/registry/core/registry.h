@@ -70,6 +70,10 @@ class Registry {
 
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 
+  // While a request is being judged, before it is submitted, its id is not called unknown to the plant.
+  void expect(LocalTime now, SalvoKey key);
+  void stop_expecting(SalvoKey key);
+
   // A replica that has just started, woken or rejoined takes for down what it has not yet heard from.
   Nanos time_to_hear_all() const;
 

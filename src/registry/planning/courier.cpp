@@ -268,6 +268,12 @@ void Courier::send(ProcessId node, Revision since, std::span<const DestinationId
     abridge(
         destination, context_.state.timeline(destination), wants_whole_[node] ? 0 : since,
         [&](const Take& take) { return is_late(destination, take); }, *timeline);
+    for (pb::Take& sent : *timeline->mutable_takes()) {
+      if (sent.closing() &&
+          context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
+                                                   *context_.state.timeline(destination).find(sent.entry())))
+        sent.set_overdue(true);
+    }
     timeline->SerializeToString(push.add_timelines());
   }
   if (const auto& settings = settings_of(node); settings.revision > since) {

@@ -27,7 +27,7 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a take that passed one lock is judged afresh by the next.
 // From 3:
 // - a setting that is called off says so on its salvo's record;
-// - a node that restarts may start on a closing take that was due before its lock was asked for;
+// - a node is told when a closing take is settled;
 // - a salvo that is cancelled while it waits keeps its age in the history;
 // - a salvo that a lock lets pass does not keep that lock's id.
 inline constexpr std::uint32_t kRules = 3;

@@ -155,10 +155,11 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
       }
+      // A node that has just restarted may have left a closing take out.
+      if (reported || (rules_ > 2 && first.closing)) folded.revision = revision_;
       overlay(folded.base, first.flows);
       folded.cut = std::max(folded.cut, schedule_.due(destination, first.frame));
       folded.takes.erase(folded.takes.begin());
-      if (reported) folded.revision = revision_;
     });
   }
   return commit();

@@ -85,7 +85,7 @@ class TakeChanges {
   Drafts drafts_{history_};
   Changed changed_;
   std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
-  PlantTime stopped_at_;                                    // when the cancel or lock was asked for
+  PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;
   bool follows_lock_ = false;  // so a salvo that is spoilt goes whole
 };

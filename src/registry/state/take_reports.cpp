@@ -45,6 +45,9 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
   for (const pb::Stray& each : report.set_aside()) {
     if (its_own(each.destination())) said.set_aside[each.destination()] = each.revision();
   }
+  if (const auto last = nodes_.find(from);
+      last != nodes_.end() && said.revision == 0 && last->second->revision > 0)
+    before_restart_[from] = last->second;
   const auto& kept = nodes_[from] = std::make_shared<const OfNode>(std::move(said));
   if (kept->strays.empty() && kept->set_aside.empty() &&
       std::ranges::count(report.takes(), static_cast<std::uint32_t>(TakeState::missed),
@@ -82,10 +85,10 @@ bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const
          std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
 }
 
-const TakeReports::OfNode* TakeReports::since(const Plant& plant, DestinationId destination, Era era,
-                                              Revision entry) const {
-  const auto found = nodes_.find(plant.destinations[destination].node);
-  if (found == nodes_.end()) return nullptr;
+const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, const Plant& plant,
+                                              DestinationId destination, Era era, Revision entry) {
+  const auto found = nodes.find(plant.destinations[destination].node);
+  if (found == nodes.end()) return nullptr;
   const OfNode& said = *found->second;
   const auto aside = said.set_aside.find(destination);
   const Revision has = aside == said.set_aside.end() ? said.revision : std::min(said.revision, aside->second);
@@ -93,7 +96,18 @@ const TakeReports::OfNode* TakeReports::since(const Plant& plant, DestinationId 
 }
 
 NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
-  const OfNode* said = since(plant, destination, era, take.named_by);
+  return of(nodes_, plant, era, destination, take);
+}
+
+bool TakeReports::has_ever_aired(const Plant& plant, Era era, DestinationId destination,
+                                 const Take& take) const {
+  return has_aired(of(nodes_, plant, era, destination, take).state) ||
+         has_aired(of(before_restart_, plant, era, destination, take).state);
+}
+
+NodeWord TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
+                         const Take& take) {
+  const OfNode* said = since(nodes, plant, destination, era, take.named_by);
   if (said == nullptr || take.barred) return {};
   const auto found = said->takes.find({destination, take.key});
   if (found == said->takes.end()) {
@@ -107,7 +121,7 @@ NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
 
 NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
                          const Withdrawal& withdrawal) const {
-  const OfNode* said = since(plant, destination, era, withdrawal.entry);
+  const OfNode* said = since(nodes_, plant, destination, era, withdrawal.entry);
   if (said == nullptr) return {TakeState::withdrawn};
   const auto found = said->takes.find({destination, withdrawal.key});
   if (found == said->takes.end()) return {TakeState::cancelled};

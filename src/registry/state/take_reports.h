@@ -34,6 +34,7 @@ class TakeReports {
   void forget(ProcessId node) {
     nodes_.erase(node);
     troubled_.erase(node);
+    before_restart_.erase(node);
   }
   void forget_removed(const Plant& plant);
 
@@ -44,14 +45,21 @@ class TakeReports {
   // `accepted` until the node has said what became of the frame that is named now.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
 
+  // Whether the node has said that it aired, though it may have restarted since.
+  bool has_ever_aired(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
+
   // `withdrawn` until the node has heard of it.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
 
  private:
-  const OfNode* since(const Plant& plant, DestinationId destination, Era era, Revision entry) const;
+  static const OfNode* since(const Nodes& nodes, const Plant& plant, DestinationId destination, Era era,
+                             Revision entry);
+  static NodeWord of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
+                     const Take& take);
 
   Nodes nodes_;
   Nodes troubled_;
+  Nodes before_restart_;
 };
 
 }  // namespace fabric::registry

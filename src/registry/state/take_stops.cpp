@@ -71,7 +71,7 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
-  stopped_at_ = decode_time(entry.asked());
+  leader_started_ = decode_time(entry.leader_started());
   if (!entry.settings().empty()) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
@@ -133,7 +133,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
   follows_lock_ = true;
-  if (rules_ > 2) stopped_at_ = result.asked;
+  leader_started_ = decode_time(entry.leader_started());
   Following following;
   for (const auto& [key, locked] : find_waiting(entry, result)) {
     Record* record = drafts_.record(key);
@@ -234,7 +234,7 @@ void TakeChanges::set_closing(const Record& record, RouteResult& route, bool clo
   schedule_.edit(route.destination, [&](Timeline& timeline) {
     Take& take = *std::ranges::find(timeline.takes, record.entry, &Take::entry);
     take.closing = closing;
-    take.overdue = closing && schedule_.due(route.destination, take.frame) <= stopped_at_;
+    take.overdue = closing && schedule_.due(route.destination, take.frame) <= leader_started_;
   });
 }
 

@@ -78,7 +78,7 @@ bool is_undrained_since(const StatusSnapshot& status, std::string_view process, 
 // A refusal goes through the log too, so that its id is decided once.
 void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
-  const auto submit = [front, request, reply](const registry::Context& context) -> Judged {
+  const auto submit = [front, request](const registry::Context& context, const web::Reply& answer) -> Judged {
     const auto dated = context.knows_time() ? std::optional(context.earliest_time()) : std::nullopt;
     return [=, came = context.steady()](const StatusSnapshot& status, const diagnosis::Harm& harm) {
       SalvoRequest judged = request;
@@ -87,16 +87,16 @@ void drain(const Front& front, const Call& call, const web::Reply& reply) {
       intent.judged = {status.revision(), is_undrained_since(status, intent.process, asked)
                                               ? "it was undrained after this was asked for"
                                               : harm.objection};
-      front.submit(std::move(judged), reply);
+      front.submit(std::move(judged), answer);
     };
   };
   front.unless_resent(request, reply, [&] {
     const ProcessId process = process_in(call, front.names->plant());
-    front.io.post([=](LocalTime now) {
-      const Judged then = submit(front.registry.wake(now));
+    front.io.post([=, answer = front.expecting(request, reply)](LocalTime now) {
+      const Judged then = submit(front.registry.wake(now), answer);
       if (front.names->plant().processes[process].role != Role::router)
-        return judge(front, process, reply, then);
-      front.registry.after(now, kTimeToNotice, [=](LocalTime) { judge(front, process, reply, then); });
+        return judge(front, process, answer, then);
+      front.registry.after(now, kTimeToNotice, [=](LocalTime) { judge(front, process, answer, then); });
     });
   });
 }

@@ -42,6 +42,15 @@ void Front::with_whole_status(StatusCallback use) const {
   });
 }
 
+web::Reply Front::expecting(const SalvoRequest& request, web::Reply reply) const {
+  const SalvoKey key = digest(request.id);
+  io.post([&registry = registry, key](LocalTime now) { registry.expect(now, key); });
+  return [&io = io, &registry = registry, key, reply = std::move(reply)](auto response) {
+    io.post([&registry, key](LocalTime) { registry.stop_expecting(key); });
+    reply(std::move(response));
+  };
+}
+
 void Front::add(Router& router, Endpoint endpoint, Act act) const {
   router.add(std::move(endpoint),
              [front = *this, act = std::move(act)](const Call& call, const web::Reply& reply) {

@@ -26,6 +26,9 @@ struct Front {
   void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;
   void with_whole_status(StatusCallback use) const;  // once every process has had time to report
 
+  // For a request that is judged before it is submitted. Answer it through what this returns.
+  web::Reply expecting(const SalvoRequest& request, web::Reply reply) const;
+
   void show(StatusView view, web::Reply reply, std::optional<SalvoKey> sought = {}) const;
   using WriteResult = web::Response (*)(const SalvoResult&, const Names&);
   void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;

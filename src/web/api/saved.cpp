@@ -83,8 +83,10 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
   const boost::json::value current = body.members["current"];
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
   front.unless_resent(request, reply, [&] {
-    if (!current.is_null())
-      return save_current(front, request, chosen_destinations(current, *front.names), reply);
+    if (!current.is_null()) {
+      std::vector<DestinationId> destinations = chosen_destinations(current, *front.names);
+      return save_current(front, request, std::move(destinations), front.expecting(request, reply));
+    }
     keep_given_routes(body.members["routes"], request);
     submit_in_turn(front, request, reply);
   });

@@ -127,9 +127,10 @@ Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> st
 }
 
 void change(const Front& front, Editions& editions, const Hooks& hooks, const Call& call,
-            const web::Reply& reply) {
+            const web::Reply& answer) {
+  const Order order = read_order(call, *front.names);
   front.with_whole_status(
-      [front, &editions, hooks, order = read_order(call, *front.names), reply](auto status) {
+      [front, &editions, hooks, order, reply = front.expecting(order.request, answer)](auto status) {
         if (status->contents().overtaken)
           return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
         if (!status->confirmed())

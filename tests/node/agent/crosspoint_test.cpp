@@ -102,6 +102,17 @@ class Takes : public testing::Test, private MediaAccess {
   Revision revision_ = 0;
 };
 
+TEST_F(Takes, ANodeThatHasOutputNothingStartsWithoutATakeThatIsWithdrawn) {
+  Crosspoint started{0, spec, media(), counts};
+  started.update({.revision = 1, .base = {0, 1}, .takes = {take(1, 90, {2, 3})}});
+  started.update({.revision = 2, .base = {0, 1}, .withdrawn = {{1, due_at(spec, {90}), 2}}});
+  EXPECT_EQ(*started.active(), (Route{0, 1}));
+  pb::Report said;
+  started.report(said);
+  ASSERT_EQ(said.takes_size(), 1);
+  EXPECT_EQ(said.takes(0).state(), static_cast<std::uint32_t>(TakeState::lost));
+}
+
 TEST_F(Takes, HoldsAScheduledTakeOnlyShortlyBeforeItsFrameAndThenReleasesTheOldFlows) {
   push({take(1, 200, {2, 3})});
   play_through(150);

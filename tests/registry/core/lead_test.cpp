@@ -78,11 +78,18 @@ TEST_F(Lead, TheRestDoNotWaitForANodeThatIsOverTwoFramesBehindAndTheReplySaysSo)
 TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
   hold_up("out2", 300ms);
   run(2500ms);
-  const Answer answer = submit({.id = "take", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
-  ASSERT_TRUE(answer->routes[1].renamed);
-  submit({.id = "lock", .routes = {{plant.destination_ids.at("far1")}}, .intent = ask::Lock{}});
-  run(3s);
-  EXPECT_EQ(playing("far1"), "cam2 cam2");
+  const std::vector<RouteRequest> far{{plant.destination_ids.at("far1")}};
+  for (int round = 0; round < 10; ++round) {
+    const std::string source = round % 2 == 0 ? "cam2" : "cam3";
+    const auto id = [&](const char* verb) { return fmt::format("{}{}", verb, round); };
+    const Answer answer =
+        submit(leader(), {.id = id("take"), .routes = {route("mon1", source), route("far1", source)}});
+    ASSERT_TRUE(answer->routes[1].renamed);
+    submit(leader(), {.id = id("lock"), .routes = far, .intent = ask::Lock{}});
+    run(1503ms);
+    EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));
+    submit({.id = id("unlock"), .routes = far, .intent = ask::Unlock{}});
+  }
 }
 
 TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {

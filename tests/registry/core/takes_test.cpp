@@ -56,6 +56,23 @@ TEST_F(Life, ANodeThatRestartsJustAfterALockDoesNotStartOnTheTakeThatItStopped) 
   EXPECT_EQ(state(id), lost);
 }
 
+TEST_F(Life, ButItDoesOnOneThatItHadCutWhileTheDisksAreTooSlowToRecordThat) {
+  post(by("ada", {route("mon1", "cam3")}));
+  post(lock("bob", "mon1"));
+  run(8ms);
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 2s,
+              .targets = plant.replicas,
+              .amount = 900ms});
+  run(250ms);
+  ASSERT_EQ(playing("mon1"), "cam3 cam3");
+  sim.kill(process("out1"), true);
+  sim.start(process("out1"));
+  for (int look = 0; look < 250; ++look, run(20ms)) ASSERT_NE(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
 TEST_F(Life, AStoppedTakeOutlastsTheLeader) {
   cut_off("out1");
   const std::string id = take("cam3");

@@ -136,6 +136,16 @@ TEST_F(RouterDrain, IsNotRefusedByAReplicaThatHasYetToHearFromTheRest) {
   EXPECT_THAT(verdict(await(drain)), HasSubstr("accepted"));
 }
 
+TEST_F(RouterDrain, IsNotCalledUnknownWhileItIsJudged) {
+  for (const ProcessId asked : {leader(), follower()}) {
+    const std::string id = plant.processes[asked].name;
+    const Reply drain = send(leader(), "POST", "/api/v1/nodes/red1/drain", json::object{{"id", id}});
+    run(50ms);
+    EXPECT_NE(await(send(asked, "GET", "/api/v1/salvos/" + id)).at("outcome"), "not_found");
+    await(drain);
+  }
+}
+
 TEST_F(RouterDrain, IsJudgedAgainIfThePlantChangesMeanwhile) {
   const Reply drain = send(leader(), "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "drain"}});
   ASSERT_THAT(apply({{"source = [", "source = [{ name = \"added\" }, "}}), HasSubstr("accepted"));
