@@ -26,6 +26,8 @@ Descriptor open_names(const fs::path& dir) {
       checked(open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), "cannot open " + file.string()));
 }
 
+off_t byte_of(const std::string& name) { return static_cast<off_t>(digest(name) >> 2); }
+
 // A length of 0 is the whole file.
 bool is_held_by_another(const Descriptor& names, off_t start, off_t length) {
   struct flock bytes {
@@ -49,10 +51,14 @@ Descriptor occupy_folder(const fs::path& dir) {
 
 bool is_occupied_by_up(const fs::path& dir) { return flock(open_folder(dir).get(), LOCK_SH | LOCK_NB) != 0; }
 
+bool is_name_occupied(const fs::path& dir, const std::string& name) {
+  return is_held_by_another(open_names(dir), byte_of(name), 1);
+}
+
 Descriptor occupy_name(const fs::path& dir, const std::string& name, bool successor) {
   Descriptor names = open_names(dir);
   struct flock byte {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(digest(name) >> 2), .l_len = 1
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte_of(name), .l_len = 1
   };
   checked(fcntl(names.get(), F_OFD_SETLK, &byte), "cannot lock running.lock in " + dir.string());
   if (!successor && is_held_by_another(names, byte.l_start, 1))

@@ -14,5 +14,6 @@ bool is_occupied_by_up(const std::filesystem::path& dir);
 // For a process to hold while it runs. Throws if one of that name runs already, unless this is its successor.
 [[nodiscard]] runtime::Descriptor occupy_name(const std::filesystem::path& dir, const std::string& name,
                                               bool successor);
+bool is_name_occupied(const std::filesystem::path& dir, const std::string& name);
 
 }  // namespace fabric::launch

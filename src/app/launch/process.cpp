@@ -17,6 +17,7 @@
 #include "app/launch/edition.h"
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
+#include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
 #include "app/launch/occupants.h"
@@ -181,9 +182,12 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   start_log(options.name, options.plant.json);
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
-  std::shared_ptr<Plant> first =
-      edition_with_place(starting_edition(options.plant, !options.take_over), options.plant,
-                         [&](const Plant& edition) { return edition.process_ids.contains(options.name); });
+  std::shared_ptr<Plant> first = edition_before_crash(options);
+  if (first) options.plant.as_kept = true;
+  if (!first) first = starting_edition(options.plant, !options.take_over);
+  first = edition_with_place(std::move(first), options.plant, [&](const Plant& edition) {
+    return edition.process_ids.contains(options.name);
+  });
   if (!first) return false;
   const ProcessId self = find_self(*first, options);
   if (options.take_over) check_succession(options, first->processes[self].address);
@@ -301,6 +305,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
     guardian.async_wait(guardian.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
   }
 
+  note_run(options, plant);
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
   give_back_heap(options);
@@ -339,9 +344,10 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
 
 }  // namespace
 
-int run_process(ProcessOptions options) {
+int run_process(const ProcessOptions& options) {
   Origin origin;
-  if (run_until_stopped(std::move(options), origin)) start_again(std::move(origin));
+  if (run_until_stopped(options, origin)) start_again(std::move(origin));
+  note_clean_stop(options);
   return 0;
 }
 

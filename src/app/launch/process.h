@@ -39,6 +39,6 @@ struct ProcessOptions {
 };
 
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.
-int run_process(ProcessOptions options);
+int run_process(const ProcessOptions& options);
 
 }  // namespace fabric::launch

@@ -5,6 +5,7 @@
 #include <linux/mman.h>
 #include <sys/stat.h>
 
+#include <tuple>
 #include <utility>
 
 #include "host/runtime/layout.h"
@@ -19,16 +20,34 @@ std::string memory_name(const fs::path& key) {
                      fs::hash_value(fs::weakly_canonical(key.parent_path()) / key.filename()));
 }
 
+// Root acts for the folder's owner, who could neither use nor remove what root had kept for itself.
+std::pair<uid_t, gid_t> rightful_owner(const fs::path& key) {
+  struct stat folder {};
+  if (geteuid() != 0 || stat(key.parent_path().c_str(), &folder) != 0 || folder.st_uid == 0)
+    return {geteuid(), getegid()};
+  return {folder.st_uid, folder.st_gid};
+}
+
+// The kernel may refuse O_CREAT on another user's file, even to root.
 Descriptor open_memory(const fs::path& key, int flags) {
-  return Descriptor(checked(shm_open(memory_name(key).c_str(), O_RDWR | O_CREAT | flags, 0640),
-                            "cannot open shared memory for " + key.string()));
+  const std::string name = memory_name(key);
+  int file = flags == 0 ? shm_open(name.c_str(), O_RDWR, 0) : -1;
+  if (file < 0) file = shm_open(name.c_str(), O_RDWR | O_CREAT | flags, 0640);
+  const int error = errno;
+  if (file >= 0) return Descriptor(file);
+  throw std::system_error(
+      error, std::generic_category(),
+      fmt::format(
+          "cannot open shared memory for {}{}", key.string(),
+          error == EACCES || error == EEXIST ? fmt::format(", as another user has /dev/shm{}", name) : ""));
 }
 
 // Shared memory is open to all users, so another may have taken the name first.
-bool is_ours(const Descriptor& file, std::size_t size) {
+bool is_ours(const Descriptor& file, std::size_t size, uid_t owner) {
   struct stat status {};
   checked(fstat(file.get(), &status), "cannot examine shared memory");
-  return status.st_uid == geteuid() && (status.st_size == 0 || std::cmp_equal(status.st_size, size));
+  return (status.st_uid == geteuid() || status.st_uid == owner) &&
+         (status.st_size == 0 || std::cmp_equal(status.st_size, size));
 }
 
 }  // namespace
@@ -49,11 +68,13 @@ std::unique_ptr<Mapping> map_shared(int file, std::size_t size) {
 }
 
 std::unique_ptr<Mapping> open_shared(const fs::path& key, std::size_t size) {
+  const auto [user, group] = rightful_owner(key);
   Descriptor file = open_memory(key, 0);
-  if (!is_ours(file, size)) {
+  if (!is_ours(file, size, user)) {
     remove_shared(key);
     file = open_memory(key, O_EXCL);
   }
+  if (user != geteuid()) std::ignore = fchown(file.get(), user, group);  // a container may forbid it
   checked(ftruncate(file.get(), static_cast<off_t>(size)), "cannot size shared memory for " + key.string());
   auto mapping = map_shared(file.get(), size);
   // Taking every page now turns a full /dev/shm into an error here, and not a crash while playing.

@@ -372,6 +372,76 @@ class Restarts(Hosts):
         self.await_live("mon2", "cam2")
 
 
+class Crashes(Hosts):
+    """Each process is started as its service unit does it, again and again with the same words."""
+
+    TEXT = with_one_replica(PLANT)
+    NAMES = ("r1", "hub", "in", "out")
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.file.write_text(self.TEXT)
+        self.alone("main", *self.NAMES)
+        self.await_live("mon1", "cam1")
+
+    def crash(self, *names: str) -> None:
+        for name in names:
+            self.running[name].kill()
+            self.running.pop(name).wait()
+
+    def sources(self) -> list[str]:
+        wait_until(lambda: self.get("/api/v1/sources"), "the replica answers")
+        return [each["name"] for each in self.get("/api/v1/sources")]
+
+    def test_a_restart_after_a_crash_enacts_no_edit(self) -> None:
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+        for draft, names in ((self.TEXT.replace("cam{1..2}", "cam1"), ("r1",)), ("name = ", self.NAMES)):
+            self.file.write_text(draft)
+            self.crash(*names)
+            self.alone("main", *names)
+            self.assertEqual(self.sources(), ["cam1", "cam2"])
+            self.await_live("mon1", "cam2")
+
+    def test_nor_does_it_undo_a_change(self) -> None:
+        self.apply(with_cam0(self.TEXT))
+        self.file.write_text(self.TEXT.replace("cam{1..2}", "cam1"))
+        self.crash("r1")
+        self.alone("main", "r1")
+        self.assertCountEqual(self.sources(), ["cam0", "cam1", "cam2"])
+
+    def test_a_stop_and_a_start_take_up_a_new_file_and_what_had_crashed_follows(self) -> None:
+        self.crash("out")
+        self.stop(*self.running)
+        self.file.write_text(with_cam0(self.TEXT))
+        self.alone("main", "out")
+        wait_until(lambda: "started" in self.said("out"), "it runs the old file")
+        self.alone("main", "r1", "hub", "in")
+        self.must("take", "mon1", "cam0")
+        self.await_live("mon1", "cam0")
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can act as two users")
+class Users(Hosts):
+    def test_a_service_starts_after_root_has_run_one_of_its_nodes(self) -> None:
+        nobody = 65534
+        self.folder.chmod(0o755)
+        (self.folder / "main").mkdir()
+        os.chown(self.folder / "main", nobody, nobody)
+        self.program = shutil.copy(FABRIC, self.folder)
+        self.wrapper = f"setpriv --reuid {nobody} --regid {nobody} --clear-groups".split()
+        self.start(PLANT, "main")
+        node = self.listed()["out"]
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not Path(f"/proc/{node['pid']}").exists(), "it has gone")
+        self.running["out"] = subprocess.Popen(node["argv"])
+        wait_until(lambda: self.edition_of("out") == 0, "root runs the node")
+        self.assertEqual((self.folder / "main/rings/out").stat().st_uid, nobody)
+        self.stop("out")
+        self.stop("main")
+        self.start(PLANT, "main")
+
+
 class Names(Hosts):
     def senders(self) -> Any:
         wait_until(lambda: self.get("/x-nmos/node/v1.3/senders", "in"), "the node lists its senders")
