@@ -6,7 +6,8 @@ import { steady } from "./time";
 const LIFE_MS = 3000;
 
 export class Poll<Body> {
-  last?: Body; // however old
+  private latest?: Body;
+  private confirmed?: Body;
   private asked = -Infinity;
   private busy = false;
 
@@ -15,15 +16,21 @@ export class Poll<Body> {
     private readonly path: string,
   ) {}
 
+  /** However old. A replica that has no quorum may not have read its log yet, and then lists nothing. */
+  get last(): Body | undefined {
+    return this.confirmed ?? this.latest;
+  }
+
   get current(): Body | undefined {
-    return steady() - this.asked < LIFE_MS ? this.last : undefined;
+    return steady() - this.asked < LIFE_MS ? this.latest : undefined;
   }
 
   async refresh(): Promise<void> {
     const asked = steady();
-    const body = await this.replicas.read<Body>(this.path);
-    if (body === undefined || asked < this.asked) return;
-    this.last = body;
+    const answer = await this.replicas.ask<Body>(this.path);
+    if (answer?.status !== 200 || asked < this.asked) return;
+    this.latest = answer.body;
+    if (!answer.unconfirmed) this.confirmed = answer.body;
     this.asked = asked;
     changed();
   }

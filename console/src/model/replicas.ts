@@ -7,6 +7,7 @@ const STAGGER_MS = 500;
 export interface Answer<Body> {
   status: number;
   body: Body & { error?: string };
+  unconfirmed?: boolean; // by a quorum
 }
 
 interface Options {
@@ -63,7 +64,11 @@ export class Replicas {
   async ask<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
     try {
       const response = await this.send(path, options);
-      return { status: response.status, body: (await response.json()) as Answer<Body>["body"] };
+      return {
+        status: response.status,
+        body: (await response.json()) as Answer<Body>["body"],
+        unconfirmed: response.headers.get("Fabric-Confirmed") === "false",
+      };
     } catch {
       return undefined;
     }

@@ -36,6 +36,7 @@ web::Reply shared_with(std::string origin, web::Reply reply) {
       web::Response response = build();
       response.headers["access-control-allow-origin"] = origin;
       response.headers["vary"] = "origin";
+      response.headers.try_emplace("access-control-expose-headers", "Fabric-Confirmed");
       return response;
     };
     ready ? reply(web::Ready{share()}) : reply(std::move(share));

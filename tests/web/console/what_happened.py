@@ -1,8 +1,10 @@
 """What the console says of takes that cut or failed, of lost frames, and of the time of day."""
 import signal
+import subprocess
 import time
 import unittest
 from datetime import datetime, timedelta
+from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import devices
@@ -11,6 +13,15 @@ from selenium.webdriver.common.keys import Keys
 from with_console import WithConsole, named
 
 ZONE = ZoneInfo("Asia/Kathmandu")  # 5 h 45 min ahead of UTC
+COUNT_ROUNDS = """
+const plain = window.fetch;
+window.rounds = 0;
+window.fetch = async (url, options) => {
+  const response = await plain(url, options);
+  if (url.endsWith("/locks") && response.ok) ++window.rounds;
+  return response;
+};
+"""
 
 
 class Troubles(WithConsole):
@@ -57,6 +68,26 @@ class ThirdParties(WithConsole):
         self.page.click(".alarms button", "Acknowledge")
         row = "/api/v1/destinations/booth"
         wait_until(lambda: "alarm" not in self.plant.call("GET", row)[1], "it is acknowledged")
+
+
+class NoQuorum(WithConsole):
+    def tearDown(self) -> None:
+        """The browser logs each request to a dead replica."""
+
+    def test_locks_and_scheduled_takes_stay_while_only_a_restarted_replica_answers(self) -> None:
+        self.schedule_as("bo", 600, "mon2")
+        self.change("POST", "locks", destinations=["mon1"], reason="on air")
+        self.open()
+        self.page.see(".scheduled .latest-row")
+        self.page.see(".padlock")
+        self.signal(signal.SIGKILL, "reg1", "reg2", "reg3")
+        other = self.plant.processes["reg2"]  # of another origin than the page
+        wait_until(lambda: not Path(f"/proc/{other['pid']}").exists(), "it has gone")
+        self.addCleanup(self.enterContext(subprocess.Popen(other["argv"])).terminate)
+        self.page.run(COUNT_ROUNDS)
+        wait_until(lambda: self.page.run("return window.rounds") >= 3, "the page has read its answers")
+        self.assertTrue(self.page.texts(".scheduled .latest-row"))
+        self.assertTrue(self.page.texts(".padlock"))
 
 
 class Log(WithConsole):
