@@ -37,11 +37,13 @@ class Advertiser final : public Session {
     AvahiEntryGroup* group = AVAHI(entry_group_new)(client, on_state, this);
     if (!check(client, group != nullptr)) return;
     std::set<std::string> hosts;
+    interfaces_.clear();
     for (const Service& service : services_) {
       in_addr address{};
       inet_pton(AF_INET, service.address.c_str(), &address);
       const int interface = interface_with(address);
       if (interface == 0) return fail("no interface has the address " + service.address);
+      interfaces_[address.s_addr] = interface;
       int result = add_service(group, interface, service);
       // The host's own name may stand for addresses that the service is not on. Processes share this record.
       if (result == AVAHI_OK && hosts.insert(service.host).second) {
@@ -53,6 +55,16 @@ class Advertiser final : public Session {
       if (!check(client, result == AVAHI_OK)) return;
     }
     check(client, AVAHI(entry_group_commit)(group) == AVAHI_OK);
+  }
+
+  // Records belong to an interface's number, and one that is made again has another.
+  void look() override {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_look_) return;
+    next_look_ = now + std::chrono::seconds(1);
+    for (const auto& [address, interface] : interfaces_) {
+      if (interface_with({address}) != interface) fail("an address has left its interface");
+    }
   }
 
   static int add_service(AvahiEntryGroup* group, int interface, const Service& service) {
@@ -82,6 +94,8 @@ class Advertiser final : public Session {
   }
 
   std::vector<Service> services_;
+  std::map<in_addr_t, int> interfaces_;
+  std::chrono::steady_clock::time_point next_look_;
 };
 
 }  // namespace

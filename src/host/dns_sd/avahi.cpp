@@ -54,6 +54,7 @@ void Session::converse(const std::stop_token& stop) {
     if (!check(client.get(), state != AVAHI_CLIENT_FAILURE)) return;
     if (state == AVAHI_CLIENT_S_RUNNING && !std::exchange(started, true)) start(client.get());
     AVAHI(simple_poll_iterate)(poll.get(), kPollMs);
+    if (started && failure_.empty()) look();
   }
 }
 

@@ -30,6 +30,7 @@ class Session {
 
  protected:
   virtual void start(AvahiClient* client) = 0;
+  virtual void look() = 0;  // after start(), several times a second
 
   // Drops the connection, and makes another shortly.
   void fail(std::string cause) { failure_ = std::move(cause); }

@@ -1,6 +1,8 @@
 #ifdef FABRIC_AVAHI
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <chrono>
+#include <optional>
 
 #include "host/dns_sd/avahi.h"
 #include "host/dns_sd/dns_sd.h"
@@ -9,6 +11,7 @@ namespace fabric::dns_sd {
 namespace {
 
 constexpr std::size_t kMaxServices = 64;
+constexpr std::chrono::milliseconds kTimeToAnswer{1500};  // a query is repeated after a second
 
 std::map<std::string, std::string> read_text(const AvahiStringList* list) {
   std::map<std::string, std::string> text;
@@ -35,6 +38,8 @@ class Browser final : public Session {
   void start(AvahiClient* client) override {
     client_ = client;
     instances_.clear();
+    gather_until_.reset();
+    has_told_of_any_ = false;
     check(client, AVAHI(service_browser_new)(client, AVAHI_IF_UNSPEC, AVAHI_PROTO_INET, type_.c_str(),
                                              nullptr, {}, on_instance, this) != nullptr);
   }
@@ -73,10 +78,24 @@ class Browser final : public Session {
     self.tell();
   }
 
-  void tell() const {
+  void look() override {
+    if (!gather_until_ || std::chrono::steady_clock::now() < *gather_until_) return;
+    gather_until_.reset();
+    has_told_of_any_ = true;
+    tell();
+  }
+
+  // The listener may settle on the best of the first list, so the first to answer waits for the others.
+  void tell() {
     std::vector<Service> services;
     for (const auto& [key, instance] : instances_) {
       if (!instance.service.address.empty()) services.push_back(instance.service);
+    }
+    if (services.empty()) {
+      has_told_of_any_ = false;
+    } else if (!has_told_of_any_) {
+      if (!gather_until_) gather_until_ = std::chrono::steady_clock::now() + kTimeToAnswer;
+      return;
     }
     on_change_(std::move(services));
   }
@@ -85,6 +104,8 @@ class Browser final : public Session {
   const OnServices on_change_;
   AvahiClient* client_ = nullptr;
   std::map<std::pair<AvahiIfIndex, std::string>, Instance> instances_;
+  std::optional<std::chrono::steady_clock::time_point> gather_until_;
+  bool has_told_of_any_ = false;
 };
 
 }  // namespace

@@ -30,7 +30,7 @@ void Registrar::start() {
     removed_.insert(removed_.end(), gone.begin(), gone.end());
     if (!registered_) return;
     gone_.insert(gone_.end(), gone.begin(), gone.end());
-    list_all(Kind::node);
+    outdated_ = true;
     if (!sending_ && is_attached()) send_next(200);
   });
   on_found({});
@@ -99,6 +99,7 @@ void Registrar::on_node(int status) {
   used_several_ = used_several_ || (!registered_with_.empty() && registered_with_ != url_);
   half_told_.erase(url_);
   told_ = registered_with_ = url_;
+  outdated_ = false;
   fixed_.clear();
   versions_.clear();
   gone_.clear();
@@ -131,6 +132,10 @@ void Registrar::send_next(int status) {
     return register_node();  // as for a version that is older
   if (sending_ && on_its_way_ == nullptr) fixed_.pop_front();
   on_its_way_ = nullptr;
+  if (std::exchange(outdated_, false)) {
+    fixed_.clear();
+    list_all(Kind::node);
+  }
   std::erase_if(changed_, [](const End* end) { return end->removed; });
   sending_ = !gone_.empty() || !fixed_.empty() || !changed_.empty();
   if (!gone_.empty()) {

@@ -52,6 +52,7 @@ class Registrar {
   bool has_changed_ = false;   // since it first did
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   bool sending_ = false;
+  bool outdated_ = false;                                         // `fixed_` is of an earlier edition
   bool deleted_ = false;                                          // its record from an earlier run
   std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first
   std::deque<std::pair<nmos::Kind, std::string>> gone_;           // still to be deleted

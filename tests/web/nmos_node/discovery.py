@@ -7,11 +7,22 @@ from pathlib import Path
 from typing import Any
 
 from nmos_plant import Device
-from running_plant import PLANT_FILE, RunningPlant, wait_until
+from running_plant import FABRIC, PLANT_FILE, RunningPlant, wait_until
 
 SETTINGS = """
 allowed_networks = ["127.0.0.1"]
 dns_sd = { advertise = true, browse = true, priority = 0 }
+"""
+ON_AN_INTERFACE = """
+name = "found"
+house_rate = 25
+dns_sd = { advertise = true }
+registry = [{ name = "reg", address = "192.0.2.1" }]
+node = [{ name = "box" }]
+link = [{ a = "reg", b = "hub" }, { a = "box", b = "hub" }]
+router = [{ name = "hub" }]
+source = [{ name = "tone", node = "box", audio = true }]
+destination = [{ name = "speaker", node = "box", audio = true, route = "tone", link_offset = "200ms" }]
 """
 
 
@@ -46,11 +57,44 @@ class Discovery(unittest.TestCase):
         wait_until(lambda: f"127.0.0.1:{port}" in advertised("register"), "it is advertised")
         return registry
 
-    def test_replicas_are_advertised_and_nodes_find_other_registries(self) -> None:
+    def play(self, text: str, *options: str) -> RunningPlant:
         file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
-        file.write_text(SETTINGS + PLANT_FILE.read_text())
-        plant = RunningPlant(file)  # which plays with no daemon
+        file.write_text(text)
+        plant = RunningPlant(file, options=options)
         self.addCleanup(plant.stop)
+        return plant
+
+    def test_a_node_that_starts_takes_the_best_registry_whichever_answers_first(self) -> None:
+        for priorities in ((0, 100), (100, 0)):
+            self.start(*os.environ["AVAHI"].split())
+            wait_until(lambda: subprocess.run(["avahi-browse", "-at"]).returncode == 0, "the daemon runs")
+            registries = {priority: self.offer(priority, [200]) for priority in priorities}
+            self.play("dns_sd = { browse = true }\n" + PLANT_FILE.read_text())
+            wait_until(lambda: any(beats(each) for each in registries.values()), "a node registers")
+            self.assertEqual(registries[100].heard, [])
+            self.doCleanups()
+
+    def test_a_replica_is_advertised_again_once_its_interface_is_made_again(self) -> None:
+        def make_interface() -> None:
+            commands = "link add near type veth peer name far", "address add 192.0.2.1/24 dev near"
+            for command in (*commands, "link set far up", "link set near up"):
+                subprocess.run(["ip", *command.split()], check=True)
+
+        make_interface()
+        self.addCleanup(subprocess.run, ["ip", "link", "delete", "near"])
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (folder / "plant.toml").write_text(ON_AN_INTERFACE)
+        subprocess.run([FABRIC, "credentials", folder / "plant.toml", folder / "keys"], check=True)
+        self.start(*os.environ["AVAHI"].split())
+        self.play(ON_AN_INTERFACE, "--credentials", str(folder / "keys"))
+        wait_until(lambda: advertised("register"), "it is advertised")
+        subprocess.run(["ip", "link", "delete", "near"], check=True)
+        wait_until(lambda: not advertised("register"), "it has gone")
+        make_interface()
+        wait_until(lambda: advertised("register"), "it is advertised again")
+
+    def test_replicas_are_advertised_and_nodes_find_other_registries(self) -> None:
+        plant = self.play(SETTINGS + PLANT_FILE.read_text())  # with no daemon
         replicas = [each["url"] for each in plant.processes.values() if each["role"] == "registry"]
         text = {"api_proto=http", "api_ver=v1.1,v1.2,v1.3", "api_auth=false", "pri=0"}
         expected = {url.removeprefix("http://"): text for url in replicas}

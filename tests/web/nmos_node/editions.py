@@ -216,6 +216,31 @@ class HalfTold(PlantTest):
         wait_until(lambda: any(body["type"] == "sender" for *_, body in first if body), "it has a sender")
 
 
+class Outage(WithTwoRegistries):
+    share_a_store = True
+
+    def test_a_source_that_came_and_went_meanwhile_is_not_left_in_the_registry(self) -> None:
+        self.wait_until_told()
+        heard = self.outside[0].heard
+        wait_until(lambda: sum("/health/" in path for _, path, _ in heard) >= 4, "both nodes are registered")
+        type(self).working = -1
+        file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        text = self.plant.plant_file.read_text()
+        for edition in (text.replace("cam{1..2}", "cam{1..3}"), text):
+            file.write_text(edition)
+            self.assertEqual(self.plant.fabric("apply", str(file), "--timeout", "30").returncode, 0)
+        failed = len(heard) + 1  # the answer to one more may have been chosen
+        wait_until(lambda: len(heard) >= failed, "the nodes try again")
+        type(self).working = 0
+
+        def labels() -> list[str]:
+            return [body["data"]["label"] for *_, body in heard[failed:] if body]
+
+        sender = self.resource("senders", "cam1 video")
+        wait_until(lambda: sender in [body["data"] for *_, body in heard[failed:] if body], "it is told")
+        self.assertEqual([label for label in labels() if "cam3" in label], [])
+
+
 class FailingBack(WithTwoRegistries):
     def test_a_registry_that_the_node_returns_to_is_told_what_it_missed(self) -> None:
         self.wait_until_told()
