@@ -47,7 +47,11 @@ void warn_of_absent_addresses(const Process& process) {
     } catch (const std::system_error&) {
       spdlog::warn("this host does not have the address {}, so that plane is down until it does",
                    own->address);
+      continue;
     }
+    // The address is on another interface, so the name is a mistake, and waiting would not mend it.
+    if (own && !own->name.empty() && if_nametoindex(own->name.c_str()) == 0)
+      throw std::system_error(ENODEV, std::generic_category(), "cannot use the interface " + own->name);
   }
 }
 

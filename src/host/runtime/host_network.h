@@ -10,7 +10,7 @@ namespace fabric::runtime {
 // start on the other plane alone.
 SocketOptions options_at(const Process& process, const std::string& address, std::uint32_t dscp);
 
-// Logs each plane whose address the host does not have.
+// Logs each plane whose address the host does not have. Throws if it has the address, but no such interface.
 void warn_of_absent_addresses(const Process& process);
 
 // By plane, the number of the interface that has the process's address, or 0. It changes if that is made

@@ -18,6 +18,9 @@ namespace {
 // The kernel lowers this to the most that it permits.
 constexpr int kLargestBuffer = std::numeric_limits<int>::max() / 2;
 
+// A socket on it sends and receives nothing, like one whose interface has been deleted.
+constexpr int kNoInterface = std::numeric_limits<int>::max();
+
 // Buffers that lay a power of two apart would all compete for the same few sets of the cache.
 constexpr std::size_t kStagger = 5 * kCacheLine;
 
@@ -161,7 +164,10 @@ void UdpSocket::configure(int number) {
 }
 
 void UdpSocket::bind_to(int number, const Address& address) const {
-  checked(use_interface(number, options_.interface), "cannot use the interface " + options_.interface);
+  int used = use_interface(number, options_.interface);
+  if (used != 0 && errno == ENODEV && options_.may_be_absent)
+    used = set_option(number, SOL_SOCKET, SO_BINDTOIFINDEX, kNoInterface);
+  checked(used, "cannot use the interface " + options_.interface);
   if (is_twin()) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
   checked(bind(number, address.generic(), sizeof(sockaddr_in)),

@@ -67,7 +67,7 @@ inline constexpr int kWantedBufferBytes = 4 << 20;
 struct SocketOptions {
   std::string interface;  // that it must use, if any
   std::uint32_t dscp = 0;
-  bool may_be_absent = false;  // the host need not have the address yet
+  bool may_be_absent = false;  // the host need not have the address or the interface yet
   bool reports_drops = false;  // a send fails if the interface's queue is full, or an ICMP error came lately
   std::string membership;  // tells it from others at a group's address, which hear other senders or planes
 };

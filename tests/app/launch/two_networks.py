@@ -5,6 +5,7 @@ Its network namespaces are private and have no route out. Usage: two_networks.py
 import json
 import os
 import re
+import signal
 import socket
 import ssl
 import subprocess
@@ -127,6 +128,22 @@ class TwoNetworks(unittest.TestCase):
             lay_cable("blue")
             self.eventually(hands_over)
         self.eventually(lambda: protection() == "both")
+
+    def test_a_node_starts_while_an_interface_is_missing(self) -> None:
+        def protections() -> set[str]:
+            return {self.destinations()[name]["protection"] for name in ("mon1", "send", "back")}
+
+        listing = json.loads((self.work / "studio/plant.json").read_text())["processes"]
+        node = next(each for each in listing if each["name"] == "in")
+        os.kill(node["pid"], signal.SIGKILL)
+        self.eventually(lambda: "mon1" not in self.live())
+        shell("ip link delete blue")
+        try:
+            self.addCleanup(self.enterContext(subprocess.Popen([*STUDIO.split(), *node["argv"]])).terminate)
+            self.eventually(lambda: {"mon1", "send", "back"} <= self.live() and "both" not in protections())
+        finally:
+            lay_cable("blue")
+        self.eventually(lambda: protections() == {"both"})
 
     def test_trouble_with_one_peer_stays_with_it(self) -> None:
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
