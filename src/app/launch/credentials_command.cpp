@@ -39,7 +39,7 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
   }
   for (const auto rank : {security::Rank::viewer, security::Rank::operator_, security::Rank::admin}) {
     if (!options.replaced.contains(std::string(name_of(rank)))) continue;
-    security::replace_token(options.folder, rank);
+    security::replace_token(options.folder, rank, !options.revoke);
     done += fmt::format("Made a new {} token. ", name_of(rank));
   }
   if (options.revoke) {

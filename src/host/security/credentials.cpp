@@ -5,6 +5,7 @@
 #include <openssl/crypto.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "host/security/files.h"
@@ -17,17 +18,29 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kShortestSecret = 32;
 
-std::vector<std::pair<Rank, std::string>> read_tokens(const fs::path& folder) {
+// `in_use` has the tokens of the last reading, by rank, and is empty at first.
+std::vector<std::pair<Rank, std::string>> read_tokens(const fs::path& folder,
+                                                      std::vector<std::string>& in_use) {
   std::vector<std::pair<Rank, std::string>> tokens;
   for (std::size_t rank = 0; rank < kRankNames.size(); ++rank)
     tokens.emplace_back(static_cast<Rank>(rank), read_secret(token_file(folder, kRankNames[rank])));
   std::ifstream replaced(folder / kReplacedTokens);
+  std::set<std::string> listed;
   for (std::string name, token; replaced >> name >> token;) {
+    listed.insert(token);
     const auto* rank = std::ranges::find(kRankNames, name);
     // A damaged line gives nobody a right, and must not keep a revocation from being taken up.
     if (rank != kRankNames.end() && token.size() >= kShortestSecret)
       tokens.emplace_back(static_cast<Rank>(rank - kRankNames.begin()), token);
   }
+  for (std::size_t rank = 0; rank < in_use.size(); ++rank) {
+    const std::string& token = tokens[rank].second;
+    if (token != in_use[rank] && token.starts_with(kOverlapMark) && !listed.contains(token))
+      throw std::runtime_error(
+          fmt::format("{} is older than the {} token", kReplacedTokens, kRankNames[rank]));
+  }
+  in_use.clear();
+  for (std::size_t rank = 0; rank < kRankNames.size(); ++rank) in_use.push_back(tokens[rank].second);
   return tokens;
 }
 
@@ -68,7 +81,8 @@ Credentials::Credentials(fs::path folder)
   }
   std::vector files{folder_ / kReplacedTokens};
   for (const std::string_view rank : kRankNames) files.push_back(token_file(folder_, rank));
-  tokens_ = std::make_shared<Watched<Tokens>>(files, std::bind_front(read_tokens, folder_));
+  tokens_ = std::make_shared<Watched<Tokens>>(
+      files, std::bind_front(read_tokens, folder_, std::vector<std::string>()));
 }
 
 std::string Credentials::token(Rank rank) const {

@@ -13,6 +13,10 @@ inline constexpr const char* kKey = "plant.key";
 inline constexpr const char* kLinkKey = "link.key";
 inline constexpr const char* kDevices = "devices.txt";
 inline constexpr const char* kReplacedTokens = "replaced-tokens.txt";  // a rank and a token on each line
+// A token that begins so has a predecessor that is still good. The list that goes with it has the line
+// "current TOKEN", so a folder that has only one of the two is seen to be half copied.
+inline constexpr const char* kOverlapMark = "next-";
+inline constexpr const char* kCurrent = "current";
 
 inline std::filesystem::path token_file(const std::filesystem::path& folder, std::string_view rank) {
   return (folder / rank).concat(".token");

@@ -73,18 +73,24 @@ void replace_authority(const fs::path& folder) {
   write_private(folder / kAuthorityKey, made.key);
 }
 
-void replace_token(const fs::path& folder, Rank rank) {
+void replace_token(const fs::path& folder, Rank rank, bool overlap) {
   const fs::path file = token_file(folder, name_of(rank));
-  write_private(folder / kReplacedTokens, fmt::format("{} {}\n{}", name_of(rank), read_secret(file),
-                                                      text_in(folder / kReplacedTokens)));
-  write_private(file, new_secret());
+  const std::string token = (overlap ? kOverlapMark : "") + new_secret();
+  write_private(folder / kReplacedTokens, fmt::format("{} {}\n{} {}{}", name_of(rank), read_secret(file),
+                                                      kCurrent, token, text_in(folder / kReplacedTokens)));
+  write_private(file, token);
 }
 
 void check_revocable(const fs::path& folder) { newest_authority(folder / kAuthority, folder / kCertificate); }
 
 void revoke_replaced(const fs::path& folder) {
   write_private(folder / kAuthority, newest_authority(folder / kAuthority, folder / kCertificate));
-  write_private(folder / kReplacedTokens, "");
+  std::string current;
+  for (const std::string_view rank : kRankNames) {
+    if (const std::string token = text_in(token_file(folder, rank)); token.starts_with(kOverlapMark))
+      current += fmt::format("{} {}", kCurrent, token);
+  }
+  write_private(folder / kReplacedTokens, current);
 }
 
 }  // namespace fabric::security

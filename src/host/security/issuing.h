@@ -13,7 +13,8 @@ void renew_certificate(const Plant& plant, const std::filesystem::path& folder);
 
 // What these replace is accepted until it is revoked.
 void replace_authority(const std::filesystem::path& folder);
-void replace_token(const std::filesystem::path& folder, Rank rank);
+void replace_token(const std::filesystem::path& folder, Rank rank,
+                   bool overlap);  // unless it is revoked at once
 
 // Throws, with nothing changed, if the certificate is still from a replaced authority.
 void revoke_replaced(const std::filesystem::path& folder);

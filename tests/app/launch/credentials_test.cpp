@@ -45,6 +45,30 @@ TEST_F(Credentials, AreNeitherOverwrittenNorUsedFromAnOpenFolder) {
   EXPECT_THAT(output(), HasSubstr("chmod 700"));
 }
 
+TEST_F(Credentials, ANewTokenThatIsCopiedFirstDoesNotLockOutTheOldOne) {
+  const fs::path master = folder / "master";
+  fs::copy(secrets, master);
+  const security::Credentials host(secrets);
+  const std::string old = host.token(security::Rank::operator_);
+  const auto change = [&](Words words, const char* copied) {
+    words.insert(words.begin(), {"credentials", plant_file, master});
+    ASSERT_EQ(finish(start(words)), 0);
+    fs::copy(master / copied, secrets, fs::copy_options::overwrite_existing);
+  };
+  change({"--replace", "operator"}, "operator.token");
+  std::this_thread::sleep_for(1100ms);  // it looks once a second
+  EXPECT_TRUE(host.rank_of(old));
+
+  // This host never sees the list in which both are good.
+  change({"--revoke"}, "replaced-tokens.txt");
+  EXPECT_TRUE(eventually([&] { return !host.rank_of(old); }));
+  const std::string leaked = security::read_secret(master / "operator.token");
+  EXPECT_TRUE(host.rank_of(leaked));
+
+  change({"--replace", "operator", "--revoke"}, "operator.token");
+  EXPECT_TRUE(eventually([&] { return !host.rank_of(leaked); }));
+}
+
 TEST_F(Credentials, StayTheirOwnersWhenRootChangesThem) {
   constexpr uid_t kService = 4321;
   fs::remove(secrets / "replaced-tokens.txt");
