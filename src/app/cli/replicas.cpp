@@ -135,13 +135,20 @@ boost::json::value unless_error(boost::json::value body, int status, Exit if_abs
 }  // namespace
 
 Replicas::Replicas(const ClientOptions& options)
-    : timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)) {
+    : given_(find_urls(options)), timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)) {
   const http::Access access = find_access(options);
-  for (const std::string& given : find_urls(options)) {
+  for (const std::string& given : given_) {
     const std::string url = given.find("://") == std::string::npos ? "http://" + given : given;
     replicas_.push_back({url, http::Client(context_, url, access), "not tried in time"});
   }
   if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
+}
+
+bool Replicas::have_changed(const ClientOptions& options) const try {
+  const std::vector<std::string> now = find_urls(options);
+  return !now.empty() && now != given_;
+} catch (const std::exception&) {
+  return false;  // the plant is stopped
 }
 
 Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, milliseconds timeout,

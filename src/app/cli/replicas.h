@@ -50,6 +50,7 @@ class Replicas {
   boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
 
   std::vector<std::string> urls() const;
+  bool have_changed(const ClientOptions& options) const;  // `plant.json` lists others by now
 
   // Tries until time runs out, and prefers a replica that has a quorum. `confirmed` says whether it had.
   struct Reading {
@@ -101,6 +102,7 @@ class Replicas {
   void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
   std::string problems() const;
 
+  std::vector<std::string> given_;
   boost::asio::io_context context_;
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;

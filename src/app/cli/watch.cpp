@@ -46,8 +46,8 @@ struct Watch {
   }
 
   Exit run() {
-    Replicas replicas(client);
-    replicas.read("/api/v1/destinations" + selection.query());  // a mistake in the arguments ends it here
+    std::optional<Replicas> replicas(client);
+    replicas->read("/api/v1/destinations" + selection.query());  // a mistake in the arguments ends it here
     if (!selection.names.empty())
       names = api::split_patterns(fmt::to_string(fmt::join(selection.names, ",")));
     start = Steady::now();
@@ -56,10 +56,11 @@ struct Watch {
       const std::string target =
           "/api/v1/events" + (last_id.empty() ? "" : "?after=" + percent_encoded(last_id));
       const std::string problem =
-          replicas.follow(target, [this](std::string_view bytes) { return take(bytes); });
+          replicas->follow(target, [this](std::string_view bytes) { return take(bytes); });
       if (!problem.empty()) show_loss(problem);
       if (is_over()) return lost ? Exit::unreachable : Exit::ok;
       std::this_thread::sleep_for(kBetweenReplicas);
+      if (replicas->have_changed(client)) replicas.emplace(client);
     }
   }
 

@@ -62,6 +62,11 @@ void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallb
   replica_->desk.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
 }
 
+std::shared_ptr<const StatusSnapshot> Registry::unconfirmed_status(LocalTime now) {
+  const Context& context = wake(now);
+  return replica_->status(false, context.knows_time() ? context.earliest_time() : PlantTime{});
+}
+
 void Registry::read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought) {
   replica_->wake(now);
   const Context& context = replica_->context;

@@ -54,6 +54,7 @@ class Registry {
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought = {});
+  std::shared_ptr<const StatusSnapshot> unconfirmed_status(LocalTime now);
 
   // A node's settings, as this replica has them.
   const SettingsByKey& settings(ProcessId node) const;

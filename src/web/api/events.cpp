@@ -14,6 +14,7 @@ namespace {
 using Message = std::shared_ptr<const std::string>;
 
 constexpr auto kPeriod = 250ms;
+constexpr auto kPatience = 600ms;  // for a quorum, so that no second passes without a tick
 constexpr std::size_t kKeptBatches =
     240;  // a minute: also how long it reads on for a subscriber to come back
 constexpr std::size_t kKeptBytes = 4U << 20U;  // less than a stream may queue
@@ -63,7 +64,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   }
 
   void read() {
-    front_.with_status([self = shared_from_this()](auto status) {
+    front_.with_status_within(kPatience, [self = shared_from_this()](auto status) {
       self->front_.in_background([self, status] { self->publish(*status); });
     });
   }

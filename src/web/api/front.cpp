@@ -21,15 +21,29 @@ std::shared_ptr<const StatusSnapshot> overtaken(const Plant& plant, const Status
 
 }  // namespace
 
-void Front::with_status(StatusCallback use, std::optional<SalvoKey> sought) const {
-  StatusCallback checked = [names = names,
-                            use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
+StatusCallback Front::for_this_edition(StatusCallback use) const {
+  return [names = names, use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
     use(status->plant().edition.number() == names->plant().edition.number()
             ? std::move(status)
             : overtaken(names->plant(), *status));
   };
-  io.post([&registry = registry, checked = std::move(checked), sought](LocalTime now) {
+}
+
+void Front::with_status(StatusCallback use, std::optional<SalvoKey> sought) const {
+  io.post([&registry = registry, checked = for_this_edition(std::move(use)), sought](LocalTime now) {
     registry.read_status(now, checked, sought);
+  });
+}
+
+void Front::with_status_within(Nanos patience, StatusCallback use) const {
+  const auto waiting = std::make_shared<StatusCallback>(for_this_edition(std::move(use)));
+  io.post([&registry = registry, waiting, patience](LocalTime now) {
+    registry.after(now, patience, [&registry, waiting](LocalTime later) {
+      if (const auto late = std::exchange(*waiting, nullptr)) late(registry.unconfirmed_status(later));
+    });
+    registry.read_status(now, [waiting](auto status) {
+      if (const auto in_time = std::exchange(*waiting, nullptr)) in_time(std::move(status));
+    });
   });
 }
 

@@ -24,7 +24,9 @@ struct Front {
 
   // `use` runs on the machine's thread. With `sought`, it is confirmed only as a look-up of that id would be.
   void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;
-  void with_whole_status(StatusCallback use) const;  // once every process has had time to report
+  void with_status_within(Nanos patience, StatusCallback use) const;  // unconfirmed, once that is over
+  StatusCallback for_this_edition(StatusCallback use) const;  // a status of another is marked overtaken
+  void with_whole_status(StatusCallback use) const;           // once every process has had time to report
 
   // For a request that is judged before it is submitted. Answer it through what this returns.
   web::Reply expecting(const SalvoRequest& request, web::Reply reply) const;

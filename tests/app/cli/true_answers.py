@@ -112,6 +112,24 @@ class Scripted(unittest.TestCase):
         self.assertIn("mon1  live", watched)
         self.assertNotIn("removed", watched)
 
+    def test_watch_turns_to_replicas_that_have_replaced_those_it_began_with(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        row = {"name": "mon1", "status": "live", "wanted": {}, "active": {}, "protection": "both"}
+
+        def list_replica(url: str) -> None:
+            (folder / "plant.json").write_text(json.dumps({"processes": [{"role": "registry", "url": url}]}))
+
+        def old(_: str, target: str, __: bytes) -> tuple[int, str]:
+            list_replica(new)
+            return (503, "gone") if "events" in target else (200, "[]")
+
+        new = self.serve(lambda *_: (200, f"event: destinations\ndata: {json.dumps([row])}\n\n"))
+        list_replica(self.serve(old))
+        command = [FABRIC, "watch", "--for", "30", "--timeout", "30", "--dir", str(folder)]
+        watch = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(watch.terminate)
+        self.assertTrue(any("mon1  live" in line for line in watch.stdout or []))
+
     def test_nested_braces_are_refused(self) -> None:
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
             print('name = "p"\nregistry = [{ name = "{a,b{1,2}}" }]', file=file, flush=True)
