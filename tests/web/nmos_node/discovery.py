@@ -81,7 +81,7 @@ class Discovery(unittest.TestCase):
                 subprocess.run(["ip", *command.split()], check=True)
 
         make_interface()
-        self.addCleanup(subprocess.run, ["ip", "link", "delete", "near"])
+        self.addCleanup(lambda: subprocess.run(["ip", "link", "delete", "near"]))
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (folder / "plant.toml").write_text(ON_AN_INTERFACE)
         subprocess.run([FABRIC, "credentials", folder / "plant.toml", folder / "keys"], check=True)
