@@ -65,6 +65,9 @@ inline constexpr Nanos kForwardRepeat = 100ms;
 inline constexpr Nanos kTimeToArrive = 500ms;  // for one that says when it was sent
 inline constexpr Nanos kRequestLife = 2500ms;  // then the answer is `unknown`, and no leader takes it up
 
+// No take at once, nor any hint, is for a frame that is due this far ahead, unless the time has gone back.
+inline constexpr Nanos kFarAhead = 10s;
+
 // Contact. A node's lease ends at most kLease + kQuorumAge after its replica last heard from a quorum.
 inline constexpr Nanos kReportPeriod = 200ms;
 inline constexpr Nanos kHeartbeatPeriod = 1s;

@@ -37,7 +37,10 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     active_.clear();
   }
   const FrameNumber next = media_.next_frame(id_);
-  if (active_.empty()) started_ = next;
+  if (active_.empty() || next < started_) {  // or the time has gone back
+    started_ = next;
+    starts_ = std::min(starts_, next + 1);
+  }
   // A clock that goes back takes none out of sight.
   FrameNumber horizon = next + prefetch_frames_;
   if (!runs_.empty()) horizon = std::max(horizon, timeline_.takes[runs_.size() - 1].place);
@@ -297,7 +300,9 @@ void Crosspoint::played(FrameNumber frame) {
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
   }
   note_misses(frame + 1);
-  counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) { return frame >= hint.expires; });
+  counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) {
+    return frame >= hint.expires || due_at(spec_, hint.expires) > due_at(spec_, frame) + timing::kFarAhead;
+  });
 }
 
 // From the last take to the first, since a later one wins each level.

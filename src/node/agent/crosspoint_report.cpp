@@ -25,8 +25,9 @@ void Crosspoint::report(pb::Report& report) const {
     const Take& take = timeline_.takes[i];
     const Run& run = runs_[i];
     // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
-    const bool plain =
-        run.state == TakeState::cut && run.frame == take.frame && as_foretold(take, before, run.from, run.to);
+    // If the time has gone back since a cut, silence would not tell of it.
+    const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
+                       take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
     for (std::size_t level = 0; level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;

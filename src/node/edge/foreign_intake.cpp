@@ -215,6 +215,7 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   join(leg, piece.sender);
   locate(piece, leg);
   started_ = disturbed_ = piece.arrived;
+  doubted_until_ = std::min(doubted_until_, piece.arrived + flow_.lag + kTroubleLasts);  // if time went back
   arrival_origin_ = piece.punctual_origin;
   placement_.set_phase(time_of(phase_ticks_));
   locked_origin_ = stamped_origin();

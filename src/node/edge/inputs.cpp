@@ -221,7 +221,7 @@ void Inputs::read_due(PlantTime now) {
   for (const Foreign* foreign : patient_) foreign->stream->buffer().expect_fetch();
   for (Foreign* foreign : patient_) {
     ForeignStream& stream = *foreign->stream;
-    if (now < stream.read_by()) continue;
+    if (now < stream.read_by() && stream.read_by() <= now + kLongestUnread) continue;  // or time went back
     if (foreign->left) {
       stream.buffer().expect_store();
       for (const EdgeSocket socket : foreign->sockets) io_.read_edge(socket);

@@ -31,6 +31,8 @@ class Pacer {
   // When so many packets may leave together.
   PlantTime ready(std::int64_t packets) const { return empty_at_ - (room_ - packets) * drain_; }
 
+  void start_again() { empty_at_ = {}; }
+
   enum class Pass : std::uint8_t { no, paced, overdue };
   Pass pass(PlantTime now, PlantTime due) {
     empty_at_ = std::clamp(empty_at_, now, now + room_ * drain_);

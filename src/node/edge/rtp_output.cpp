@@ -70,6 +70,10 @@ PlantTime RtpOutput::next_turn() const {
 }
 
 PlantTime RtpOutput::write(FrameNumber frame, Content content) {
+  if (frame < std::exchange(last_frame_, frame)) {  // the time has gone back
+    next_report_ = {};
+    if (Pacer* pacer = packets_.pacer()) pacer->start_again();
+  }
   for (; packets_.full(); ++counts_.unpaced) send_next();  // only while the node catches up after a stall
   packets_.add(frame, std::move(content));
   return next_turn();

@@ -42,6 +42,7 @@ class RtpOutput {
   Nanos spacing_;
   std::int64_t turn_packets_ = 1;
   std::int64_t turn_phase_ = 0;
+  FrameNumber last_frame_;
   PlantTime next_report_;
   std::uint32_t packets_sent_ = 0;
   std::uint32_t payload_bytes_sent_ = 0;

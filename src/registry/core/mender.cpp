@@ -10,12 +10,14 @@
 namespace fabric::registry {
 
 SteadyTime Mender::poll() {
+  follow_time();
   if (!leader_.active()) {
     gatherings_.clear();
     closings_.clear();
     undecided_.clear();
     hearsay_.forget();
-    news_ = true;
+    stranded_since_.reset();
+    news_ = may_be_stranded_ = true;
     return SteadyTime::max();
   }
   met_by_locks_.reset();
@@ -26,6 +28,7 @@ SteadyTime Mender::poll() {
     confirm_cancels();
     repair();
   }
+  look_for_stranded();
   if (context_.steady() >= next_settle_) settle();
   return gatherings_.empty() && closings_.empty() ? next_settle_
                                                   : std::min(next_settle_, context_.steady() + kProbeRepeat);

@@ -33,7 +33,8 @@ class Mender {
   };
 
   bool is_current(ProcessId node) const;
-  bool is_present(FlowId flow) const;                            // as far as its own node has said
+  bool is_stranded(DestinationId destination, const Take& take) const;  // at once, before the time went back
+  bool is_present(FlowId flow) const;                                   // as far as its own node has said
   std::vector<std::pair<SalvoKey, Misses>> open_misses() const;  // those that have waited longest first
   void mend_misses();
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
@@ -54,6 +55,10 @@ class Mender {
   std::set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();
   void repair();
+  bool has_been_due(DestinationId destination, const Take& take) const;
+  void follow_time();
+  void look_for_stranded();
+  void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
   void settle();
   void inquire_if_silent(DestinationId destination);
   std::span<const Take> finished_takes(DestinationId destination) const;
@@ -78,6 +83,11 @@ class Mender {
   int settling_ = 0;  // entries
   DestinationId settle_from_ = 0;
   SteadyTime next_settle_;
+  PlantTime last_time_;
+  PlantTime gone_back_from_;
+  bool may_be_stranded_ = true;
+  std::optional<SteadyTime> stranded_since_;
+  SteadyTime next_search_;
 };
 
 }  // namespace fabric::registry

@@ -67,10 +67,8 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
   PlantTime first_withdrawn = PlantTime::max();
   for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    // A node whose clock is ahead fires early, while a take may still be placed before that one.
-    return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
-           may_be_recalled(take.key) || amending_.contains(take.key) ||
-           first_withdrawn <= due_at(destination, take.frame);
+    return !has_been_due(id, take) || !is_over(word_on(id, take).state) || may_be_recalled(take.key) ||
+           amending_.contains(take.key) || first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
     const NodeWord word = word_on(id, *--take);

@@ -134,7 +134,7 @@ void Courier::revoke_hints(const SalvoResult& result) {
 void Courier::on_hinted(ProcessId leader, SalvoKey key) {
   if (!context_.knows_time()) return;
   const PlantTime now = context_.time();
-  while (!hinted_.empty() && hinted_.front().second < now - timing::kHintWait) hinted_.pop_front();
+  while (!hinted_.empty() && abs(now - hinted_.front().second) > timing::kHintWait) hinted_.pop_front();
   hinted_.emplace_back(key, now - context_.transit.at_least(leader, context_.self));
 }
 
@@ -292,7 +292,8 @@ bool Courier::is_late(DestinationId destination, const Take& take) const {
   if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
   if (take.named_by > unseen_through_) return late_.contains(take.named_by);
   const Destination& spec = context_.plant.destinations[destination];
-  return due_at(spec, take.frame) < resumed_at_ + timing::prefetch(spec.link_offset);
+  return due_at(spec, take.frame) <
+         std::min(resumed_at_, context_.time()) + timing::prefetch(spec.link_offset);
 }
 
 void Courier::offer_edition(ProcessId to) {

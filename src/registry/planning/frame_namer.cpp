@@ -326,6 +326,7 @@ PlantTime FrameNamer::earliest_setting() {
 
 PlantTime FrameNamer::after_earlier_takes(DestinationId destination) const {
   PlantTime after = last_at_once_[destination];
+  if (after > context_.time() + timing::kFarAhead) after = {};
   for (const Take& take : context_.state.timeline(destination).takes) {
     if (take.immediate)
       after = std::max(after, due_at(plant_.destinations[destination], take.place - 1) + 1ns);

@@ -49,6 +49,11 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
       route.renamed = true;
       take->named_by = revision_;
       take->renames += take->renames < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
+      if (entry.brought_forward()) {
+        take->place = take->frame;
+        std::rotate(std::ranges::upper_bound(timeline.takes.begin(), take, take->place, {}, &Take::place),
+                    take, take + 1);
+      }
       if (SABOTAGED("rename-goes-last")) std::rotate(take, take + 1, timeline.takes.end());
     });
   }

@@ -11,7 +11,8 @@ constexpr Nanos kRest = 2s;  // a change that was lost, or that a former leader 
 }  // namespace
 
 void SenderWatch::poll() {
-  if (!context_.in_service() || context_.time() < next_look_) return;
+  if (!context_.in_service() || (context_.time() < next_look_ && next_look_ <= context_.time() + kRest))
+    return;
   next_look_ = context_.time() + kRest;
   for (const Process& node : context_.plant.processes) {
     const SettingsByKey& settings = context_.state.settings().of(node.name).by_key;

@@ -333,5 +333,23 @@ TEST_F(Ingest, AudioThatIsLeftInItsSocketIsStillReadInTime) {
   EXPECT_TRUE(io.left.empty());
 }
 
+TEST_F(Ingest, AudioIsStillReadAfterTheTimeHasGoneBack) {
+  std::uint32_t sent = 0;
+  std::uint32_t read = 0;
+  PlantTime now = kStart;
+  io.on_read = [&](EdgeSocket from) {
+    for (; read < sent; ++read) {
+      const Packet packet = rtp_packet({false, 97, static_cast<std::uint16_t>(read), 48 * read}, Packet(192));
+      edges.on_packet(now - (sent - read) * 1ms, from, packet);
+    }
+  };
+  for (; sent < 3000; ++sent, now += sent == 1000 ? -1h : 1ms) {
+    if (!io.left.contains(kAudio)) io.on_read(kAudio);
+    edges.inputs().read_due(now);
+  }
+  Packet bytes(192);
+  EXPECT_TRUE(edges.input(1)->samples(sample_at(now), {}, bytes));
+}
+
 }  // namespace
 }  // namespace fabric

@@ -170,6 +170,22 @@ TEST_P(Output, AStallLosesNoPacket) {
               content(192, 4 * packet.header.timestamp));
 }
 
+TEST_P(Output, ReportsAndPacingGoOnAfterTheTimeHasGoneBack) {
+  play(4);
+  auto play_on = [&, frame = kFirst - 200'000](int frames) mutable {
+    for (const FrameNumber end = frame + frames; frame < end; ++frame) {
+      write(frame);
+      for (PlantTime now = due(frame); now < due(frame + 1); now += 1ms) poll(edges, now);
+    }
+  };
+  play_on(10);
+  const std::uint64_t unpaced = count("edge_packets_unpaced");
+  io.sent.clear();
+  play_on(600);
+  EXPECT_EQ(count("edge_packets_unpaced"), unpaced);
+  for (const EdgeSocket port : {kVideo, kAudio, kData}) EXPECT_FALSE(io.sent[port + 1].empty()) << port;
+}
+
 TEST(Rtcp, APacketOfAnUnknownTypeDoesNotSpoilItsReport) {
   Packet compound = edge::write_sender_report({.ssrc = 7}, "name");
   compound.insert(compound.end(), {0x80, 208, 0, 0});

@@ -1,0 +1,163 @@
+// The plant's time goes back an hour, as it meets an older part that has the right date.
+#include <gtest/gtest.h>
+
+#include "control/control.pb.h"
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+constexpr std::string_view kFastHall = R"(
+  house_rate = 50
+  allow_faults = true
+  formats.small = { width = 32, height = 18 }
+  formats.mono = { channels = 1, encoding = "L16", packet_time = "1ms" }
+  defaults.source = { video = "small", audio = "mono", node = "in" }
+  defaults.destination = { video = "small", audio = "mono", link_offset = "40ms" }
+  registry = [{ name = "reg{1..3}", clock.offset = "3600s" }]
+  router = [{ name = "{core,border}" }, { name = "hub", clock.offset = "3600s" }]
+  node = [{ name = "studio" }, { name = "{in,out1}", clock.offset = "3600s" }]
+  link = [{ a = "hub", b = "{reg1,reg2,reg3,in,out1,border}" }, { a = "core", b = "{studio,border}" }]
+  source = [{ name = "cam{1..4}" }, { name = "far", node = "studio" }, { name = "spare", node = "out1", spare = true }]
+  destination = [{ name = "mon{1,2}", node = "out1", route = "cam1" }]
+)";
+
+class SetBack : public testing::Test, public Rig {
+ protected:
+  static constexpr std::array kFast{"reg1", "reg2", "reg3", "hub", "in", "out1"};
+
+  SetBack() : Rig("", kFastHall) {
+    for (const char* name : {"core", "studio"}) sim.start(process(name));
+    run(4s);
+    for (const char* name : kFast) sim.start(process(name));
+    run(8s);
+  }
+
+  void begin_to_go_back(const std::function<void()>& meanwhile = [] {}) {
+    const std::uint64_t steps = counter(process("out1"), "clock_time_steps");
+    sim.start(process("border"));
+    for (int waited = 0; waited < 10'000 && counter(process("out1"), "clock_time_steps") == steps; ++waited) {
+      meanwhile();
+      run(1ms);
+    }
+  }
+
+  void set_back() {
+    begin_to_go_back();
+    run(1s);
+    tap = {};
+    run(7s);
+  }
+
+  // So that its takes stay unsettled until the time has gone back.
+  void cut_unheard(const std::string& source) {
+    const std::string both = source + " " + source;
+    tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+    for (int waited = 0; waited < 2000 && playing("mon1") != both; ++waited) run(1ms);
+  }
+
+  void take(const std::string& source) {
+    ASSERT_EQ(submit({.id = source, .routes = {route("mon1", source)}})->outcome, Outcome::accepted);
+  }
+
+  void expect_a_take_to_cut() {
+    take("cam3");
+    run(1s);
+    EXPECT_EQ(playing("mon1"), "cam3 cam3");
+    EXPECT_EQ(lookup("cam3")->routes[0].state, TakeState::cut);
+  }
+};
+
+TEST_F(SetBack, ATakeCutsAtOnceThoughItsLeaderNamedOneBefore) {
+  take("cam2");
+  run(1s);
+  const ProcessId before = leader();
+  set_back();
+  for (int tries = 0; leader() != before && tries < 2; ++tries) {
+    const std::string name = plant.processes[leader()].name;
+    submit({.id = name, .intent = ask::Drain{name, {1'000'000}}});
+    run(1s);
+  }
+  ASSERT_EQ(leader(), before);
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, ATakeThatHadJustCutIsRecordedAndHoldsNoneUp) {
+  take("cam2");
+  cut_unheard("cam2");
+  set_back();
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::cut);
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, TakesThatHadYetToCutDoSoInTheirOrder) {
+  tap = [node = process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  ASSERT_EQ(submit({.id = "both", .routes = {route("mon1", "cam4"), route("mon2", "cam4")}})->outcome,
+            Outcome::accepted);
+  take("cam2");
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  set_back();
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("mon2"), "cam4 cam4");
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::cut);
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, ATakeThatCutJustBeforeThePowerWentIsAiredAgain) {
+  take("cam2");
+  cut_unheard("cam2");
+  for (const char* name : kFast) sim.kill(process(name), true);
+  tap = {};
+  sim.start(process("border"));
+  for (const char* name : kFast) sim.start(process(name));
+  run(10s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, AScheduledTakeThatHadJustCutHoldsNoneUp) {
+  submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
+  cut_unheard("cam2");
+  set_back();
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
+  tap = [node = process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
+  ASSERT_EQ(submit({.id = "spare", .force = true, .routes = {route("mon1", "spare")}})->outcome,
+            Outcome::accepted);
+  set_back();
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, ATimelyCancelIsConfirmed) {
+  set_back();
+  const SalvoRequest cue{.id = "cue", .frame = frame_in(10min), .routes = {route("mon1", "cam2")}};
+  ASSERT_EQ(submit(cue)->outcome, Outcome::accepted);
+  run(1s);
+  const Answer answer = cancel("cue");
+  EXPECT_EQ(answer->outcome, Outcome::accepted);
+  EXPECT_EQ(answer->routes[0].state, TakeState::cancelled);
+}
+
+// Its replica dies, and it is repeated until the time goes back.
+TEST_F(SetBack, AHintThatCameToNothingIsDropped) {
+  const ProcessId via = follower();
+  const ProcessId node = process("out1");
+  std::string hint;
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    pb::Control message;
+    if (to == node && message.ParseFromString(std::string(bytes)) && message.has_hint()) hint = bytes;
+    return from != via || to == node;
+  };
+  const SalvoRequest lost{.id = "lost", .routes = {route("mon1", "cam2")}};
+  on(via, [&](LocalTime now) { registry(via).submit(now, lost, [](const Answer&) {}); });
+  run(20ms);
+  sim.kill(via, true);
+  begin_to_go_back([&] { deliver(via, node, hint); });
+  run(2s);
+  EXPECT_EQ(counter(node, "hints_expired"), 1);
+}
+
+}  // namespace
+}  // namespace fabric::test
