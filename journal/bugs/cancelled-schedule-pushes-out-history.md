@@ -8,6 +8,9 @@ and could not be undone.
 **Cause.** A salvo that stops waiting counts against the history's limits again as the newest. That suits one that has just played, and not one that
 was cancelled.
 
-**Fix.** From rules 3 a cancelled salvo keeps its age.
+**Fix.** From rules 3 salvos that were cancelled while they waited have limits of their own, as large as the history's.
 
 **Tests.** `registry.Scheduled.NorDoTheyOnceTheyAreCancelled`.
+
+**What a second model found.** It tested this fix, and had written none of it. The first fix let a cancelled salvo keep its age. With a full history
+it was then dropped at once, and subscribers saw it `waiting` for good.

@@ -15,3 +15,6 @@ as soon as its turn comes.
 still got their turn.
 
 **Tests.** `registry.CloseCues.*`.
+
+**What a second model found.** It tested this fix, and had written none of it. Takes of one frame still got a second each, since only the last of them
+had ever lacked its media. Any overtaken take now notes the lack.

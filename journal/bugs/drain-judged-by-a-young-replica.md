@@ -16,3 +16,6 @@ an `apply`.
 **Cost.** Such a drain or `apply` waits for up to 1.5 s.
 
 **Tests.** `editions.RouterDrain.NorAtAReplica*` and `IsNotRefusedByAReplica*`.
+
+**What a second model found.** It tested this fix, and had written none of it. After the time was set back, an old undrain looked later than every
+drain. It must now also be a later entry (`editions.RouterDrain.IsNotRefusedForAnUndrain*`).

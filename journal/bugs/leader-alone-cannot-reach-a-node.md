@@ -13,3 +13,7 @@ that hears fewer.
 (`registry.PartlyCutOff.KnownIssue*`). That would need the leader to reschedule and settle takes on another replica's word, which was not tried.
 
 **Tests.** `registry.PartlyCutOff.*`.
+
+**What a second model found.** It tested this fix, and had written none of it. The lead was offered for ever to a follower with a slow disk. Each is
+now tried in turn, every 10 s at most. And a leader whose contact is 0.5 to 1 s late each way rejects takes and keeps the lead. That is open: replicas
+report a node only after 2 s of silence, and with two measures the lead would go round for a node that is late to all.

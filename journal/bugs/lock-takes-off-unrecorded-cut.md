@@ -20,3 +20,5 @@ already dead air through a lock, 13 s later. A leader that was running at the ti
 unconfirmed, or that it still cuts.
 
 **Tests.** The drill `seed-1100055490`, and `models/take.pml`.
+
+**What a second model found.** It tested this fix, and had written none of it. It saw the first rule's fault too, with a follower's restart.

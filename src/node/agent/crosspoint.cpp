@@ -114,7 +114,7 @@ Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
   const Take* known = find_same(take);
   const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
   Run run = was < runs_.size() ? std::move(runs_[was]) : Run{};
-  if (known != nullptr && run.starved_since) note_wait(run, *known);
+  if (known != nullptr) note_wait(run, *known);
   if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
   run.short_of_media = run.displaced = false;
@@ -130,7 +130,7 @@ void Crosspoint::note_wait(Run& run, const Take& take) const {
   const FrameNumber next = media_.next_frame(id_);
   const Nanos period = frame_period(spec_.rate);
   if (const std::int64_t waited = next - std::max(take.frame, updated_) - 1;
-      waited * period > timing::kContact)
+      run.starved_since && waited * period > timing::kContact)
     run.starved_since = *run.starved_since + (waited - timing::kStarvation / 4 / period);
   if (run.state != TakeState::overtaken) return;
   const auto lacking = std::ranges::find_if(
@@ -138,6 +138,7 @@ void Crosspoint::note_wait(Run& run, const Take& take) const {
   if (lacking == take.flows.end()) return run.starved_since.reset();
   run.short_of_media = true;
   run.lacking = *lacking;
+  run.starved_since = run.starved_since.value_or(next);
   run.starved_until = next;
 }
 

@@ -7,6 +7,7 @@ namespace fabric::registry {
 namespace {
 
 constexpr Nanos kLookPeriod = 250ms;
+constexpr Nanos kRetryAfter = 8s;
 constexpr Nanos kSureAfter = 2 * timing::kHeartbeatPeriod;
 
 }  // namespace
@@ -33,6 +34,7 @@ std::optional<ProcessId> Earshot::keener(const Context& context) {
       best = replica;
     }
   }
+  if (best) keener_since_[*best] = now + kRetryAfter;  // if it does not take the lead, another is tried
   return best;
 }
 

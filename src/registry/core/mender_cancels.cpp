@@ -35,7 +35,9 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     assert(take != nullptr);
     const TakeState said = word_on(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
-    const bool still_ahead = take->renames > 0 && due >= reachable;
+    // A lock leaves a slow node the later frame that it was first given.
+    const bool still_ahead =
+        (salvo.locks.empty() ? take->frame != take->place : take->renames > 0) && due >= reachable;
     const bool stands = is_over(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {

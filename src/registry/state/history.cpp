@@ -102,11 +102,11 @@ void History::put(Record record, bool may_be_last) {
 
 void History::count(const Record& record) {
   last_turn_ = std::max(last_turn_, record.turn);
-  (record.aside ? aside_load_ : load_).add(record);
+  (record.aside ? aside_load_ : record.cancelled ? cancelled_load_ : load_).add(record);
   if (record.aside) {
     aside_.insert(record.key);
   } else {
-    turns_.emplace(record.turn, record.key);
+    (record.cancelled ? cancelled_turns_ : turns_).emplace(record.turn, record.key);
   }
 }
 
@@ -114,7 +114,8 @@ void History::release(Record& record, std::uint32_t rules) {
   aside_.erase(record.key);
   aside_load_.remove(record);
   record.aside = false;
-  if (rules < 3 || !was_cancelled(record.result)) record.turn = last_turn_ + 1;
+  record.cancelled = rules > 2 && was_cancelled(record.result);
+  record.turn = last_turn_ + 1;
   count(record);
 }
 
@@ -137,9 +138,11 @@ void History::add(const Stub& stub) {
 }
 
 void History::trim(const Waits& waits, bool set_aside) {
+  trim_cancelled(0);
   for (int spared = 0; load_.exceeds(limits_) && spared < kMaxSparedAtOnce;) {
-    const SalvoKey key = turns_.top().second;
+    const auto [turn, key] = turns_.top();
     turns_.pop();
+    trim_cancelled(turn);
     load_.remove(*record(key));
     if (!waits(*record(key))) {
       shrink(*record(key));
@@ -150,6 +153,16 @@ void History::trim(const Waits& waits, bool set_aside) {
     kept.turn = last_turn_ + 1;
     count(kept);
     ++spared;
+  }
+}
+
+void History::trim_cancelled(std::uint64_t before) {
+  while (!cancelled_turns_.empty() &&
+         (cancelled_load_.exceeds(limits_) || cancelled_turns_.top().first < before)) {
+    const auto oldest = record(cancelled_turns_.top().second);
+    cancelled_turns_.pop();
+    cancelled_load_.remove(*oldest);
+    shrink(*oldest);
   }
 }
 

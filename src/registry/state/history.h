@@ -24,6 +24,7 @@ struct Record {
   // The history's own.
   std::uint64_t turn = 0;  // records shrink in this order
   bool aside = false;      // it waits, and so does not count against the limits
+  bool cancelled = false;  // while aside: it counts only against others like it
 };
 
 // Whether the log says that some take of it played, or may have.
@@ -74,7 +75,7 @@ class History {
   // Shrinks the oldest records to fit the limits. One that `waits` is set aside, or else only goes last.
   void trim(const Waits& waits, bool set_aside);
 
-  // A record that was aside counts again, as the newest. By later rules, not if it was cancelled.
+  // A record that was aside counts again, as the newest.
   void release(Record& record, std::uint32_t rules);
   void release_some(SalvoKey from, const Waits& waits,
                     std::uint32_t rules);  // for those that wait only for their time
@@ -113,6 +114,7 @@ class History {
   using Turn = std::pair<std::uint64_t, SalvoKey>;
 
   void count(const Record& record);
+  void trim_cancelled(std::uint64_t before);  // to their limits, and all with an earlier turn
   void shrink(const Record& record);
 
   HistoryLimits limits_;
@@ -120,11 +122,14 @@ class History {
   Stubs stubs_;
   Index record_index_;
   Index stub_index_;
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // of all but those aside
+  using Turns = std::priority_queue<Turn, std::vector<Turn>, std::greater<>>;
+  Turns turns_;  // of all but those aside or cancelled
+  Turns cancelled_turns_;
   std::uint64_t last_turn_ = 0;
   std::set<SalvoKey> aside_;
   Load load_;
   Load aside_load_;
+  Load cancelled_load_;
   std::map<std::string, std::pair<Revision, SalvoKey>, std::less<>> last_by_user_;
 };
 

@@ -28,7 +28,7 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // From 3:
 // - a setting that is called off says so on its salvo's record;
 // - a node is told when a closing take is settled;
-// - a salvo that is cancelled while it waits keeps its age in the history;
+// - a salvo that is cancelled while it waits pushes only others like it out of the history;
 // - a salvo that a lock lets pass does not keep that lock's id.
 inline constexpr std::uint32_t kRules = 3;
 

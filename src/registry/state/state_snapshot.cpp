@@ -86,6 +86,7 @@ struct Writer {
       out.set_closes_whole(record->closes_whole);
       out.set_turn(record->turn);
       out.set_aside(record->aside);
+      out.set_cancelled(record->cancelled);
       out.set_last_of_user(lasts.contains(record->key));
       for (const auto& [destination, cause] : record->closed_by) {
         out.add_closing(destination);
@@ -134,6 +135,7 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     if (!record.closed_by.empty()) closing.insert(record.key);
     record.turn = stored.turn();
     record.aside = stored.aside();
+    record.cancelled = stored.cancelled();
     history.put(std::move(record), stored.turn() == 0 || stored.last_of_user());
   }
   const int stubs = piece.stub_keys_size();

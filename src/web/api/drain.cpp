@@ -65,12 +65,15 @@ void show(const Front& front, const Call& call, const web::Reply& reply) {
   });
 }
 
-// While the drain waited to be judged.
-bool is_undrained_since(const StatusSnapshot& status, std::string_view process, PlantTime since) {
+// While the drain waited to be judged. The time may have been set back, and the replica may have been behind.
+bool is_undrained_since(const StatusSnapshot& status, std::string_view process, PlantTime since,
+                        Revision known) {
   const auto& records = status.contents().records;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const SalvoResult& each = records[at]->result;
-    if (each.verb == Verb::undrain && each.subject == process && each.asked > since) return true;
+    if (each.verb == Verb::undrain && each.subject == process && each.asked > since &&
+        records[at]->entry > known)
+      return true;
   }
   return false;
 }
@@ -80,11 +83,12 @@ void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, ask::Drain{call.arguments.at("name")}, kKeys).request;
   const auto submit = [front, request](const registry::Context& context, const web::Reply& answer) -> Judged {
     const auto dated = context.knows_time() ? std::optional(context.earliest_time()) : std::nullopt;
-    return [=, came = context.steady()](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+    return [=, came = context.steady(), known = context.state.revision()](const StatusSnapshot& status,
+                                                                          const diagnosis::Harm& harm) {
       SalvoRequest judged = request;
       auto& intent = std::get<ask::Drain>(judged.intent);
       const PlantTime asked = dated.value_or(status.time() - (status.contents().taken - came));
-      intent.judged = {status.revision(), is_undrained_since(status, intent.process, asked)
+      intent.judged = {status.revision(), is_undrained_since(status, intent.process, asked, known)
                                               ? "it was undrained after this was asked for"
                                               : harm.objection};
       front.submit(std::move(judged), answer);

@@ -103,6 +103,12 @@ void Front::unless_resent(const SalvoRequest& request, const web::Reply& reply,
 }
 
 void Front::submit(SalvoRequest request, web::Reply reply, WriteResult write) const {
+  const std::string name(subject_of(request.intent));
+  saves->in_turn(name, [front = *this, request = std::move(request), reply = std::move(reply),
+                        write]() mutable { front.submit_now(std::move(request), std::move(reply), write); });
+}
+
+void Front::submit_now(SalvoRequest request, web::Reply reply, WriteResult write) const {
   SalvoCallback done = reply_with(std::move(reply), [names = names, write](const SalvoResult& result) {
     return write != nullptr ? write(result, *names) : write_salvo(result, SalvoVerb::submit, *names);
   });

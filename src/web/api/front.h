@@ -20,7 +20,7 @@ struct Front {
   std::shared_ptr<const Names> names;
   Background::Post in_background;
   SenderOnAir sender_on_air = nullptr;
-  std::shared_ptr<SaveOrder> saves = std::make_shared<SaveOrder>();
+  std::shared_ptr<SaveOrder> saves;
 
   // `use` runs on the machine's thread. With `sought`, it is confirmed only as a look-up of that id would be.
   void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;
@@ -33,7 +33,8 @@ struct Front {
 
   void show(StatusView view, web::Reply reply, std::optional<SalvoKey> sought = {}) const;
   using WriteResult = web::Response (*)(const SalvoResult&, const Names&);
-  void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;
+  void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;  // in its turn
+  void submit_now(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;
 
   // Calls `act`. A name that the plant has lost is no fault of a resend, which then gets its first answer.
   void unless_resent(const SalvoRequest& request, const web::Reply& reply,

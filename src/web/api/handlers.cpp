@@ -51,8 +51,8 @@ class Salvos {
   void submit(const Call& call, web::Reply reply) const {
     SalvoRequest request = read_salvo(call.request.body, names_());
     read_sender(call.request, request);
-    io_.post([&taker = taker_, request = std::move(request),
-              done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
+    post_in_turn([&taker = taker_, request = std::move(request),
+                  done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
       taker.submit(now, std::move(request), std::move(done));
     });
   }
@@ -63,13 +63,19 @@ class Salvos {
   }
 
   void cancel(const Call& call, web::Reply reply) const {
-    io_.post([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
-              done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
+    post_in_turn([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
+                  done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
       taker.cancel(now, id, who, done);
     });
   }
 
+  const std::shared_ptr<SaveOrder>& saves() const { return saves_; }
+
  private:
+  void post_in_turn(std::function<void(LocalTime)> task) const {
+    saves_->in_turn("", [&io = io_, task = std::move(task)]() mutable { io.post(std::move(task)); });
+  }
+
   static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
 
   SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
@@ -81,6 +87,7 @@ class Salvos {
   Io& io_;
   Taker& taker_;
   GetNames names_;
+  std::shared_ptr<SaveOrder> saves_ = std::make_shared<SaveOrder>();
 };
 
 template <class Taker>
@@ -200,7 +207,8 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     registry,
                     {replica, &replica->names()},
                     process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
-                    process.sender_on_air};
+                    process.sender_on_air,
+                    salvos.saves()};
   const auto sdp = [](const Front& asked, const Call& call, const web::Reply& reply) {
     reply(web::Ready{destination_sdp(call, *asked.names)});
   };

@@ -15,7 +15,8 @@ SaveOrder::Task SaveOrder::hold(const std::string& name) {
 
 void SaveOrder::in_turn(const std::string& name, Task submit) {
   std::unique_lock lock(mutex_);
-  const auto held = std::ranges::find(held_, name, &Held::name);
+  const auto held = std::ranges::find_if(
+      held_, [&](const Held& each) { return each.name == name || !each.followers.empty(); });
   if (held != held_.end()) return held->followers.push_back(std::move(submit));
   lock.unlock();
   submit();

@@ -16,7 +16,7 @@ class SaveOrder {
   // Call what it returns once, when that save has been submitted or refused.
   Task hold(const std::string& name);
 
-  // Runs it now, unless it must follow a save.
+  // Runs it now, unless it must follow a save of that name, or another request that does.
   void in_turn(const std::string& name, Task submit);
 
  private:

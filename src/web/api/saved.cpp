@@ -42,13 +42,6 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
   return present(names.plant().destinations);
 }
 
-void submit_in_turn(const Front& front, SalvoRequest request, const web::Reply& reply) {
-  const std::string name(subject_of(request.intent));
-  front.saves->in_turn(name, [front, request = std::move(request), reply]() mutable {
-    front.submit(std::move(request), reply);
-  });
-}
-
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
                   const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
@@ -59,8 +52,8 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
     json.open('[');
     for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
     std::get<ask::Save>(request.intent).routes = json.close(']').take();
-    front.submit(std::move(request), reply);
-    release();
+    front.submit_now(std::move(request), reply);
+    front.io.post([release](LocalTime) { release(); });  // this thread is too lowly to hold a take up
   };
   front.with_status([front, reply, release, save = std::move(save)](auto status) mutable {
     const bool lost = front.registry.nodes_are_estranged();
@@ -88,7 +81,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
       return save_current(front, request, std::move(destinations), front.expecting(request, reply));
     }
     keep_given_routes(body.members["routes"], request);
-    submit_in_turn(front, request, reply);
+    front.submit(request, reply);
   });
 }
 
@@ -98,7 +91,7 @@ void erase(const Front& front, const Call& call, const web::Reply& reply) {
                        .intent = ask::Erase{name},
                        .fingerprint = digest("delete " + name)};
   read_sender(call.request, request);
-  submit_in_turn(front, std::move(request), reply);
+  front.submit(std::move(request), reply);
 }
 
 // It asks no quorum first, so it is as quick as any salvo. If these routes are not the latest,
@@ -115,7 +108,7 @@ void fire(const Front& front, const Call& call, const web::Reply& reply) {
   if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
   asked.revision = known ? saved->revision() : revision.value_or(0);
   asked.latest = !revision;
-  submit_in_turn(front, std::move(request), reply);
+  front.submit(std::move(request), reply);
 }
 
 web::Response write_list(const StatusSnapshot& status) {

@@ -92,6 +92,22 @@ TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
   }
 }
 
+TEST_F(Lead, ACancelJustAfterItStopsIt) {
+  hold_up("out2", 300ms);
+  run(2500ms);
+  int stopped = 0;
+  for (int round = 0; round < 10; ++round) {
+    const std::string id = std::to_string(round);
+    const std::string before = playing("far1");
+    const char* source = before == "cam2 cam2" ? "cam3" : "cam2";
+    submit(leader(), {.id = id, .routes = {route("mon1", source), route("far1", source)}});
+    on(leader(), [&, via = leader()](LocalTime now) { registry(via).cancel(now, id, "ada", [](auto) {}); });
+    run(2503ms);
+    stopped += playing("far1") == before ? 1 : 0;
+  }
+  EXPECT_GT(stopped, 0);
+}
+
 TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {
   hold_up("out2", 90ms);
   run(1500ms);
@@ -203,6 +219,27 @@ TEST_F(PartlyCutOff, ALeaderThatAloneCannotReachANodeHandsOver) {
   run(20s);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   EXPECT_EQ(leader(), second);
+}
+
+TEST_F(PartlyCutOff, ItTriesTheNextIfTheFirstHasASlowDisk) {
+  const ProcessId first = leader();
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = {follower()}, .amount = 3s});
+  tap = [first, node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+    return std::minmax(from, to) != std::minmax(first, node);
+  };
+  for (int i = 0; i < 8; ++i, run(1s)) post(by("ada", {route("far1", "cam1")}));
+  EXPECT_EQ(submit(leader(), by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
+}
+
+TEST_F(PartlyCutOff, KnownIssueALeaderWhoseContactWithANodeIsLateHandsOver) {
+  tap = [this, pair = std::pair<ProcessId, ProcessId>(std::minmax({leader(), process("out1")}))](
+            ProcessId from, ProcessId to, std::string_view bytes) {
+    if (std::minmax({from, to}) != pair) return true;
+    sim.at(sim.now() + 700ms, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+    return false;
+  };
+  run(10s);
+  EXPECT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
 }
 
 TEST_F(PartlyCutOff, KnownIssueEveryNodeIsSwitchedThoughNoReplicaReachesThemAll) {

@@ -65,6 +65,19 @@ TEST(ManyMisses, GetTheirNewFramesInTheOrderInWhichTheyMissed) {
 
 using CloseCues = Life;
 
+TEST_F(CloseCues, OnOneFrameFailTogether) {
+  for (int i = 0; i < 6; ++i) {
+    SalvoRequest cue = by("ada", {route("mon1", i % 2 == 0 ? "cam2" : "cam3")});
+    cue.frame = frame_in(1s);
+    post(cue);
+  }
+  run(100ms);
+  lose("cam2", 3500ms);
+  lose("cam3", 3500ms);
+  run(10s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
 TEST_F(CloseCues, AllFailSoonAfterTheirSourcesHaveBeenAbsentForASecond) {
   std::vector<std::string> cues;
   for (int i = 0; i < 10; ++i) cues.push_back(take(i % 2 == 0 ? "cam2" : "cam3", 1s + i * 200ms));

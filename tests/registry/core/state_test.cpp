@@ -167,6 +167,11 @@ TEST_F(Scheduled, NorDoTheyOnceTheyAreCancelled) {
   play("next");
   for (const char* id : {"real", "next", "cue5"}) EXPECT_TRUE(has(id)) << id;
   EXPECT_FALSE(has("cue0"));
+  State copy(kSmall);
+  copy.restore(pieces(state.snapshot()));
+  state.restore(pieces(copy.snapshot()));
+  play("last");
+  for (const char* id : {"real", "cue2"}) EXPECT_TRUE(has(id)) << id;
 }
 
 // As a new leader may name them.

@@ -146,6 +146,18 @@ TEST_F(RouterDrain, IsNotCalledUnknownWhileItIsJudged) {
   }
 }
 
+TEST_F(RouterDrain, IsNotRefusedForAnUndrainFromBeforeTheTimeWentBack) {
+  await(send(leader(), "POST", "/api/v1/nodes/spare/undrain", json::object{{"id", "undrain"}}));
+  sim.inject({.kind = FaultKind::clock_step,
+              .start = sim.now(),
+              .targets = present(plant.processes),
+              .amount = -1h});
+  run(20s);
+  EXPECT_THAT(
+      verdict(await(send(leader(), "POST", "/api/v1/nodes/spare/drain", json::object{{"id", "drain"}}))),
+      HasSubstr("accepted"));
+}
+
 TEST_F(RouterDrain, IsJudgedAgainIfThePlantChangesMeanwhile) {
   const Reply drain = send(leader(), "POST", "/api/v1/nodes/blue/drain", json::object{{"id", "drain"}});
   ASSERT_THAT(apply({{"source = [", "source = [{ name = \"added\" }, "}}), HasSubstr("accepted"));

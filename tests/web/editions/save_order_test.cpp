@@ -13,10 +13,12 @@ TEST_F(SavedOrder, AFireDoesNotOvertakeASaveOfTheCurrentRoutes) {
   const Reply saved =
       send(follower(), "PUT", "/api/v1/saved/wall", json::object{{"id", "new"}, {"current", true}});
   const Reply fired = send(follower(), "POST", "/api/v1/saved/wall/fire", json::object{{"id", "fire"}});
+  const Reply taken = take(follower(), "mon2", "cam4");
   EXPECT_EQ(verdict(await(saved)), "\"accepted\"");
   EXPECT_EQ(verdict(await(fired)), "\"accepted\"");
   run(1s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam4 cam4");
 }
 
 }  // namespace
