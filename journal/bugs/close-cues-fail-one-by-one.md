@@ -18,3 +18,5 @@ still got their turn.
 
 **What a second model found.** It tested this fix, and had written none of it. Takes of one frame still got a second each, since only the last of them
 had ever lacked its media. Any overtaken take now notes the lack.
+
+It also saw a cue cut late whose source had come back before its turn. A second's absence is now remembered.

@@ -9,6 +9,9 @@ its other routes cut.
 
 **Fix.** It waits for any take that its node has not said has cut.
 
-**Cost.** Such a salvo waits for the override's cut, or for up to a second for its failure.
+**Cost.** Such a salvo waits for the override's cut, and is refused if that misses.
 
 **Tests.** `registry.SavedSalvo.PassesALockOnly*`.
+
+**What a second model found.** It tested this fix, and had written none of it. An override that missed for 3 s held the salvo until its 504, and other
+users' takes behind it. The route is now refused as locked once the override has been given a new frame.

@@ -135,7 +135,12 @@ void Crosspoint::note_wait(Run& run, const Take& take) const {
   if (run.state != TakeState::overtaken) return;
   const auto lacking = std::ranges::find_if(
       take.flows, [&](FlowId flow) { return is_flow(flow) && !media_.begun(id_, flow, next); });
-  if (lacking == take.flows.end()) return run.starved_since.reset();
+  if (lacking == take.flows.end()) {
+    run.lacking = kNoFlow;
+    if (run.starved_since && (run.starved_until - *run.starved_since) * period < timing::kStarvation)
+      run.starved_since.reset();
+    return;
+  }
   run.short_of_media = true;
   run.lacking = *lacking;
   run.starved_since = run.starved_since.value_or(next);

@@ -241,8 +241,17 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
   return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
          !under_way_.is_changing(id) &&
          changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows) &&
-         (request.frame || !hangs_on_open_take(route) ||
-          !context_.evidence.silent_for(plant_.destinations[id].node, timing::kContact));
+         (request.frame || !hangs_on_open_take(route) || is_soon_decided(id));
+}
+
+// A take that has missed may go on missing for seconds, and others would wait behind this salvo meanwhile.
+bool Checker::is_soon_decided(DestinationId id) const {
+  const auto has_been_late = [&](const Take& take) {
+    return !take.closing && take.renames > 0 &&
+           !has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state);
+  };
+  return !context_.evidence.silent_for(plant_.destinations[id].node, timing::kContact) &&
+         std::ranges::none_of(context_.state.timeline(id).takes, has_been_late);
 }
 
 // A take that a lock has met may yet be withdrawn, and one that has not cut may fail. Either would leave

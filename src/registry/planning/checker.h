@@ -43,6 +43,7 @@ class Checker {
   std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
                          RouteResult& route) const;
   bool passes_lock(const SalvoRequest& request, const RouteRequest& route) const;
+  bool is_soon_decided(DestinationId id) const;
   bool hangs_on_open_take(const RouteRequest& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   bool wakes(FlowId flow, const RouteRequest& route, Plan& plan) const;

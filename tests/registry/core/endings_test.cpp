@@ -221,7 +221,9 @@ TEST_F(SavedSalvo, PassesALockOnlyOnceTheOverrideThatItRestatesHasCut) {
     const SalvoRequest salvo = fire("cam3");
     if (fails) lose("cam3", 3s);
     submit(overriding(by("bob", {route("mon1", "cam3")})));
+    const TrueTime sent = sim.now();
     EXPECT_EQ(submit(salvo)->outcome, fails ? Outcome::rejected : Outcome::accepted);
+    EXPECT_LT(sim.now() - sent, 300ms);
     run(5s);
     EXPECT_EQ(playing("mon2"), fails ? "cam1 cam1" : "cam2 cam2");
   }

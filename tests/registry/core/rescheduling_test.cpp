@@ -78,9 +78,19 @@ TEST_F(CloseCues, OnOneFrameFailTogether) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
+TEST_F(CloseCues, OneWhoseSourceWasAbsentForASecondFailsThoughItIsBackByItsTurn) {
+  const std::string first = take("cam2", 1s);
+  for (int i = 1; i < 8; ++i) take("cam3", 1s + i * 500ms);
+  lose("cam2", 4s);
+  lose("cam3", 10s);
+  run(10s);
+  EXPECT_EQ(state(first), TakeState::failed);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
 TEST_F(CloseCues, AllFailSoonAfterTheirSourcesHaveBeenAbsentForASecond) {
-  std::vector<std::string> cues;
-  for (int i = 0; i < 10; ++i) cues.push_back(take(i % 2 == 0 ? "cam2" : "cam3", 1s + i * 200ms));
+  std::vector<std::string> cues(10);
+  for (int i = 0; i < 10; ++i) cues[i] = take(i % 2 == 0 ? "cam2" : "cam3", 1s + i * 200ms);
   lose("cam2", 4600ms);
   lose("cam3", 4600ms);
   run(10s);
