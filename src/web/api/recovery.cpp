@@ -28,6 +28,7 @@ struct Plan {
   log::Status before;
   Snapshot status;
   std::vector<Route> routes;
+  std::vector<Route> routes_before;
   registry::Locks locks;  // before
   bool override_locks = false;
   std::vector<SettingPtr> settings;  // before
@@ -121,6 +122,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return plan.before.disk_error.empty() ? "" : "its disk cannot be written: " + plan.before.disk_error;
   }
 
+  std::string lack_of_room(const Plan& plan) const {
+    return plan.backup ? overbooking(names_->plant(), plan.routes_before, plan.routes) : "";
+  }
+
   void decide(LocalTime now, const std::shared_ptr<Plan>& plan) {
     const auto answer = [self = shared_from_this(), plan](std::string_view outcome, int status) {
       plan->reply([self, plan, outcome, status, after = self->registry_.log().status()] {
@@ -145,7 +150,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     plan->routes = plan->backup ? plan->backup->rest.routes : held.routes;
     plan->locks = std::move(held.locks);
     plan->settings = std::move(held.settings);
-    if (!plan->confirm) return answer("preview", 200);
+    plan->routes_before = std::move(held.routes);
+    if (!plan->confirm) {
+      // Weighing the links takes too long for the registry's thread, if only a preview is wanted.
+      return plan->reply([self = shared_from_this(), plan] {
+        const std::string cause = self->lack_of_room(*plan);
+        return cause.empty() ? self->write_plan(*plan, plan->before, "preview").finish(200)
+                             : http::error_response(409, cause);
+      });
+    }
+    if (const std::string cause = lack_of_room(*plan); !cause.empty())
+      return plan->reply(web::Ready{http::error_response(409, cause)});
     registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
       answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
     });

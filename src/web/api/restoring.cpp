@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/timeline.h"
+#include "registry/admission/admission.h"
 
 namespace fabric::api {
 namespace {
@@ -155,6 +156,19 @@ class Restoring {
   std::set<SettingName> kept_;
 };
 
+// By link, in bits a second.
+std::vector<std::int64_t> loads_of(const Plant& plant, std::span<const Route> routes) {
+  const Paths paths(plant);
+  Admission admission(plant, paths);
+  for (DestinationId id = 0; id < routes.size(); ++id) {
+    if (plant.destinations[id].removed) continue;
+    for (const FlowId flow : routes[id]) admission.reserve(id, flow, Use::playing);
+  }
+  std::vector<std::int64_t> loads(plant.links.size());
+  for (LinkId id = 0; id < plant.links.size(); ++id) loads[id] = admission.load(id);
+  return loads;
+}
+
 }  // namespace
 
 std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& lock) {
@@ -168,6 +182,22 @@ void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const S
   restoring.respect_locks(override_locks);
   restoring.leave_the_rest();
   restoring.finish();
+}
+
+std::string overbooking(const Plant& plant, std::span<const Route> before, std::span<const Route> after) {
+  const std::vector<std::int64_t> had = loads_of(plant, before);
+  const std::vector<std::int64_t> needs = loads_of(plant, after);
+  for (LinkId id = 0; id < plant.links.size(); ++id) {
+    const Link& link = plant.links[id];
+    if (needs[id] <= std::max(link.capacity, had[id])) continue;
+    return fmt::format(
+        "the link between \"{}\" and \"{}\" lacks capacity: the routes would need {:.2f} Mbit/s of its "
+        "{:.2f}. "
+        "Take some out of the backup, or disconnect others",
+        plant.processes[link.a].name, plant.processes[link.b].name, static_cast<double>(needs[id]) / 1e6,
+        static_cast<double>(link.capacity) / 1e6);
+  }
+  return {};
 }
 
 }  // namespace fabric::api

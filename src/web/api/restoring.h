@@ -13,4 +13,7 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
                      bool override_locks, Backup& backup);
 
+// Names a link that `after` would overbook with every link up, and by more than `before` does. Empty if none.
+std::string overbooking(const Plant& plant, std::span<const Route> before, std::span<const Route> after);
+
 }  // namespace fabric::api
