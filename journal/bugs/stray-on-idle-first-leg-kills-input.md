@@ -9,7 +9,7 @@ Another model then saw that a stray whose timestamps fit the stream's, as any tw
 **Cause.** [The first leg's precedence](second-leg-airs-another-sender.md) needed only two packets, or three that differed.
 
 **Fix.** It needs half a second of steady sending. A new sender that joins a dead first leg is on trial for that long, and loses if the legs differ. It stays on trial for as long
-as the second runs, if that leg has had another sender, or if it does not come from the leg's `source_ip`.
+as the second runs, if that leg has had another sender. One that is not the leg's `source_ip` is [never heard](source-filter-lets-a-stranger-air.md).
 
 **Cost.** A wrong sender that came first on the second leg plays that much longer. A first leg with its own SSRC protects half a second later.
 

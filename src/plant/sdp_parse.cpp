@@ -106,6 +106,7 @@ void read_senders(Section& section, const Section& session) {
   const auto filter = std::ranges::find_if(filters, applies);
   if (filter != filters.end() && filter->front() == "incl")
     section.media.senders.assign(filter->begin() + kFirstSender, filter->end());
+  section.media.address.senders = hosts_of(section.media.senders);
 }
 
 // A group reads: DUP MID MID. A session may have one for each essence, and groups of other kinds.

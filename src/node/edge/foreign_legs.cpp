@@ -59,9 +59,8 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
     if (&leg != legs_.data()) {
       trial_.reset();
     } else if (leg.dead && (trial_ || !likeness_.differ())) {
-      trial_ = {.suspect = leg.address.belies(sender.peer) ||
-                           (trial_ ? trial_->suspect
-                                   : former.has_value() || lost_first_.value_or(sender) != sender)};
+      trial_ = {.suspect =
+                    trial_ ? trial_->suspect : former.has_value() || lost_first_.value_or(sender) != sender};
     }
     likeness_ = {};
     echo_.reset();
@@ -73,8 +72,7 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
 
 // The first leg is believed, even if another sender came on the second before it, once it has kept sending.
 bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
-  if (&leg != legs_.data() || leg.sender || flow_.locked_within || leg.address.belies(piece.sender.peer))
-    return false;
+  if (&leg != legs_.data() || leg.sender || flow_.locked_within) return false;
   if (lost_first_.value_or(piece.sender) != piece.sender) return false;
   if (!claimant_ || claimant_->sender != piece.sender ||
       abs(piece.arrived - claimant_->last) > patience() + frame())

@@ -24,7 +24,8 @@ Binding stated_binding(const Plant& plant, const Flow& flow) {
   for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
     if (!leg || !flow.input) continue;
     const Plane plane = plane_of_port(plant.processes[flow.node], leg->address, leg->plane);
-    binding.push_back({{leg->address, leg->port, "", plane}, leg->payload_type, leg->epoch_timestamp});
+    binding.push_back(
+        {{leg->address, leg->port, "", plane}, leg->payload_type, leg->epoch_timestamp, leg->senders});
   }
   return binding;
 }
@@ -35,6 +36,12 @@ bool can_follow(const Flow& flow, const Flow& leader) {
   if (flow.format.essence != Essence::audio)
     return flow.format.rate == leader.format.rate && flow.input_buffer == leader.input_buffer;
   return wait_alike(flow, leader);
+}
+
+// For two legs on one port.
+void widen(Hosts& filter, const Hosts& other) {
+  if (other.empty()) filter.clear();
+  if (!filter.empty()) filter.insert(filter.end(), other.begin(), other.end());
 }
 
 }  // namespace
@@ -151,14 +158,14 @@ void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
   probe(binding);
   foreign.stream->reset(flow, {legs.begin(), legs.end()});
   for (std::uint8_t leg = 0; const LegAddress& address : legs)
-    foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false}));
+    foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false, address.senders}));
   if (legs.size() == 2 && legs[0].port == legs[1].port) foreign.sockets.pop_back();
   for (const EdgeSocket socket : foreign.sockets) {
     if (flow.format.big()) io_.expect_big_edge(socket);
   }
   for (std::uint8_t leg = 0; LegAddress address : legs) {
     try {
-      if (++address.port.port != 0) listen(address.port, {&foreign, leg, true});
+      if (++address.port.port != 0) listen(address.port, {&foreign, leg, true, address.senders});
     } catch (const std::system_error&) {
       if (!flow.spare) throw;  // a controller chooses ports with no thought for RTCP
     }
@@ -173,11 +180,13 @@ void Inputs::probe(const Binding& binding) {
   }
 }
 
-EdgeSocket Inputs::listen(const EdgePort& port, Listener listener) {
+EdgeSocket Inputs::listen(const EdgePort& port, const Listener& listener) {
   auto open = sockets_.find(port);
   if (open == sockets_.end()) open = sockets_.emplace(port, io_.listen_edge(port)).first;
   for (auto [each, end] = listeners_.equal_range(open->second); each != end; ++each) {
-    if (each->second.foreign == listener.foreign) return open->second;
+    if (each->second.foreign != listener.foreign) continue;
+    if (listener.rtcp == each->second.rtcp) widen(each->second.senders, listener.senders);
+    return open->second;
   }
   listeners_.emplace(open->second, listener);
   return open->second;
@@ -242,7 +251,8 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
   };
   const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
   for (auto each = first; each != end; ++each) {
-    const auto [foreign, leg, rtcp] = each->second;
+    const auto& [foreign, leg, rtcp, senders] = each->second;
+    if (!senders.empty() && std::ranges::count(senders, host_of(from)) == 0) continue;
     if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived);

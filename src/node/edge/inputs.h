@@ -61,13 +61,14 @@ class Inputs {
     const Foreign* foreign = nullptr;
     std::uint8_t leg = 0;
     bool rtcp = false;
+    Hosts senders;
   };
 
   void add(const Plant& plant, FlowId id);
   void add_or_await(const Plant& plant, FlowId id);
   void open_awaited();
   void open(Foreign& foreign, const Flow& flow, const Binding& binding);
-  EdgeSocket listen(const EdgePort& port, Listener listener);
+  EdgeSocket listen(const EdgePort& port, const Listener& listener);
   void unbind(Foreign& foreign);
   void leave(Foreign& foreign, bool left);
   void find_patient();

@@ -13,14 +13,9 @@ struct LegAddress {
   EdgePort port;
   std::uint8_t payload_type = 96;
   std::uint32_t epoch_timestamp = 0;
+  Hosts senders;  // no other is heard
 
-  std::optional<std::uint32_t> stated_host;  // of a unicast sender, as host_of gives it; it filters nothing
-
-  bool belies(EdgePeer peer) const { return stated_host && *stated_host != host_of(peer); }
-  bool operator==(const LegAddress& other) const {
-    return port == other.port && payload_type == other.payload_type &&
-           epoch_timestamp == other.epoch_timestamp;
-  }
+  bool operator==(const LegAddress&) const = default;
 };
 
 // Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of everything.

@@ -1,7 +1,5 @@
 #include "web/nmos_node/keys.h"
 
-#include <arpa/inet.h>
-
 #include <charconv>
 
 #include "plant/describe.h"
@@ -73,8 +71,7 @@ edge::Binding binding_of(const pb::Connection& connection, const Process& node) 
                                : EdgePort{leg.address(), port, leg.source(), plane},
          static_cast<std::uint8_t>(leg.has_payload_type() ? leg.payload_type() : connection.payload_type()),
          leg.has_epoch_timestamp() ? leg.epoch_timestamp() : connection.epoch_timestamp()});
-    if (in_addr host{}; leg.address().empty() && inet_pton(AF_INET, leg.source().c_str(), &host) == 1)
-      binding.back().stated_host = host.s_addr;
+    if (leg.address().empty()) binding.back().senders = hosts_of({&leg.source(), 1});
   }
   return binding;
 }

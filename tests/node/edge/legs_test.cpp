@@ -363,7 +363,7 @@ TEST(Legs, AFirstThatComesLateProtectsAndIsThenBelieved) {
 }
 
 // The second leg plays alone, and a stray from host 2 reaches the first for a second.
-void expect_a_long_stray_costs_nothing(std::optional<std::uint32_t> stated_host, std::uint32_t offset) {
+void expect_a_long_stray_costs_nothing(const Hosts& stated_host, std::uint32_t offset) {
   Studio studio;
   bind_two_legs(studio, 0, kSecond, stated_host);
   send_second(studio, {});
@@ -382,12 +382,12 @@ void expect_a_long_stray_costs_nothing(std::optional<std::uint32_t> stated_host,
 }
 
 TEST(Legs, ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne) {
-  for (const std::uint32_t offset : {0, 0x4000'0000}) expect_a_long_stray_costs_nothing(1, offset);
+  for (const std::uint32_t offset : {0, 0x4000'0000}) expect_a_long_stray_costs_nothing({1}, offset);
 }
 
 // These packets are also those of a true first leg beside a second that is wrongly patched.
 TEST(Legs, KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated) {
-  expect_a_long_stray_costs_nothing(std::nullopt, 0x4000'0000);
+  expect_a_long_stray_costs_nothing({}, 0x4000'0000);
 }
 
 TEST(Legs, TheSecondTakesOverIfOnlyItsTimestampsDiffer) {

@@ -182,7 +182,7 @@ class Studio : public EdgeBench {
 inline constexpr EdgeSocket kSecond = 100;  // added to a stream's port
 
 inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond,
-                          std::optional<std::uint32_t> first_host = {}) {
+                          const Hosts& first_host = {}) {
   for (const FlowId flow : {0, 1}) {
     const auto port = static_cast<std::uint16_t>(10 + 10 * flow);
     studio.edges.inputs().bind(flow,

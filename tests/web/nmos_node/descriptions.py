@@ -1,0 +1,112 @@
+"""What an SDP or a controller states is kept to, and what a node states is so."""
+import contextlib
+import itertools
+import os
+import signal
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Iterator
+
+from nmos_plant import NODE, NOW, PlantTest, audio_sdp, free_port, packets, request, tone, with_file
+from running_plant import wait_until
+from streams import VIDEO_SDP
+
+SENDER, BACKUP, STRANGER = "127.0.0.2", "127.0.0.3", "127.0.0.4"
+
+
+class Described(PlantTest):
+    """Its sources `feed` and `wide` are given by SDP files."""
+
+    feed = ("127.0.0.1", 0)
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.feed = ("127.0.0.1", free_port())
+        (folder / "feed.sdp").write_text(audio_sdp(cls.feed, source=f"{SENDER} {BACKUP}"))
+        wide = VIDEO_SDP.format(free_port()).replace("interlace", "colorimetry=BT2020; interlace")
+        (folder / "wide.sdp").write_text(wide)
+        sources = f"""
+          {{ name = "feed", node = "in", video = false, audio = {{ sdp = "{folder}/feed.sdp" }} }},
+          {{ name = "cam-wide", node = "in", audio = false, video = {{ sdp = "{folder}/wide.sdp" }} }},"""
+        return plant.replace("\nsource = [", "\nsource = [" + sources)
+
+
+class SourceFilters(Described):
+    def tearDown(self) -> None:
+        self.patch(self.receiver("speaker audio"), self.to(None))
+
+    def expect_only(self, sender: str, port: tuple[str, int], byte: int) -> None:
+        """The stranger comes first, and goes on after the sender has stopped."""
+        with tone(0x66, port, source=STRANGER):
+            self.expect_no_stranger()
+            with tone(byte, port, source=sender):
+                self.hear(byte)
+            self.expect_no_stranger()
+
+    def expect_no_stranger(self) -> None:
+        heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 1500)}
+        self.assertNotIn(0x66, heard)
+
+    def test_a_file_lets_in_only_the_senders_that_it_names(self) -> None:
+        route = {"destination": "speaker", "source": "feed"}
+        with tone(0x11, self.feed, source=SENDER):
+            wait_until(lambda: self.plant.fabric("take", *route.values()).returncode == 0, "it is taken")
+            self.hear(0x11)
+        self.expect_only(BACKUP, self.feed, 0x22)
+
+    def test_a_unicast_receiver_follows_its_source_ip(self) -> None:
+        port = ("127.0.0.1", free_port())
+        for sender, byte in ((SENDER, 0x11), (BACKUP, 0x22)):
+            patch = with_file(audio_sdp(port, source=sender), activation=NOW)
+            self.patch(self.receiver("speaker audio"), patch)
+            self.expect_only(sender, port, byte)
+
+    def test_two_legs_on_one_port_hear_both_their_senders(self) -> None:
+        port = ("127.0.0.1", free_port())
+        legs = [{"source_ip": SENDER}, {"source_ip": BACKUP}]
+        patch = with_file(audio_sdp(port, port), transport_params=legs, activation=NOW)
+        self.patch(self.receiver("speaker audio"), patch)
+        self.expect_only(BACKUP, port, 0x33)
+
+
+class Claims(Described):
+    @contextlib.contextmanager
+    def without_routers(self) -> Iterator[None]:
+        routers = [self.plant.processes[name]["pid"] for name in ("red", "blue")]
+        for pid in routers:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in routers:
+                os.kill(pid, signal.SIGCONT)
+
+    @unittest.expectedFailure
+    def test_known_issue_every_flow_is_called_bt709(self) -> None:
+        self.assertEqual(self.resource("flows", "cam-wide video")["colorspace"], "BT2020")
+
+    @unittest.expectedFailure
+    def test_known_issue_a_restart_forgets_what_is_staged(self) -> None:
+        receiver = self.receiver("mon2 video")
+        staged = self.patch(receiver, {"sender_id": self.to("cam2 video")["sender_id"]})
+        self.restart("out")
+        wait_until(lambda: request("GET", receiver + "/staged")[0] == 200, "it knows what is stored")
+        self.assertEqual(self.get(receiver + "/staged")["sender_id"], staged["sender_id"])
+
+    @unittest.expectedFailure
+    def test_known_issue_a_node_without_the_time_says_that_it_is_locked(self) -> None:
+        def answers() -> bool:
+            with contextlib.suppress(OSError):
+                return request("GET", f"{self.url('out')}{NODE}/self")[0] == 200
+            return False
+
+        with self.without_routers():
+            self.start_again("out")
+            wait_until(answers, "it answers")
+            self.assertFalse(self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"])
+
+
+if __name__ == "__main__":
+    unittest.main()
