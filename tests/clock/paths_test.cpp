@@ -145,5 +145,15 @@ TEST(Asymmetry, KnownIssueThatWasAlwaysThereIsNotSeen) {
   EXPECT_EQ(network.run(5s).leaked, 0U);
 }
 
+// Every stamp is what it would be if the path had grown by 40 us each way, and no clock had stepped.
+TEST(Asymmetry, KnownIssueThatComesWithAStepOfHalfItsSizeIsNotSeen) {
+  Network network(two_sites("2ms", 0));
+  network.allowance = 16ms;
+  settle(network, 5s);
+  lengthen(network, 0us, 80us);
+  for (const char* name : {"away", "camera"}) network[name].step(network.now(), 40us);
+  EXPECT_EQ(network.run(5s).leaked, 0U);
+}
+
 }  // namespace
 }  // namespace fabric::test

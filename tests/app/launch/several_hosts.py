@@ -183,6 +183,33 @@ class MissedChange(Hosts):
         self.alone("main", "r1", "hub", "in", "out")
         wait_until(lambda: self.edition_of("r3") == 1, "it runs the plant's edition")
 
+    def replace_while_off(self, *replicas: str) -> None:
+        """An empty machine starts with those and a router, while the rest of a changed plant is off."""
+        text = PLANT.replace('"hub" }]', '"hub" }, { name = "van" }]')
+        text = text.replace("link = [", 'link = [{ a = "van", b = "{r1,r2,r3}" }, ')
+        text = on_host("away", "van", *replicas, text=text)
+        self.start(text, "main", "away")
+        self.apply(with_cam0(text))
+        wait_until(lambda: b"cam{0..2}" in (self.folder / "main/edition").read_bytes(), "it is kept")
+        self.stop("main", "away")
+        shutil.rmtree(self.folder / "away")
+        self.up("away")
+        wait_until(lambda: self.edition_of("r2") == 0, "it has started on the file")
+
+    def test_so_does_an_empty_one_with_most_replicas_and_a_router(self) -> None:
+        self.replace_while_off("r2", "r3")
+        wait_until(lambda: self.get("/api/v1/admin/log", "r2").get("awaited") == ["r1"], "it awaits r1")
+        self.up("main")
+        wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
+
+    @unittest.expectedFailure
+    def test_known_issue_an_empty_one_with_all_replicas_and_a_router_never_joins(self) -> None:
+        self.replace_while_off("r1", "r2", "r3")
+        self.must("lock", "mon1", "--reason", "it has a quorum")
+        wait_until((self.folder / "away/edition.since").exists, "it has taken that for the plant's word")
+        self.up("main")
+        wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
+
 
 class LostRegistry(Hosts):
     """The hosts that are left have only a file that came in by `apply`."""

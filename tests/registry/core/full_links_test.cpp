@@ -138,9 +138,8 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
   }
 }
 
-// The narrow way is longer than the best, and shorter than the last. Returns its packets in a second: a
-// picture is 100, and there is room for two and a half. The idle routers have links to `beside`.
-std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside = "last2") {
+// The narrow way is longer than the best, and shorter than the last. The idle routers have links to `beside`.
+std::string three_ways(std::string_view beside) {
   constexpr std::string_view kThreeWays = R"(
     house_rate = 25
     formats.picture = { width = 64, height = 40 }
@@ -158,18 +157,41 @@ std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside =
     destination = [{ name = "mon{1..4}", node = "out" }]
   )";
   std::string hall(kThreeWays);
-  Rig rig("", hall.replace(hall.find("BESIDE"), std::strlen("BESIDE"), beside));
-  rig.start(4s);
-  for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
-  for (int i = 1; i <= idle_routers_dead; ++i) rig.sim.kill(rig.process(fmt::format("idle{}", i)), true);
-  rig.run(3s);
+  return hall.replace(hall.find("BESIDE"), std::strlen("BESIDE"), beside);
+}
+
+void take_four(Rig& rig) {
   for (const std::string number : {"1", "2", "3", "4"})
     rig.submit({.id = number, .routes = {rig.route("mon" + number, "cam" + number)}});
-  rig.sim.start(rig.process("narrow1"));
+}
+
+// Its packets in a second, once things have settled. A picture is 100, and there is room for two and a half.
+std::uint64_t narrow_load(Rig& rig) {
   rig.run(10s);
   const std::uint64_t before = rig.counter(rig.process("narrow2"), "packets_received");
   rig.run(1s);
   return rig.counter(rig.process("narrow2"), "packets_received") - before;
+}
+
+std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside = "last2") {
+  Rig rig("", three_ways(beside));
+  rig.start(4s);
+  for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
+  for (int i = 1; i <= idle_routers_dead; ++i) rig.sim.kill(rig.process(fmt::format("idle{}", i)), true);
+  rig.run(3s);
+  take_four(rig);
+  rig.sim.start(rig.process("narrow1"));
+  return narrow_load(rig);
+}
+
+// The last way has room for them all.
+TEST(FullLinks, KnownIssueFlowsThatLeaveADeadRouterFitTheirDetour) {
+  Rig rig("", three_ways("last2"));
+  rig.start(4s);
+  take_four(rig);
+  rig.run(1s);
+  rig.sim.kill(rig.process("best"), true);
+  EXPECT_LE(narrow_load(rig), 250);
 }
 
 TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) { EXPECT_LE(on_the_narrow_way(0), 250); }

@@ -206,6 +206,22 @@ TEST_F(ForcedRecovery, ANodeIsNeverWithoutASettingThatStays) {
   EXPECT_THAT(seen, testing::ElementsAre("A"));
 }
 
+// The node's own route is the later one.
+TEST_F(ForcedRecovery, KnownIssueANodeThatWasNotHeardIsSwitchedBack) {
+  lose_survivor();
+  cut(first, "mon1", "cam2");
+  tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+    return from != node && to != node;
+  };
+  lose_the_others();
+  const std::string epoch = serialize(preview(survivor).at("log").at("epoch"));
+  await(send(survivor, "POST", "/api/v1/admin/recover?confirm=" + epoch));
+  run(3s);
+  tap = nullptr;
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
 class RecoveryFromAnEmptyDisk : public ForcedRecovery {
  protected:
   void recover_with_one_other() {

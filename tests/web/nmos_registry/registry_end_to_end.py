@@ -165,6 +165,19 @@ class Leases(WithRegistry):
 
 
 class Failover(WithRegistry):
+    def restart(self) -> None:
+        self.plant.up.terminate()
+        self.plant.up.wait()
+        (self.plant.dir / "plant.json").unlink(missing_ok=True)
+        self.assertTrue(self.plant.start(urlsplit(self.plant.processes["reg1"]["url"]).port or 0))
+
+    @unittest.expectedFailure
+    def test_known_issue_a_restart_ends_a_persistent_subscription(self) -> None:
+        terms = {"resource_path": "/nodes", "params": {}, "persist": True, "max_update_rate_ms": 10}
+        made = self.ask("POST", f"{QUERY}/subscriptions", terms)[1]
+        self.restart()
+        self.assertEqual(self.ask("GET", f"{QUERY}/subscriptions/{made['id']}")[0], 200)
+
     def test_a_killed_node_of_the_plant_is_dropped_and_comes_back_as_news(self) -> None:
         kinds = ("nodes", "devices", "sources", "flows", "senders", "receivers")
 
@@ -220,10 +233,7 @@ class Failover(WithRegistry):
         self.assertEqual(self.beat(node), 200)
         self.add("device", devices.device(node), via=1)
         _, page, headers = self.ask("GET", f"{QUERY}/devices?paging.limit=1")
-        self.plant.up.terminate()
-        self.plant.up.wait()
-        (self.plant.dir / "plant.json").unlink(missing_ok=True)
-        self.assertTrue(self.plant.start(urlsplit(self.plant.processes["reg1"]["url"]).port or 0))
+        self.restart()
         self.assertEqual(self.beat(node), 200)
         _, again, headers_again = self.ask("GET", f"{QUERY}/devices?paging.limit=1", via=1)
         self.assertEqual((again, headers_again["X-Paging-Since"]), (page, headers["X-Paging-Since"]))

@@ -81,6 +81,14 @@ class Waiting(Takes):
         self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
         self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
 
+    @unittest.expectedFailure
+    def test_known_issue_a_refusal_does_not_stop_a_salvo_that_requires_all(self) -> None:
+        self.box.refusals = [400]
+        salvo = self.take("mic", frame=self.frame_in(4), require="all")
+        self.failure_of(salvo)
+        self.pass_frame_of(salvo)
+        self.assertEqual(self.row("mon1")["wanted"]["video"], "cam1")
+
     def test_a_take_is_listed_as_waiting(self) -> None:
         route = {"destination": "speaker", "source": "mic"}
         self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})
