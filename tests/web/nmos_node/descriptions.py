@@ -1,12 +1,9 @@
 """What an SDP or a controller states is kept to, and what a node states is so."""
 import contextlib
 import itertools
-import os
-import signal
 import tempfile
 import unittest
 from pathlib import Path
-from typing import Iterator
 
 from nmos_plant import NODE, NOW, PlantTest, audio_sdp, free_port, packets, request, tone, with_file
 from running_plant import wait_until
@@ -72,17 +69,6 @@ class SourceFilters(Described):
 
 
 class Claims(Described):
-    @contextlib.contextmanager
-    def without_routers(self) -> Iterator[None]:
-        routers = [self.plant.processes[name]["pid"] for name in ("red", "blue")]
-        for pid in routers:
-            os.kill(pid, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            for pid in routers:
-                os.kill(pid, signal.SIGCONT)
-
     @unittest.expectedFailure
     def test_known_issue_every_flow_is_called_bt709(self) -> None:
         self.assertEqual(self.resource("flows", "cam-wide video")["colorspace"], "BT2020")
@@ -102,7 +88,7 @@ class Claims(Described):
                 return request("GET", f"{self.url('out')}{NODE}/self")[0] == 200
             return False
 
-        with self.without_routers():
+        with self.paused("red", "blue"):
             self.start_again("out")
             wait_until(answers, "it answers")
             self.assertFalse(self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"])

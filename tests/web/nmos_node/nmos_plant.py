@@ -260,6 +260,17 @@ class PlantTest(unittest.TestCase):
         """Of the registered senders that sources have taken."""
         return {each["source"]: each["label"] for each in self.plant.get("/api/v1/inputs") if each["label"]}
 
+    @contextlib.contextmanager
+    def paused(self, *names: str) -> Iterator[None]:
+        pids = [self.plant.processes[name]["pid"] for name in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
     def start_again(self, node: str) -> None:
         process = self.plant.processes[node]
         if node in self.children:

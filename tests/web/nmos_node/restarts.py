@@ -1,11 +1,9 @@
 """A node that has just started acts on nothing, and claims nothing, until it knows what is stored."""
 import contextlib
-import os
-import signal
 import time
 import unittest
 import uuid
-from typing import Any, Iterator
+from typing import Any, ContextManager
 
 from nmos_plant import NODE, NOW, TAI_LEAD_S, PlantTest, free_port, packets, request
 from pairs import counting
@@ -23,16 +21,8 @@ class Restarts(PlantTest):
         feed = f'{{ name = "feed", node = "in", video = false, audio = {audio}, locked_within = "1us" }},'
         return plant.replace("\nsource = [", "\nsource = [" + feed)
 
-    @contextlib.contextmanager
-    def without_registry(self) -> Iterator[None]:
-        replicas = [self.plant.processes[f"reg{number}"]["pid"] for number in (1, 2, 3)]
-        for pid in replicas:
-            os.kill(pid, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            for pid in replicas:
-                os.kill(pid, signal.SIGCONT)
+    def without_registry(self) -> ContextManager[None]:
+        return self.paused("reg1", "reg2", "reg3")
 
     def first_answer(self, method: str, url: str, body: Any = None) -> tuple[int, Any]:
         """Asks without a pause, to meet the node as early as a controller could."""
