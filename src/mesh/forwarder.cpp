@@ -101,6 +101,10 @@ void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage&
   }
   for (const wire::Want& want : message.wants()) on_want(now, port, want);
   if (message.wants_size() > 0) downstream.sequence = std::max(downstream.sequence, message.sequence());
+  if (message.rejoin() == 0) return;
+  wire::TrunkMessage reply;
+  reply.set_rejoined(message.rejoin());
+  trunks_.send(port, Lane::urgent, reply);  // ahead of the backfill
 }
 
 bool Forwarder::may_carry(StreamId stream, PortId port) const {

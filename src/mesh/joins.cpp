@@ -29,7 +29,10 @@ void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
   add_join(stream, from);
   if (port_of_[stream] == kNoPath) return;
   Upstream& upstream = upstreams_[port_of_[stream]];
-  if (auto tail = upstream.left.extract(stream)) upstream.rejoined[stream] = tail.mapped();
+  const auto tail = upstream.left.extract(stream);
+  if (!tail) return;
+  if (upstream.unsent.rejoin() == 0) upstream.unsent.set_rejoin(next_rejoin_++);
+  upstream.rejoined[stream] = {tail.mapped().until, upstream.unsent.rejoin()};
 }
 
 // Backfill is part of a tail too: it may answer a request from before the leave.
@@ -40,13 +43,17 @@ Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs) {
   if (tails.empty()) return end;
   return std::remove_if(runs.data(), end, [&](const Run& run) {
     const auto tail = tails.find(run.stream);
-    return tail != tails.end() && now < tail->second;
+    return tail != tails.end() && now < tail->second.until.value_or(LocalTime::max());
   });
 }
 
 void Joins::on_offer(PortId port, StreamId stream) {
   upstreams_[port].left.erase(stream);
   upstreams_[port].rejoined.erase(stream);
+}
+
+void Joins::on_rejoined(PortId port, std::uint32_t rejoin) {
+  std::erase_if(upstreams_[port].rejoined, [&](const auto& tail) { return tail.second.rejoin == rejoin; });
 }
 
 void Joins::add_join(StreamId stream, std::optional<std::uint32_t> from) {
@@ -102,7 +109,7 @@ void Joins::send(PortId port) {
   Upstream& upstream = upstreams_[port];
   wire::TrunkMessage& message = upstream.unsent;
   for (const StreamId stream : message.leaves()) {
-    if (upstream.round_trip > 0ns && !upstream.joined.has(stream)) upstream.just_left.push_back(stream);
+    if (upstream.round_trip > 0ns && !upstream.joined.has(stream)) upstream.left[stream] = {};
   }
   trunks_.send(port, message.wants_size() > 0 ? Lane::urgent : Lane::live, message);
 }
@@ -115,13 +122,12 @@ void Joins::flush(LocalTime now) {
     if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.crowded().empty())) send(port);
     Upstream& upstream = upstreams_[port];
     const auto is_over = [&](const auto& tail) {
-      return tail.second <= now || tail.second > now + upstream.round_trip;
+      return tail.second.until <= now || tail.second.until > now + upstream.round_trip;
     };
-    std::erase_if(upstream.left, is_over);
-    std::erase_if(upstream.rejoined, is_over);
-    for (const StreamId stream : upstream.just_left)
-      (upstream.joined.has(stream) ? upstream.rejoined : upstream.left)[stream] = now + upstream.round_trip;
-    upstream.just_left.clear();
+    for (Tails* tails : {&upstream.left, &upstream.rejoined}) {
+      for (auto& [stream, tail] : *tails) tail.until = tail.until.value_or(now + upstream.round_trip);
+      std::erase_if(*tails, is_over);
+    }
     if (unsent.leaves_size() == 0 && upstream.left.empty() && upstream.rejoined.empty())
       stirred_ &= ~port_bit(port);
   }

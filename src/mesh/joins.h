@@ -39,6 +39,9 @@ class Joins {
   // The neighbour sends the stream unasked, so no hole will follow.
   void on_offer(PortId port, StreamId stream);
 
+  // The neighbour has acted on the joins in that message, so their holes have passed.
+  void on_rejoined(PortId port, std::uint32_t rejoin);
+
   // Whether the joins on a port have changed since they were last restated in full.
   bool has_news(PortId port) const { return upstreams_[port].unrestated > 0; }
 
@@ -53,12 +56,15 @@ class Joins {
   static constexpr std::uint8_t kNotJoined = 0xFF;
   static constexpr std::uint8_t kNoPath = 0xFE;
 
-  using Tails = std::unordered_map<StreamId, LocalTime>;  // until when each may come
+  struct Tail {
+    std::optional<LocalTime> until;  // at the latest; the next flush sets it
+    std::uint32_t rejoin = 0;        // the message that joined the stream again
+  };
+  using Tails = std::unordered_map<StreamId, Tail>;
 
   struct Upstream {
     StreamSet joined;
     Nanos round_trip{0};
-    std::vector<StreamId> just_left;
     Tails left;
     Tails rejoined;
     wire::TrunkMessage unsent;
@@ -76,6 +82,7 @@ class Joins {
   const Paths& paths_;
   Trunks& trunks_;
   std::uint64_t paths_version_;
+  std::uint32_t next_rejoin_ = 1;
   PortMask stirred_ = 0;  // those with something unsent, or a tail
   Table<std::uint8_t> port_of_;
   std::vector<Upstream> upstreams_;

@@ -52,6 +52,19 @@ TEST_F(LeftStream, NothingThatWasOnItsWayCountsForANewJoin) {
   EXPECT_TRUE(takes_a_run_after(20ms));
 }
 
+TEST_F(LeftStream, OnlyTheAnswerToTheLatestJoinEndsTheWait) {
+  joins.join(kStream, 0);
+  takes_a_run_after(10ms);
+  joins.leave(kStream);
+  wire::Hello hello;
+  joins.restate(port, hello);
+  joins.join(kStream, 0);
+  joins.on_rejoined(port, 1);
+  EXPECT_FALSE(takes_a_run_after(10ms));
+  joins.on_rejoined(port, 2);
+  EXPECT_TRUE(takes_a_run_after(10ms));
+}
+
 TEST_F(LeftStream, AnOfferEndsTheWait) {
   joins.join(kStream, 0);
   EXPECT_FALSE(takes_a_run_after(10ms));
