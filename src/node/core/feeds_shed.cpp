@@ -18,6 +18,10 @@ constexpr Nanos kStagger = 200ms;
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLull = 100ms;
 
+// The loss of the quicker plane can look like a queue before it shows as a silence. It is then this far
+// behind.
+constexpr Nanos kStopped = 10ms;
+
 Plane other_than(Plane plane) { return plane == Plane::red ? Plane::blue : Plane::red; }
 
 }  // namespace
@@ -80,7 +84,10 @@ void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
       congested || strain >= (held.shed || (fresh && sheds_) ? Strain::full : Strain::overloaded);
   if (!held.shed && (lasting || staggered)) {
     const auto drawback = [&](Plane plane, const std::vector<Port>& path) {
-      const bool silent = !fresh && !is_overloaded() && !delivers(index, plane, now);
+      const bool stopped =
+          strain < Strain::overloaded &&
+          overdue_by(index, plane, now) > overdue_by(index, other_than(plane), now) + kStopped;
+      const bool silent = !fresh && !is_overloaded() && (stopped || !delivers(index, plane, now));
       return std::tuple(trust_.is_losing(now, plant_->flows[held.flow].node, plane), silent,
                         live_transit(*plant_, held.flow, path));
     };
