@@ -18,3 +18,4 @@ Calling an uplink blind for one late message muted 15 by itself. That is now don
 testimony comes in time. Both are outside [the assumptions](../../docs/clocks.md#what-the-bound-assumes).
 
 **Tests.** `drills.venue-blips-unheard`, `room-blips-as-a-router-dies`, `room-blips-as-a-router-stalls` and `venue-blips-with-blind-links`.
+One run of each kind that is left is expected to fail: `drills.KnownIssue.venue-blips-cut-off` and `room-blips-with-no-witness`.
