@@ -102,7 +102,7 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
   if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
-  if (const auto* sync = std::get_if<ptp::Sync>(&parsed->body)) recall_baselines(sync->returned);
+  if (const auto* sync = std::get_if<ptp::Sync>(&parsed->body)) recall_baselines(now, sync->returned);
   const auto* heard = std::get_if<Testimonies>(&parsed->body);
   if (heard != nullptr && !rifts_.is_stale(now - arrived)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
@@ -354,12 +354,12 @@ void Clock::announce(LocalTime now) {
     neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
   for (PortId port = 0; port < neighbours_.size(); ++port)
     baselines_.put(port, neighbours_[port].link().baseline());
-  for (Neighbour& neighbour : neighbours_) neighbour.entrust(baselines_);
+  for (Neighbour& neighbour : neighbours_) neighbour.entrust(now, baselines_);
 }
 
-void Clock::recall_baselines(const Baselines::Batch& returned) {
-  for (const auto& [port, baseline] : returned) {
-    if (port < neighbours_.size()) neighbours_[port].recall(baseline);
+void Clock::recall_baselines(LocalTime now, const Baselines::Batch& returned) {
+  for (const SentBaseline& sent : returned) {
+    if (sent.port < neighbours_.size()) neighbours_[sent.port].recall(now, sent.arrived(now));
   }
 }
 

@@ -181,7 +181,7 @@ class Clock {
   void turn_dial(LocalTime now);
   clock::Estimate<PlantTime> safe_aim(LocalTime now);
   void announce(LocalTime now);
-  void recall_baselines(const clock::Baselines::Batch& returned);
+  void recall_baselines(LocalTime now, const clock::Baselines::Batch& returned);
   bool confirmed(LocalTime now) const;
   Nanos held_bound(LocalTime now) const;
   Nanos stamped_bound(LocalTime now) const;

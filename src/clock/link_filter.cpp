@@ -316,7 +316,7 @@ void LinkFilter::close_block(LocalTime now) {
     warm_trips_ = std::vector<double>();
     ready_since_ = now;
   }
-  if (ready()) compare_delay();
+  if (ready()) compare_delay(now);
 }
 
 // The further the blocks' round trips lie above the best, the less likely it is that the best was undelayed.
@@ -369,17 +369,33 @@ void LinkFilter::measure_rate(double now) {
 }
 
 // The other end may have followed the path while this one was down, and the path may yet come back.
-void LinkFilter::inherit_baseline() {
+void LinkFilter::inherit_baseline(LocalTime now) {
+  const Baseline own = theirs_.predates(recalled_.since, now) ? Baseline{} : recalled_;
+  const bool told = told_ && !(theirs_.first && recalled_.predates(theirs_.since, now));
   // Each end's round trip is in the other's nanoseconds.
-  first_delay_ = told_ ? RoundTrip{told_->value * (1 + rate_), told_->doubt} : recalled_.first;
-  home_delay_ = recalled_.home ? recalled_.home : recalled_.first;
+  first_delay_ = told ? RoundTrip{told_->value * (1 + rate_), told_->doubt} : own.first;
+  home_delay_ = own.home ? own.home : own.first;
+  const Baseline& taken = told ? theirs_ : own;
+  since_ = taken.first ? taken.since : now;
+}
+
+// Both ends may have restarted, and measured afresh before they heard from those who keep the first figure.
+// This end's own figure looks older too after an oscillator has stepped, and then only its age is taken.
+void LinkFilter::yield_to_older_baseline(LocalTime now) {
+  for (const Baseline* other : {&recalled_, &theirs_}) {
+    if (!other->first) continue;
+    const double value = other->first->value * (other == &theirs_ ? 1 + rate_ : 1);
+    if (other->predates(since_, now) && std::abs(value - first_delay_->value) > kDelayDeadband)
+      return inherit_baseline(now);
+    since_ = std::min(since_, other->since);
+  }
 }
 
 // The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
-void LinkFilter::compare_delay() {
+void LinkFilter::compare_delay(LocalTime now) {
   const double ceiling = longest_undelayed();
   const RoundTrip delay{ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
-  if (!first_delay_) inherit_baseline();
+  first_delay_ ? yield_to_older_baseline(now) : inherit_baseline(now);
   if (!first_delay_ && floor_ - slack_ > longest_round_trip_) {
     path_change_ = floor_ - injected_round_trip_;
     return;

@@ -38,9 +38,10 @@ class LinkFilter {
   void restart();
 
   // The path as either end first found it. Until it is measured, that is what this end had before a restart.
-  Baseline baseline() const { return first_delay_ ? Baseline{first_delay_, home_delay_} : recalled_; }
-  void recall(const Baseline& own) { recalled_ = own; }
+  Baseline baseline() const { return first_delay_ ? Baseline{first_delay_, home_delay_, since_} : recalled_; }
+  void recall(LocalTime now, const Baseline& own) { recalled_.update(now, own); }
   void hear_first_delay(const RoundTrip& theirs) { told_ = theirs; }
+  void hear_baseline(const Baseline& theirs) { theirs_ = theirs; }
 
   bool measuring() const { return pairs_seen_ > 0 || !inward_.empty(); }
   bool ready() const { return blocks_seen_ >= warm_blocks_; }
@@ -136,8 +137,9 @@ class LinkFilter {
   void close_block(LocalTime now);
   void measure_noise();
   void measure_rate(double now);
-  void inherit_baseline();
-  void compare_delay();
+  void inherit_baseline(LocalTime now);
+  void yield_to_older_baseline(LocalTime now);
+  void compare_delay(LocalTime now);
 
   double asymmetry_;
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
@@ -146,7 +148,9 @@ class LinkFilter {
   double wander_;
   std::optional<RoundTrip> first_delay_;
   std::optional<RoundTrip> home_delay_;
-  std::optional<RoundTrip> told_;  // by the other end
+  LocalTime since_;
+  std::optional<RoundTrip> told_;  // by the other end, in every message
+  Baseline theirs_;                // likewise, now and then
   Baseline recalled_;
 
   bool left_out_ = false;  // the last block

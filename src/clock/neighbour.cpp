@@ -100,7 +100,10 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   peer_watches_ = sync.watches;
   // Media from that time may yet be repaired, and word would then pass over the gap.
   if (sync.objects && follows_lost_syncs(next_sync_)) vigil_.on_objection(now);
-  for (const auto& [port, baseline] : sync.own) entrusted_.put(port, baseline);
+  for (const SentBaseline& sent : sync.own) {
+    entrusted_.keep(now, sent);
+    if (sent.port + 1 == message.port) link_.hear_baseline(sent.arrived(now));
+  }
   // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
   // it.
   const bool waited = out_uses_left_ == kOutUses && captures_;
@@ -161,7 +164,7 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   ++sync_sequence_;
   // One that has no time may have just started, and needs them all before it has measured its links.
   if (!holds_advert() && (!next_sync_.own.empty() || !has_time(now)))
-    next_sync_.returned = entrusted_.next_batch(last_returned_);
+    next_sync_.returned = entrusted_.next_batch(now, last_returned_);
   send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
   if (!holds_advert()) next_sync_.own.clear();
   next_sync_.returned.clear();

@@ -52,10 +52,10 @@ class Neighbour {
   bool holds_advert() const { return next_sync_.advert.has_value(); }
 
   // Some go with the next Sync that has room, as do some of those that the neighbour has left here.
-  void entrust(const Baselines& own) {
-    if (next_sync_.own.empty()) next_sync_.own = own.next_batch(last_entrusted_);
+  void entrust(LocalTime now, const Baselines& own) {
+    if (next_sync_.own.empty()) next_sync_.own = own.next_batch(now, last_entrusted_);
   }
-  void recall(const Baseline& own) { link_.recall(own); }
+  void recall(LocalTime now, const Baseline& own) { link_.recall(now, own); }
 
   void testify(const Testimonies& testimonies);
 

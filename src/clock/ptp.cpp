@@ -42,6 +42,8 @@ constexpr double kRoundTripUnit = 64;
 constexpr double kMaxRoundTripUnits = 0xFF'FFFF;
 constexpr double kStepsToDouble = 8;
 
+constexpr Nanos kAgeUnit = 100ms;
+
 // Writer and Reader have the same calls, so that each layout is written down once.
 class Writer {
  public:
@@ -79,6 +81,7 @@ class Writer {
   void flags(bool low, bool high) { fixed<1>((low ? 1 : 0) | (high ? 2 : 0)); }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
+  void age(Nanos age) { number<4>(std::clamp<std::int64_t>(age / kAgeUnit, 0, 0xFFFF'FFFF)); }
   void count(std::uint8_t count, std::size_t /*most*/) { number<1>(count); }
   void size(const Baselines::Batch& batch) { number<1>(batch.size()); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
@@ -144,6 +147,7 @@ class Reader {
     require(offset >= -kMaxOffset && offset <= kMaxOffset);
   }
   void span(Nanos& span) { span = Nanos{take<4>()}; }
+  void age(Nanos& age) { age = kAgeUnit * static_cast<std::int64_t>(take<4>()); }
   void count(std::uint8_t& count, std::size_t most) {
     number<1>(count);
     require(count <= most);
@@ -269,10 +273,11 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
 template <class Codec>
 void batch_layout(Codec& codec, Is<Baselines::Batch> auto& batch) {
   codec.size(batch);
-  for (auto& [port, baseline] : batch) {
-    codec.template number<1>(port);
+  for (auto& baseline : batch) {
+    codec.template number<1>(baseline.port);
     codec.round_trip(baseline.first);
     codec.round_trip(baseline.home);
+    codec.age(baseline.age);
   }
 }
 
