@@ -203,7 +203,7 @@ void Clock::testify(LocalTime now) {
     ++testimonies_;
     rifts_.hear(now, time, *testimony, std::nullopt);
   }
-  alarm_ = rifts_.relay(neighbours_) || alarm_;
+  alarm_ = rifts_.relay(now, neighbours_) || alarm_;
 }
 
 void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {

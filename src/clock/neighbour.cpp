@@ -109,6 +109,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   const bool waited = out_uses_left_ == kOutUses && captures_;
   const std::optional<Crossing> in = sync.sent ? take_inward(now, *sync.sent) : std::nullopt;
   std::optional<LinkFilter::Verdict> verdict = waited ? measure(in) : std::nullopt;
+  look_for_loss(sync, arrived);
   for (const auto& received : {sync.received_before, sync.received}) {
     if (received) on_receipt(now, *received);
   }
@@ -121,6 +122,17 @@ void Neighbour::on_advert(const Advert& advert, LocalTime arrived) {
   advert_ = advert;
   if (advert.has_time) kept_doubt_ = advert.doubt;
   advert_arrived_ = arrived;
+}
+
+// The Sync that ends a loss counts too, since only what is sent after that is sure to arrive.
+void Neighbour::look_for_loss(const ptp::Sync& sync, LocalTime arrived) {
+  if (!sync.received) return;
+  const std::optional<LocalTime> next_left = departures_.find(sync.received->sequence + 1);
+  const auto sent_since = static_cast<std::uint16_t>(sync_sequence_ - sync.received->sequence);
+  const bool unanswered =
+      next_left ? arrived - *next_left > answer_time_ + 2 * growth() : sent_since >= departures_.size();
+  if (std::exchange(unanswered_, unanswered) || unanswered || follows_lost_syncs(sync))
+    lost_after_ = lost_after_.value_or(out_.here);
 }
 
 void Neighbour::on_receipt(LocalTime now, const ptp::Stamped& received) {

@@ -59,6 +59,9 @@ class Neighbour {
 
   void testify(const Testimonies& testimonies);
 
+  // Its latest Sync showed that what was sent to it after this time may have been lost. Given out once.
+  std::optional<LocalTime> take_loss() { return std::exchange(lost_after_, std::nullopt); }
+
   // Starts measuring afresh.
   void restart();
   void restart_after_jump(LocalTime now) {
@@ -120,6 +123,7 @@ class Neighbour {
   std::optional<LinkFilter::Verdict> measure(const std::optional<Crossing>& in);
   std::optional<Crossing> take_inward(LocalTime now, const ptp::Stamped& sent);
   void on_advert(const Advert& advert, LocalTime arrived);
+  void look_for_loss(const ptp::Sync& sync, LocalTime arrived);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
@@ -131,12 +135,17 @@ class Neighbour {
     void put(const ptp::Stamped& stamped) { slots_[stamped.sequence & (slots_.size() - 1)] = stamped; }
     void clear() { std::ranges::fill(slots_, std::nullopt); }
 
+    std::size_t size() const { return slots_.size(); }
+
+    std::optional<LocalTime> find(std::uint16_t sequence) const {
+      const std::optional<ptp::Stamped>& slot = slots_[sequence & (slots_.size() - 1)];
+      return slot && slot->sequence == sequence ? std::optional(slot->time) : std::nullopt;
+    }
+
     // Each is given out once, so a repeated message measures nothing.
     std::optional<LocalTime> take(std::uint16_t sequence) {
-      std::optional<ptp::Stamped>& slot = slots_[sequence & (slots_.size() - 1)];
-      if (!slot || slot->sequence != sequence) return std::nullopt;
-      const LocalTime time = slot->time;
-      slot.reset();
+      const std::optional<LocalTime> time = find(sequence);
+      if (time) slots_[sequence & (slots_.size() - 1)].reset();
       return time;
     }
 
@@ -178,6 +187,8 @@ class Neighbour {
   std::optional<Nanos> round_trip_;
   std::optional<Nanos> early_;
   Nanos latest_trip_{0};
+  bool unanswered_ = false;  // a Sync that should have reached it has not
+  std::optional<LocalTime> lost_after_;
 
   LocalTime asked_;
   LocalTime heard_;

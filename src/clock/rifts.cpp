@@ -61,19 +61,29 @@ void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std:
   asked_.reset();
 }
 
-bool Rifts::relay(std::span<Neighbour> neighbours) {
-  if (std::ranges::none_of(records_, &Record::unsent)) return false;
+bool Rifts::may_repeat(LocalTime now, const Record& record) const {
+  const bool lapsed = record.testimony.open && record.until != PlantTime::max();
+  return !lapsed && !is_stale(abs(now - record.heard));
+}
+
+// A witness does not repeat what it has closed, and a blip can come and go while a link is cut.
+bool Rifts::relay(LocalTime now, std::span<Neighbour> neighbours) {
+  const bool any = std::ranges::any_of(records_, &Record::unsent);
   for (PortId port = 0; port < neighbours.size(); ++port) {
+    const std::optional<LocalTime> lost_after = neighbours[port].take_loss();
+    if (!any && !lost_after) continue;
     Testimonies message;
     for (const Record& record : records_) {
-      if (!record.unsent || record.port == port) continue;
-      message.held[message.count++] = record.testimony;
+      const bool lost = lost_after && record.heard >= *lost_after && may_repeat(now, record);
+      if (!(record.unsent || lost) || record.port == port) continue;
+      Testimony& sent = message.held[message.count++] = record.testimony;
+      if (!record.unsent) sent.age = std::min(sent.age + abs(now - record.heard), kOldestSlip);
       if (message.count == message.held.size()) neighbours[port].testify(std::exchange(message, {}));
     }
     if (message.count > 0) neighbours[port].testify(message);
   }
   for (Record& record : records_) record.unsent = false;
-  return true;
+  return any;
 }
 
 void Rifts::expire(LocalTime now, PlantTime time) {

@@ -26,8 +26,8 @@ class Rifts {
   // frame that it speaks of can still play, and it has been repeated if it still holds.
   bool is_stale(Nanos waited) const { return waited > memory_ - kTestimonyPeriod; }
 
-  // Sends on what is new, and says whether there was any.
-  bool relay(std::span<Neighbour> neighbours);
+  // Sends on what is new, and again what a neighbour may have lost. Says whether any was new.
+  bool relay(LocalTime now, std::span<Neighbour> neighbours);
 
   // Closes testimonies that are no longer repeated, and forgets those that no frame can still need.
   void expire(LocalTime now, PlantTime time);
@@ -80,6 +80,7 @@ class Rifts {
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
+  bool may_repeat(LocalTime now, const Record& record) const;
   template <class Counts>
   std::optional<Nanos> least_slip(Counts counts) const;
   void find_strays(PlantTime start, PlantTime end) const;
