@@ -17,4 +17,6 @@ and lost some age each time (`seed-810008465`). A copy now keeps the greater age
 **Left.** While the site is cut off, nothing in it knows the first figure, so its own routes count on the new one, as in a plant that starts whole. To mute until every neighbour is heard would mute any plant that starts with one down.
 A figure that was measured under 1.5 s before the new one can still be replaced, as can one that is cut off for a hundred times as long as it had been known.
 
+The figure is also lost if the neighbours that keep it restart within about 0.1 s of both ends, before they can hand it back.
+
 **Test.** `drills.site-restarts-in-a-cut`.

@@ -1,0 +1,17 @@
+# Open: the root stands down for a step that it did not take
+
+Found by the seeded search (seed 900002279).
+
+**How it shows.** A node and its blue router step, just as a reroute of a long red link ends. 2.7 s later the red plane's word of two other clocks stops for 2.5 s. No frame of that route is lost, and its `single` is true.
+
+**Cause.** Three things meet.
+
+1. One noisy message makes the reroute look unlike in the two directions, so the long link is measured afresh, and is blind for about 2.3 s.
+2. The step's two borders close at different times. The node's red link agrees again after 1.4 s. The blue router measures all of its links again, and so still testifies about its uplink.
+3. The clocks that stepped then seem joined to the red core, which the blind link cuts off from most of the plant. That core is the root, so it and its neighbour give up the time, and measure all of their links afresh.
+
+The rule in the last step is older than the fixes after which this seed began to fail. They moved the traffic, and with it the noise. Of 104 runs with other seeds, times and a one-way reroute, only this one fails, and none does on the earlier code.
+
+**No fix was tried.** A step's closed borders could go on parting the clocks until its last testimony has closed. That changes who may stay root, and a root that wrongly stays carries the plant's time off.
+
+**Test.** `drills.KnownIssue.seed-900002279` is expected to fail.
