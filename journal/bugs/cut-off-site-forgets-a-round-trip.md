@@ -19,4 +19,4 @@ A figure that was measured under 1.5 s before the new one can still be replaced,
 
 The figure is also lost if the neighbours that keep it restart within about 0.1 s of both ends, before they can hand it back.
 
-**Test.** `drills.site-restarts-in-a-cut`.
+**Tests.** `drills.site-restarts-in-a-cut`. `drills.KnownIssue.keeper-restarts-with-both-ends` is expected to fail.
