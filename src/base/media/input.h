@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/io/bytes.h"
 #include "base/media/cohort.h"
@@ -36,6 +37,9 @@ class Input {
 
   // Of assumed content that is captured then, and has just been pulled.
   virtual Cohort cohort(PlantTime /*captured*/) const { return {}; }
+
+  // Where the stream of that content began. It is the same for as long as the stream is not moved.
+  virtual std::optional<PlantTime> placed(PlantTime /*captured*/) const { return {}; }
 
   // Whether it is meant to come on two legs, and one of them alone would not carry it.
   virtual bool unprotected(PlantTime /*now*/) const { return false; }

@@ -1,6 +1,7 @@
 #include "node/edge/audio_delay.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fabric::edge {
 
@@ -21,10 +22,14 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
   const PlantTime time = sample_time(first);
-  if (const Cohort cohort = input_.cohort(time); cohorts_.empty() || cohorts_.rbegin()->second != cohort) {
+  // What has not been moved since is renumbered with the rest of its stream.
+  if (const auto placed = input_.placed(time);
+      std::exchange(placed_, placed) == placed && !cohorts_.empty()) {
+    cohorts_.rbegin()->second = input_.cohort(time);
+  } else {
     while (cohorts_.size() > 1 && std::next(cohorts_.begin())->first < time - kMaxAudioDelay - kHeardLate)
       cohorts_.erase(cohorts_.begin());
-    cohorts_[time] = cohort;
+    cohorts_[time] = input_.cohort(time);
   }
   if (line_->fetch(first.value - delay_, out) > 0) return true;
   std::ranges::fill(out, 0);

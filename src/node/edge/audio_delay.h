@@ -29,7 +29,8 @@ class AudioDelay final : public Input {
   std::unique_ptr<Buffer> line_;
   Schedule<std::int64_t> schedule_;
   std::int64_t delay_ = 0;
-  Schedule<Cohort> cohorts_;  // of what the line holds
+  Schedule<Cohort> cohorts_;  // of what the line holds, from each move
+  std::optional<PlantTime> placed_;
   std::optional<SampleNumber> began_;
   bool is_first_ = false;  // it began for the first delay, and not for a node that has started again
 };

@@ -41,6 +41,10 @@ Cohort unused(const std::set<Cohort>& used, std::uint8_t family) {
 Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<Cohort>& used) {
   const Spare& spare = spares[index];
   const std::span sorted = spares.first(index);
+  // Data may be in step with streams of several ranks, so it has none unless that keeps it from one.
+  const auto is_apart = [&](const Spare& other) { return are_in_step(spare, other) == false; };
+  if (spare.stream->flow().format.essence == Essence::data && std::ranges::none_of(spares, is_apart))
+    return {};
   std::uint8_t family = 0;
   for (const Spare& other : sorted) {
     const std::optional<bool> in_step = are_in_step(spare, other);

@@ -122,6 +122,12 @@ void Inputs::bequeath(PlantTime now, pb::Legacy& out) const {
     input.set_flow(flow);
     input.set_basis(foreign.source->sync_of(*foreign.stream).basis());
     input.set_cohort(foreign.stream->placement().cohort().packed());
+    if (foreign.pairing) {
+      pb::InputLegacy::Pairing& pairing = *input.mutable_pairing();
+      pairing.set_leader(foreign.pairing->leader);
+      pairing.set_shielded(foreign.pairing->shielded);
+      pairing.set_leader_too(foreign.pairing->leader_too);
+    }
     foreign.stream->bequeath(now, input);
   }
 }
@@ -132,6 +138,8 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::Legacy& old) {
     const auto found = flows_.find(input.flow());
     if (found == flows_.end()) continue;
     const Foreign& foreign = found->second;
+    if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
+      pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
     foreign.source->sync_of(*foreign.stream).raise_basis(input.basis());
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
     foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));

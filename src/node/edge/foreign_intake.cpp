@@ -194,9 +194,13 @@ void ForeignStream::forget_content() {
 
 bool ForeignStream::start(Leg& leg, Piece piece) {
   // The rest of a picture cannot play, and if it is paced would put the stream a frame later.
-  if (piece.place.along != 0 && !piece.second_field && !flow_.locked_within) return false;
+  const bool is_outside = piece.place.along >= 1;
+  if (piece.place.along != 0 && !piece.second_field && !flow_.locked_within) {
+    if (is_outside) ++counts_.malformed;
+    return false;
+  }
   if (piece.second_field || (&leg != legs_.data() && is_barred(piece))) {
-    ++counts_.stray;
+    ++(is_outside ? counts_.malformed : counts_.stray);
     return false;
   }
   const wire::RtpHeader& header = piece.packet.header;

@@ -31,15 +31,18 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
 // A leg that is only slow brings the same content for the same timestamps.
 void ForeignStream::listen_for_echo(const Leg& leg, const Piece& piece) {
   if (leg.sender == piece.sender) {
-    if (echo_ && echo_->leg != &leg) compare(echo_->likeness, leg, piece);
+    if (echo_ && echo_->leg != &leg && !is_step(piece)) compare(echo_->likeness, leg, piece);
     return;
   }
   if (legs_.size() == 1 || (leg.sender && !leg.dead)) return;
   Piece joined = piece;
   locate(joined, {.first_timestamp = first_timestamp_});
+  // What it brings from before a step is misplaced by that step.
+  const std::int64_t sure_from =
+      bridged_at_ + std::clamp<std::int64_t>(-last_step_, 0, ticks_in(2 * kFarJump));
   if (!is_plausible(joined)) return;
   if (!echo_ || echo_->leg != &leg || echo_->sender != piece.sender) echo_ = {&leg, piece.sender};
-  compare(echo_->likeness, leg, joined);
+  if (joined.place.ticks >= sure_from) compare(echo_->likeness, leg, joined);
 }
 
 bool ForeignStream::echoes(const Identity& sender) const {
@@ -78,7 +81,10 @@ bool ForeignStream::outranks(const Leg& leg, const Piece& piece) {
       abs(piece.arrived - claimant_->last) > patience() + frame())
     claimant_ = {piece.sender, piece.arrived};
   claimant_->last = piece.arrived;
-  return claimant_->last - claimant_->first > kLongestStray;
+  // A slow leg can be compared only after its lag, and then joins.
+  const bool may_be_slow = legs_[1].has_ssrc(piece.sender.ssrc) && echo_ && echo_->sender == piece.sender &&
+                           !echo_->likeness.is_weighed();
+  return claimant_->last - claimant_->first > (may_be_slow ? kFarJump + patience() : kLongestStray);
 }
 
 // A sender that cannot join is another, once there has been time for a restart to reach both legs, unless its

@@ -45,6 +45,7 @@ class ForeignStream final : public Input {
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
   Cohort cohort(PlantTime captured) const override { return placement_.cohort_at(captured); }
+  std::optional<PlantTime> placed(PlantTime captured) const override { return placement_.start_at(captured); }
   bool unprotected(PlantTime now) const override;
   InputTrouble trouble(PlantTime now) const;
 

@@ -120,7 +120,7 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
 
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   Foreign& foreign = flows_.at(flow);
-  foreign.paired = true;
+  foreign.pairing = {leader, shielded, leader_too};
   if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
   foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
   ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
@@ -132,6 +132,14 @@ void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   next.shield(*foreign.stream, shielded, leader_too);
 }
 
+std::map<FlowId, FlowId> Inputs::leaders() const {
+  std::map<FlowId, FlowId> leaders;
+  for (const auto& [flow, foreign] : flows_) {
+    if (foreign.pairing && foreign.pairing->leader != flow) leaders[flow] = foreign.pairing->leader;
+  }
+  return leaders;
+}
+
 // Locked streams keep their own timestamps, and so are in step wherever they play.
 void Inputs::review_cohorts(PlantTime now) {
   if (pairings_.empty()) return;
@@ -139,7 +147,7 @@ void Inputs::review_cohorts(PlantTime now) {
   bool moved = false;
   for (auto& [id, foreign] : flows_) {
     ForeignStream& stream = *foreign.stream;
-    if (!foreign.paired || stream.flow().locked_within) continue;
+    if (!foreign.pairing || stream.flow().locked_within) continue;
     if (stream.active(now)) {
       spares.push_back({&stream, &foreign.source->placed_by(now, stream)});
       moved = moved || stream.placement().has_left_cohort();

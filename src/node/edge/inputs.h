@@ -34,6 +34,7 @@ class Inputs {
   // is alone if that is itself, or is timed differently.
   // For the last two, see ForeignSource::shield.
   void pair(FlowId flow, FlowId leader, bool shielded, bool leader_too = false);
+  std::map<FlowId, FlowId> leaders() const;  // as last given here, or to the process before
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
@@ -49,13 +50,18 @@ class Inputs {
   std::optional<FlowId> inherit(PlantTime now, const pb::Legacy& old);
 
  private:
+  struct Pairing {
+    FlowId leader = kNoFlow;
+    bool shielded = false;
+    bool leader_too = false;
+  };
   struct Foreign {
     ForeignSource* source = nullptr;
     std::unique_ptr<ForeignStream> stream;
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
-    bool paired = false;  // if only with itself
+    std::optional<Pairing> pairing;  // as it was asked for, if only with itself
   };
   struct Listener {
     const Foreign* foreign = nullptr;

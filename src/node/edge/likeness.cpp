@@ -16,6 +16,12 @@ constexpr int kMostDoubt = 8 * kDifference;
 
 constexpr Nanos kBetweenLooks = 900us;
 
+bool is_flat(const Format& format, Bytes payload) {
+  if (format.essence != Essence::video) return false;
+  const std::size_t group = std::min<std::size_t>(format.group_bytes(), payload.size());
+  return std::ranges::equal(payload.subspan(group), payload.first(payload.size() - group));
+}
+
 }  // namespace
 
 void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format,
@@ -46,7 +52,9 @@ void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const For
   if (reached_[leg] <= reached_[1 - leg]) return;
   Kept& own = kept_[leg];
   const bool waits = !own.bytes.empty() && reached_[1 - leg] <= std::pair(own.picture, own.first);
-  if (abs(now - own.at) < (waits ? patience : kBetweenLooks)) return;
+  const bool says_more = own.flat && own.picture == picture && !is_flat(format, payload);
+  if (!says_more && abs(now - own.at) < (waits ? patience : kBetweenLooks)) return;
+  own.flat = is_flat(format, payload);
   own.at = now;
   own.picture = picture;
   own.first = first;

@@ -21,6 +21,7 @@ class Likeness {
                Bytes payload);
 
   bool differ() const { return differ_; }
+  bool is_weighed() const { return weighed_; }
   bool agree() const { return weighed_ && doubt_ == 0; }
   void take_as_differing();  // on the word of another process
 
@@ -30,6 +31,7 @@ class Likeness {
     std::int64_t picture = 0;
     std::int64_t first = 0;  // byte
     std::vector<std::uint8_t> bytes;
+    bool flat = false;  // one colour, as in the bars of any letterbox
   };
 
   void weigh(Bytes one, Bytes other);

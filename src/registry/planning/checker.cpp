@@ -286,15 +286,16 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
 }
 
 // The take then waits for its stream, and fails if that does not come.
-bool Checker::wakes(FlowId flow, const RouteRequest& route, Plan& plan) const {
+bool Checker::wakes(const SalvoRequest& request, FlowId flow, const RouteRequest& route, Plan& plan) const {
   if (!plant_.flows[flow].spare || context_.is_drained(plant_.flows[flow].node)) return false;
+  const Nanos wait = time_to_wake(plant_.flows[flow], plant_.destinations[route.destination]);
+  if (request.frame && instant_ < context_.time() + wait) return false;
   if (std::ranges::count(plan.borrowed, flow) == 0) {
     if (under_way_.takes_spare(flow) || !is_resting(context_, flow)) return false;
     under_way_.borrow(flow, plan);
   } else if (!is_resting(context_, flow)) {
     return false;
   }
-  const Nanos wait = time_to_wake(plant_.flows[flow], plant_.destinations[route.destination]);
   plan.relayable = std::max(plan.relayable, context_.time() + wait);
   return true;
 }
@@ -334,7 +335,7 @@ std::string Checker::check_evidence(const SalvoRequest& request, const RouteRequ
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     const bool forced = plant_.is_open_spare(flow) ? request.force : force;
-    if (!forced && wakes(flow, route, plan)) continue;
+    if (!forced && wakes(request, flow, route, plan)) continue;
     if (std::string cause = check_source(context_, flow, forced, warning); !cause.empty()) return cause;
   }
   return {};

@@ -54,15 +54,22 @@ std::vector<std::string> KeptGroups::tried(const Plant& plant, FlowId flow, std:
   return groups;
 }
 
-// A sender stays where it is, since its own group may be on its way to another in exchange.
+// A sender stays where it is alone, since its own group may be on its way to another in exchange.
 std::string KeptGroups::choose(const Plant& plant, FlowId flow, std::size_t leg,
                                const std::string& held) const {
   const auto kept = keepers_.find(held);
-  if (kept != keepers_.end() && *kept->second.begin() == flow && is_of_leg(held, leg) &&
+  if (kept != keepers_.end() && kept->second == std::set{flow} && is_of_leg(held, leg) &&
       may_reach(plant, held))
     return held;
   const std::string group = tried(plant, flow, leg).back();
   return is_anothers(flow, group) ? "" : group;
+}
+
+void KeptGroups::find_shared(const Plant& plant, ProcessId node, Keepers& out) const {
+  const auto is_its = [&](FlowId flow) { return plant.flows[flow].node == node; };
+  for (const auto& kept : keepers_) {
+    if (kept.second.size() > 1 && std::ranges::any_of(kept.second, is_its)) out.insert(kept);
+  }
 }
 
 void KeptGroups::find_in_the_way(const Plant& plant, FlowId flow, std::size_t leg, Keepers& out) const {

@@ -26,6 +26,9 @@ class KeptGroups {
   // Empty if none is free. `held` is the leg's address now, if it was activated.
   std::string choose(const Plant& plant, FlowId flow, std::size_t leg, const std::string& held) const;
 
+  // Adds those that one of the node's senders keeps beside another.
+  void find_shared(const Plant& plant, ProcessId node, Keepers& out) const;
+
   // Adds those that `choose` has to pass over.
   void find_in_the_way(const Plant& plant, FlowId flow, std::size_t leg, Keepers& out) const;
 

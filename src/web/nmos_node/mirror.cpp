@@ -273,13 +273,13 @@ bool Mirror::plays(FlowId flow) const {
       views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
 }
 
-// Whether some destination `but` that one plays the flow, and none plays it with the other.
+// Whether, of the destinations `but` that one, some play the flow and none plays it with the other.
 bool Mirror::plays_only_apart(FlowId flow, FlowId other, DestinationId but) const {
   bool apart = std::ranges::count(lent_, flow) != 0;
   for (const auto& [id, view] : views_) {
-    if (std::ranges::count(view.active, flow) == 0) continue;
+    if (id == but || std::ranges::count(view.active, flow) == 0) continue;
     if (std::ranges::count(view.active, other) != 0) return false;
-    apart = apart || id != but;
+    apart = true;
   }
   return apart;
 }

@@ -4,7 +4,8 @@
 
 namespace fabric::nmos_node {
 
-Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before) {
+Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& before,
+                    const std::function<bool(FlowId)>& is_picture) {
   Leaders leaders;
   const auto leader_of = [](const Leaders& by, FlowId flow) {
     const auto found = by.find(flow);
@@ -14,10 +15,11 @@ Leaders pair_spares(std::span<const std::vector<FlowId>> routes, const Leaders& 
     for (const std::vector<FlowId>& route : routes) {
       for (const FlowId flow : route) {
         const FlowId leader = leader_of(leaders, route.front());
-        if (flow == leader || leaders.contains(flow)) continue;
+        const FlowId head = leader_of(leaders, flow);
+        if (head == leader || (head != flow && (is_picture(head) || !is_picture(leader)))) continue;
         if (keeping && leader_of(before, flow) != leader_of(before, route.front())) continue;
-        for (auto& [follower, its] : leaders) its = its == flow ? leader : its;
-        leaders[flow] = leader;
+        for (auto& [follower, its] : leaders) its = its == head ? leader : its;
+        leaders[head] = leader;
       }
     }
   }

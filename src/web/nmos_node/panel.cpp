@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "plant/networks.h"
 #include "web/nmos_node/keys.h"
+#include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -208,10 +209,11 @@ void Panel::keep_spares_in_step(PlantTime now) {
   }
   const std::size_t playing = routes.size();
   std::ranges::move(coming, std::back_inserter(routes));
-  leaders_ = pair_spares(routes, leaders_);
+  const auto is_picture = [&](FlowId flow) { return plant_->flows[flow].format.essence == Essence::video; };
+  const Leaders leaders = pair_spares(routes, edges_.inputs().leaders(), is_picture);
   for (const auto& [flow, binding] : spares_) {
     if (!is_open(flow)) continue;
-    const FlowId leader = leaders_.contains(flow) ? leaders_.at(flow) : flow;
+    const FlowId leader = leaders.contains(flow) ? leaders.at(flow) : flow;
     const std::span on_air = std::span(routes).first(playing);
     edges_.inputs().pair(flow, leader, plays_without(on_air, flow, leader),
                          plays_without(on_air, leader, flow));

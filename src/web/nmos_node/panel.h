@@ -9,7 +9,6 @@
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
 #include "web/nmos_node/delay_copy.h"
-#include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
 
@@ -106,7 +105,6 @@ class Panel final : private AgentWatcher {
 
   std::function<void(Update)> publish_;
   bool publish_due_ = false;
-  Leaders leaders_;
   bool current_ = false;
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;

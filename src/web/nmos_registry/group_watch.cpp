@@ -12,6 +12,7 @@ void GroupWatch::tell(ProcessId node, pb::Grant& grant) {
   if (kept_.empty()) return;
   const auto [found, is_new] = in_the_way_.try_emplace(node);
   if (is_new) {
+    kept_.find_shared(plant, node, found->second);
     for (const FlowId flow : plant.processes[node].flows) {
       for (std::size_t leg = 0; leg < std::size(kPlanes); ++leg)
         kept_.find_in_the_way(plant, flow, leg, found->second);

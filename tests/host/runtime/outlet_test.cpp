@@ -174,6 +174,15 @@ TEST_F(TwoCables, NothingCountsAsSentByAnInterfaceWithNoCarrier) {
   EXPECT_TRUE(comes_to("239.1.1.1", Plane::blue, true));
 }
 
+TEST_F(TwoCables, KnownIssueWhatGoesThroughAGatewayCountsAsSentUnlessThePlaneNamesItsInterface) {
+  const Process process{.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}};
+  shell("ip route replace 198.51.100.0/24 via 192.0.2.2 && ip link set red-end down");
+  Edges edges(process, {});
+  edges.open({"127.0.0.1", 0});
+  edges.note_unplugged({true, false});
+  EXPECT_TRUE(edges.unsent({.address = "198.51.100.1", .plane = Plane::red}));
+}
+
 struct Marking {
   std::string sender;
   int dscp = 0;

@@ -338,6 +338,68 @@ TEST(Legs, ASecondThatIsOnlySlowPlaysOnceTheFirstStops) {
   }
 }
 
+TEST(Legs, AFirstThatIsOnlySlowNeverRestartsTheStream) {
+  for (const Nanos delay : {550ms, 700ms, 900ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.delay = delay});
+    send_second(studio, {});
+    studio.play(500ms);
+    EXPECT_EQ(marked(studio.play(5s)), 0);
+    EXPECT_EQ(studio.count("edge_stream_starts"), 2);
+  }
+}
+
+TEST(Legs, ASlowSecondPlaysIfTheFirstStopsSoonAfterAStep) {
+  for (const Nanos step : {-50ms, 50ms}) {
+    for (Nanos at = 2s; at < 2400ms; at += 80ms) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms at " << at / 1ms);
+      Studio studio;
+      bind_two_legs(studio);
+      studio.both({.until = at});
+      studio.both({.from = at, .until = at + 2s, .clock = step});
+      send_second(studio, {.until = at, .delay = 400ms, .ssrc = 9});
+      send_second(studio, {.from = at, .until = 9s, .clock = step, .delay = 400ms, .ssrc = 9});
+      studio.play(7s);
+      EXPECT_EQ(marked(studio.play(8s)), 0);
+    }
+  }
+}
+
+// Whether it plays once the first has stopped.
+bool plays_another_sender_of_bursts(const Packet& top, Nanos clock) {
+  Studio studio("", "25", ", depth = 10");
+  bind_two_legs(studio);
+  studio.video({.until = 3s, .paced = false, .top = top});
+  studio.video({.from = 500ms,
+                .clock = clock,
+                .phase = 5ms,
+                .ssrc = 9,
+                .socket = Studio::kVideo + kSecond,
+                .paced = false,
+                .top = top});
+  studio.play(3300ms);
+  return std::ranges::any_of(studio.play(5s), [](const Played& frame) { return frame.picture.has_value(); });
+}
+
+TEST(Legs, AnotherSenderOfBurstsNeverPlaysThoughBothAreLetterboxed) {
+  for (const Nanos clock : {0ms, -400ms}) EXPECT_FALSE(plays_another_sender_of_bursts({0}, clock));
+}
+
+TEST(Legs, KnownIssueAnotherSenderOfBurstsPlaysIfBothBeginWithOnePattern) {
+  EXPECT_FALSE(plays_another_sender_of_bursts({1, 2, 3}, 0ms));
+}
+
+TEST(Rows, ThatAreNumberedPastThePictureCountAsMalformed) {
+  Studio studio;
+  studio.video({.until = 1s});
+  for (auto& [time, arrival] : studio.arrivals)
+    arrival.second[wire::kRtpHeaderBytes + wire::kSequenceBytes + 3] += 21;
+  studio.play(500ms);
+  EXPECT_GT(studio.count("edge_packets_malformed"), 0);
+}
+
 TEST(Legs, KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed) {
   Studio studio;
   bind_two_legs(studio);

@@ -42,6 +42,7 @@ struct Stretch {
   EdgePeer peer = 0;
   bool paced = true;             // or else a picture's packets all leave at once
   std::int64_t other_sound = 0;  // added to what its samples hold
+  Packet top = {};               // repeated over the first quarter of each picture
 };
 
 struct Played {
@@ -62,10 +63,13 @@ class Studio : public EdgeBench {
   void video(const Stretch& stretch) {
     const wire::VideoPacker packer(sent_format, packets_per_picture);
     const Rate rate = sent_format.rate;
+    has_tops_ = has_tops_ || !stretch.top.empty();
     for (FrameNumber frame = frame_at(kBegin + stretch.from, rate) + 1;
          frame <= frame_at(kBegin + stretch.until, rate); ++frame) {
       const PlantTime captured = frame_start(frame, rate) + stretch.phase;
-      const Packet picture = words((sent_format.max_frame_bytes() + 3) / 4, sample_at(captured).value, 0);
+      Packet picture = words((sent_format.max_frame_bytes() + 3) / 4, sample_at(captured).value, 0);
+      for (std::size_t i = 0; !stretch.top.empty() && i < picture.size() / 4; ++i)
+        picture[i] = stretch.top[i % stretch.top.size()];
       for (std::int64_t part = 0; part < packets_per_picture; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, picture, 0, payload.data()));
@@ -114,7 +118,7 @@ class Studio : public EdgeBench {
       played.assumed = edges.input(0)->assumed();
       if (edges.input(0)->picture(next_, {}, bytes)) {
         played.picture = wire::get32(bytes.data());
-        EXPECT_EQ(bytes, words(bytes.size() / 4, *played.picture, 0)) << "torn";
+        EXPECT_TRUE(has_tops_ || bytes == words(bytes.size() / 4, *played.picture, 0)) << "torn";
       }
       const Cohort pictures = edges.input(0)->cohort(frame_start(next_, rate));
       Packet sound;
@@ -176,6 +180,7 @@ class Studio : public EdgeBench {
     }
   }
 
+  bool has_tops_ = false;
   FrameNumber next_ = frame_at(kBegin, plant.house_rate);
 };
 

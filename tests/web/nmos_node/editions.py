@@ -121,6 +121,21 @@ class GroupsOfTwoNodes(WithGroups):
         self.assertEqual([self.activate(f"{name} video") for name in ("cam1", "first")], [kept, shown])
 
 
+class SharedGroup(WithGroups):
+    allowed = "239.192.0.0/24"
+
+    def test_auto_takes_a_sender_off_the_group_of_one_on_another_node(self) -> None:
+        self.start_on('{ name = "cam{1..2}"', '{ name = "first" }, { name = "cam{1..2}"')
+        for owner, guest in (("cam1 video", "first video"), ("first video", "cam1 video")):
+            kept = self.activate(owner)
+            legs = [{"destination_ip": kept, "rtp_enabled": False}, {"rtp_enabled": False}]
+            self.patch(self.sender(guest), {"transport_params": legs, "activation": NOW})
+            self.wait_until_it_leaves(guest, kept)
+
+    def wait_until_it_leaves(self, label: str, group: str) -> None:
+        wait_until(lambda: self.activate(label) != group, "its node has heard of the other")
+
+
 class AutoPort(PlantTest):
     @classmethod
     def edited(cls, plant: str) -> str:

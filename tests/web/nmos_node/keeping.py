@@ -97,6 +97,18 @@ class RestingSpare(Keeping):
             self.plant.wait_for("speaker", audio=spare)
             self.hear(0x11)
 
+    def test_a_frame_too_soon_to_wake_it_rejects_only_its_route(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x33, leg):
+            self.connect(leg)
+            self.hear(0x33)
+            spare = self.leave_it()
+            routes = [{"destination": "far", "source": spare}, {"destination": "mon1", "source": "cam2"}]
+            frame = self.plant.get("/api/v1/plant")["frame"] + 10
+            body = {"id": "soon", "require": "any", "frame": frame, "routes": routes}
+            reply = self.plant.call("POST", "/api/v1/salvos", body)[1]
+            self.assertIn("absent", reply["routes"][0]["reason"])
+
     def test_a_take_on_another_node_fails_only_if_the_stream_has_stopped(self) -> None:
         leg = ("127.0.0.1", free_port())
 

@@ -60,6 +60,7 @@ class Pairs(PlantTest):
         cls.away = {level: cls.enterClassContext(listener()) for level in ("video", "audio")}
         ports = ", ".join(f"{level}.output = {port_of(udp)}" for level, udp in cls.away.items())
         away = f'{{ name = "away", node = "in", {ports} }},'
+        away += '{ name = "desk", video = false, audio2 = "sound" },'
         plant = plant.replace("\ndestination = [", "\ndestination = [" + away)
         plant = plant.replace('"spare{1..2}", spare = true, video = false', '"spare{1..2}", spare = true')
         plant = "\n".join(line for line in plant.splitlines() if '"locked"' not in line)
@@ -94,6 +95,16 @@ class Pairs(PlantTest):
             wait_until(self.is_in_step, "they are in step")
             self.connect("show audio", audio_sdp(second))
             wait_until(self.is_in_step, "the sound that has replaced the first is in step")
+
+    def test_sound_that_first_plays_beside_other_sound_joins_its_picture(self) -> None:
+        port, first, second = free_port(), ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
+        with pictures(port, 2), counting(first), counting(second):
+            for label, leg in (("desk audio", first), ("desk audio2", second)):
+                self.connect(label, audio_sdp(leg))
+                self.addCleanup(self.patch, self.receiver(label), self.to(None))
+            self.connect("show video", VIDEO_SDP.format(port))
+            self.connect("show audio", audio_sdp(second))
+            wait_until(self.is_in_step, "they are in step")
 
     def test_a_late_picture_mutes_no_other_destinations_sound(self) -> None:
         port, other, leg = free_port(), free_port(), ("127.0.0.1", free_port())
@@ -145,24 +156,41 @@ class Pairs(PlantTest):
             self.assertIn(0x66, {each[-1] for each in heard})
 
     @contextlib.contextmanager
-    def sound_with_a_second_picture(self, frames_late: int) -> Iterator[None]:
+    def sound_with_a_second_picture(
+        self, frames_late: int, holder: str = "mon1", other: str = "show"
+    ) -> Iterator[str]:
         first, second, leg = free_port(), free_port(), ("127.0.0.1", free_port())
         with pictures(first, 0), pictures(second, frames_late), counting(leg):
-            self.connect("mon1 video", VIDEO_SDP.format(first))
-            self.connect("mon1 audio", audio_sdp(leg))
-            self.connect("show video", VIDEO_SDP.format(second))
-            route = {"destination": "show", "audio": self.spare_of("mon1", "audio")}
+            self.connect(f"{holder} video", VIDEO_SDP.format(first))
+            self.connect(f"{holder} audio", audio_sdp(leg))
+            self.connect(f"{other} video", VIDEO_SDP.format(second))
+            route = {"destination": other, "audio": self.spare_of(holder, "audio")}
             self.plant.post({"id": self.id(), "force": True, "routes": [route]})
-            yield
+            yield audio_sdp(leg)
+
+    def wait_until_marked(self, destination: str) -> None:
+        path = f"/api/v1/destinations/{destination}"
+        wait_until(lambda: "out of step" in self.plant.get(path).get("reason", ""), "it is marked")
 
     def test_sound_is_marked_beside_a_second_picture_that_it_is_out_of_step_with(self) -> None:
         with self.sound_with_a_second_picture(6):
-            wait_until(
-                lambda: "out of step" in self.plant.get("/api/v1/destinations/show").get("reason", ""),
-                "it is marked",
-            )
+            self.wait_until_marked("show")
             wait_until(lambda: self.plant.get("/api/v1/destinations/mon1")["status"] == "live", "mon1 plays")
             wait_until(lambda: "spare of its own" in self.plant.fabric("why", "show").stdout, "it says why")
+
+    def test_sound_that_is_marked_gets_its_own_spare_when_it_is_connected_again(self) -> None:
+        with self.sound_with_a_second_picture(6) as sound:
+            self.wait_until_marked("show")
+            self.connect("show audio", sound)
+            wait_until(self.is_in_step, "they are in step")
+
+    def test_a_hand_over_leaves_shared_sound_with_the_picture_that_had_it(self) -> None:
+        with self.sound_with_a_second_picture(6, "show", "mon1"):
+            self.wait_until_marked("mon1")
+            self.assertEqual(self.plant.fabric("restart", "out", "--dir", str(self.plant.dir)).returncode, 0)
+            list(itertools.islice(packets(self.outputs["audio"]), 3000))
+            wait_until(self.is_in_step, "they are still in step")
+            self.wait_until_marked("mon1")
 
     @unittest.expectedFailure
     def test_known_issue_sound_plays_with_only_one_of_its_pictures(self) -> None:
