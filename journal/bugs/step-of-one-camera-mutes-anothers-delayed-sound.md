@@ -8,4 +8,6 @@ Found by a model that tested the fixes and had written none of them.
 
 **Fix.** Delayed sound keeps a former cohort only if its stream has been moved since. Giving the new rank to the camera that stepped would only have muted that one's delayed sound.
 
-**Test.** `DelayedSound.StaysWithItsPictureWhenAnotherCameraSteps` in `edge_test`.
+**What failed first.** A stream that stops has no cohort, and at first its line lost its own with it, so with a long input buffer the last of it could play out of step unmarked.
+
+**Tests.** `DelayedSound.*` in `edge_test`.

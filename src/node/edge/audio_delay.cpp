@@ -22,14 +22,16 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
   const PlantTime time = sample_time(first);
-  // What has not been moved since is renumbered with the rest of its stream.
-  if (const auto placed = input_.placed(time);
-      std::exchange(placed_, placed) == placed && !cohorts_.empty()) {
-    cohorts_.rbegin()->second = input_.cohort(time);
+  const Cohort cohort = input_.cohort(time);
+  const std::optional<PlantTime> placed = input_.placed(time);
+  // What has not been moved since is renumbered with the rest of its stream, unless that has stopped.
+  if (std::exchange(placed_, placed) == placed && !cohorts_.empty() &&
+      (cohort.family != 0 || cohorts_.rbegin()->second == cohort)) {
+    cohorts_.rbegin()->second = cohort;
   } else {
     while (cohorts_.size() > 1 && std::next(cohorts_.begin())->first < time - kMaxAudioDelay - kHeardLate)
       cohorts_.erase(cohorts_.begin());
-    cohorts_[time] = input_.cohort(time);
+    cohorts_[time] = cohort;
   }
   if (line_->fetch(first.value - delay_, out) > 0) return true;
   std::ranges::fill(out, 0);

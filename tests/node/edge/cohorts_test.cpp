@@ -98,6 +98,24 @@ TEST(DelayedSound, StaysWithItsPictureWhenAnotherCameraSteps) {
   }
 }
 
+TEST(DelayedSound, ThatIsOutOfStepStaysMarkedAfterItsStreamHasStopped) {
+  Spares studio({Essence::video});
+  studio.edges.inputs().pair(1, 0, false);
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.video({.phase = 12ms, .socket = Spares::socket_of(3)});
+  studio.play(2s);
+  edge::AudioDelay delay(*studio.edges.input(1), studio.plant.flows[1].format);
+  delay.set({{kBegin, 24'000}});
+  const PlantTime captured = studio.now - studio.plant.flows[1].lag;
+  Packet sound(4 * 48);
+  delay.samples(sample_at(captured), {}, sound);
+  studio.play(4s);  // by when a long input buffer would just have run out
+  delay.samples(sample_at(captured + 1900ms), {}, sound);
+  ASSERT_EQ(studio.edges.input(1)->cohort(captured + 1900ms), Cohort{});
+  EXPECT_TRUE(delay.cohort(captured + 510ms).is_out_of_step_with(studio.cohort_of(3)));
+}
+
 TEST(SharedSound, KnownIssueIsNotMarkedBesideAPictureThatOtherEvidenceRelatesItTo) {
   Spares studio({Essence::video});
   studio.edges.inputs().pair(1, 0, false);
