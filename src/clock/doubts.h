@@ -24,6 +24,9 @@ class Doubts {
   void clear() { *this = {}; }
   bool empty() const { return runs_.empty(); }
 
+  // When the last late message came in. It must not be empty.
+  LocalTime latest() const { return runs_.back().until; }
+
   // The greatest lateness that is still to be cleared.
   double most_late() const;
 

@@ -114,6 +114,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
     if (received) on_receipt(now, *received);
   }
   if (!waited) verdict = measure(in);
+  if (in && is_router() && !captures_ && peer_watches_) vigil_.review_doubts(now, link_);
   promptly_ = sync.awaits || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
   return verdict;
 }

@@ -16,6 +16,9 @@ constexpr Nanos kLastingNoise = 1s;
 // Noise often makes two messages equally late by less than this, and such a step is well under one sample.
 constexpr Nanos kCommonNoise = 17us;
 
+// Beyond the round trip: a message's wait for the next one back, and for the next out, with some to spare.
+constexpr Nanos kUnanswered = 5 * kShortestBlip / 2;
+
 }  // namespace
 
 void Vigil::on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
@@ -36,6 +39,16 @@ void Vigil::on_comparison(LocalTime now, bool accord) {
     objects_until_ = std::min(objects_until_, broken_until_);
   }
   if (!accord) break_off(now, 0);
+}
+
+void Vigil::review_doubts(LocalTime now, const LinkFilter& link) {
+  if (!link.ready() || most_late() <= kCommonNoise) return;
+  const Nanos overdue = to_nanos(2 * link.one_way()) + kUnanswered;
+  // A doubt lasts as long as the cut, but speaks only of its own frames.
+  if (abs(now - ways_[outward].here) <= overdue || abs(now - doubts_.latest()) > overdue + kUnanswered)
+    return;
+  saw_a_step_at_ = now;
+  break_off(now, 0);
 }
 
 bool Vigil::can_judge(LocalTime now, const LinkFilter& link) {

@@ -33,6 +33,10 @@ class Vigil {
   // The far end says so, and its messages from then were lost.
   void on_objection(LocalTime now) { break_off(now, 0); }
 
+  // On a link that is crossed every few ms. One late message is taken for noise only while outward ones
+  // arrive, which would show a blip.
+  void review_doubts(LocalTime now, const LinkFilter& link);
+
   // The link has long been too noisy to show one sample. No proof rests on it: a bound that counts it is too
   // wide.
   bool blunt() const { return blunt_; }
