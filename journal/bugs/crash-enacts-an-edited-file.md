@@ -18,3 +18,5 @@ the note. A reboot after a clean stop, and any start of `up`, still read the fil
 while other processes run the old one would break `systemctl restart` of all units, whose stops and starts overlap.
 
 **Test.** `Crashes` in `tests/app/launch/several_hosts.py`.
+
+**Still open.** After a power cut, `up` enacts an edit that `apply` had refused. `PowerCut` in the same file shows it, and is expected to fail. No fix was tried.

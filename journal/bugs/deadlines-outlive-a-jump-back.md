@@ -21,8 +21,9 @@ They now let the plant meet an older part.
 A jump of under 10 s is waited out.
 
 **What is left.** A salvo that takes a spare input is not brought forward, since the input is given its stream at the first instant. It holds its
-destinations' later takes until it is cancelled: `registry.SetBack.KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp`. Only read: stored settings and
-NMOS versions keep their old times, and the events leave out an output's marked frames until the old time is reached.
+destinations' later takes until it is cancelled: `registry.SetBack.KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp`. The events leave out an
+output's marked frames until the time of its last recorded ones is reached: `registry.SetBack.KnownIssueMarkedFramesAreRecordedAfterwardsToo`. No fix was tried.
+Only read, with no test: stored settings and NMOS versions keep their old times.
 
 **Tests.** `registry.SetBack.*`, `edge.Ingest.AudioIsStillReadAfterTheTimeHasGoneBack` and `Output.ReportsAndPacingGoOnAfterTheTimeHasGoneBack`. The time of doubt, the time of
 resuming and the look at settings have none.

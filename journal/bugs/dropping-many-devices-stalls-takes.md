@@ -12,3 +12,4 @@ built: a heartbeat or a change of leader between them would leave a live node wi
 needs a stored mark that the node has gone.
 
 **Test.** `Crowd` in `tests/web/nmos_registry/crowd_end_to_end.py`, which is expected to fail.
+It rests on wall time. In one run of a release build on a lightly loaded host, the slowest take waited 0.7 s, against the test's limit of 0.04 s.

@@ -16,3 +16,6 @@ no old token to keep.
 **What failed.** To go by the list's date was considered and dropped: a tool that copies only changed contents would then never revoke a leaked token.
 
 **Test.** `Credentials.ANewTokenThatIsCopiedFirstDoesNotLockOutTheOldOne`.
+
+**Still open.** A process that starts on a half-copied folder refuses the old token, which no file there holds any more.
+`Credentials.KnownIssueAStartOnAHalfCopiedFolderKeepsTheOldToken` is expected to fail. No fix was tried: the new token's file would have to vouch for the old one.

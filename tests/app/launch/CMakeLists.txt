@@ -16,7 +16,7 @@ add_test(NAME launch.two_networks
          COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/two_networks.py $<TARGET_FILE:fabric> $<TARGET_FILE:small_buffers>)
 set_tests_properties(launch.two_networks PROPERTIES SKIP_RETURN_CODE 77)
 
-foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes Users Names InputPorts Supervising Commands)
+foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes PowerCut Users Names InputPorts Supervising Commands)
   add_test(NAME launch.SeveralHosts.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/several_hosts.py ${suite})
   set_tests_properties(launch.SeveralHosts.${suite} PROPERTIES TIMEOUT 600
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")

@@ -69,6 +69,16 @@ TEST_F(Credentials, ANewTokenThatIsCopiedFirstDoesNotLockOutTheOldOne) {
   EXPECT_TRUE(eventually([&] { return !host.rank_of(leaked); }));
 }
 
+TEST_F(Credentials, KnownIssueAStartOnAHalfCopiedFolderKeepsTheOldToken) {
+  const fs::path master = folder / "master";
+  fs::copy(secrets, master);
+  const std::string old = security::read_secret(secrets / "operator.token");
+  ASSERT_EQ(finish(start({"credentials", plant_file, master, "--replace", "operator"})), 0);
+  ASSERT_TRUE(security::Credentials(master).rank_of(old));
+  fs::copy(master / "operator.token", secrets, fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(security::Credentials(secrets).rank_of(old));
+}
+
 TEST_F(Credentials, StayTheirOwnersWhenRootChangesThem) {
   constexpr uid_t kService = 4321;
   fs::remove(secrets / "replaced-tokens.txt");

@@ -448,6 +448,28 @@ class Crashes(Hosts):
         self.await_live("mon1", "cam0")
 
 
+class PowerCut(Hosts):
+    @unittest.expectedFailure
+    def test_known_issue_up_enacts_no_edit_that_was_refused(self) -> None:
+        text = with_one_replica(PLANT)
+        self.start(text, "main")
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+        self.file.write_text(text.replace("cam{1..2}", "cam1"))
+        self.assertNotEqual(self.fabric("apply", str(self.file)).returncode, 0)
+
+        children = [self.pid_of(name) for name in Crashes.NAMES]
+        self.running["main"].send_signal(signal.SIGSTOP)
+        for pid in children:
+            os.kill(pid, signal.SIGKILL)
+        self.running["main"].kill()
+        self.running.pop("main").wait()
+
+        self.up("main")
+        wait_until(lambda: self.get("/api/v1/sources"), "the replica answers")
+        self.assertEqual([each["name"] for each in self.get("/api/v1/sources")], ["cam1", "cam2"])
+
+
 @unittest.skipUnless(os.geteuid() == 0, "only root can act as two users")
 class Users(Hosts):
     def test_a_service_starts_after_root_has_run_one_of_its_nodes(self) -> None:

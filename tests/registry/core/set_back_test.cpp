@@ -60,6 +60,16 @@ class SetBack : public testing::Test, public Rig {
     ASSERT_EQ(submit({.id = source, .routes = {route("mon1", source)}})->outcome, Outcome::accepted);
   }
 
+  void expect_an_outage_on_record() {
+    const auto recorded = [&] { return registry(leader()).annals().of(registry::Topic::blemish).end(); };
+    const std::size_t before = recorded();
+    sim.kill(process("in"), true);
+    run(1s);
+    sim.start(process("in"));
+    run(8s);
+    EXPECT_GT(recorded(), before) << "marked frames";
+  }
+
   void expect_a_take_to_cut() {
     take("cam3");
     run(1s);
@@ -128,6 +138,14 @@ TEST_F(SetBack, KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
             Outcome::accepted);
   set_back();
   expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, MarkedFramesAreRecordedBefore) { expect_an_outage_on_record(); }
+
+TEST_F(SetBack, KnownIssueMarkedFramesAreRecordedAfterwardsToo) {
+  expect_an_outage_on_record();
+  set_back();
+  expect_an_outage_on_record();
 }
 
 TEST_F(SetBack, ATimelyCancelIsConfirmed) {
