@@ -564,3 +564,46 @@ A model that had written none of it read the changes from 4b3c0d75 to 571e1153, 
 |---|---|
 | Two tests of `Data` became expected failures, with their bodies unchanged | Looser. Both tests were right, and their fixes were taken out. The README lists them. No test guards against the two faults that those fixes made. |
 | `RouterDrain.DoesNotOvertakeTheUndrainThatFollowsIt` undrains earlier, and pauses the replica | Stricter. |
+
+## Eighteenth reading
+
+Changes to existing tests, drills, checkers, models and rigs from 8e2a9ee0 to 25688a57, by a model that had written none of them.
+
+### Lost a case, and has it back
+
+The reader made these changes, and they have had no second reading.
+
+| Change | Verdict |
+|---|---|
+| the model of a take: a restarted node starts on a closing take that is overdue | The assertions are the same. But the model's node always started on one that was due before its stop. The real one does so only if it was due before the leader started, or is known to have aired. The model now tries both ways. It passes, and each of its four switches still fails it. |
+| `HiddenDelay.ShowsIfItBeginsWhileALinkIsFirstMeasured` restarts the core routers too | Needed to reach a first measurement, but the old case still passes. The test now runs both. |
+
+### Looser, and kept
+
+| Change | Verdict |
+|---|---|
+| judge: a restarted node may wait for three writes of a slow disk, once most replicas have gone down | The judge was wrong: without a quorum no routes are promised, and after such a restart all replicas must vote. Without the excuse, seeds 1100041695 and 1100095578 lose frames until 6.79 s and 7.62 s, about 0.12 s after the slow writes end. Those seeds need only one write. In six drills with disks that stayed slow, one needed two, four needed three, and one more than that (see below). So three is not too many. |
+| judge: a put-back may wait for a slow disk's last write | The judge was wrong: a put-back must be committed. Without the excuse, seed 1100094206 is accused at 9.45 s. Its followers restarted at 4.8 s on disks that took 4.4 s a write. One follower's slow disk is enough, as it already was while the fault lasted. The unit test holds the limit to within 200 ms. |
+| `Studio::play` drops sound whose cohort is out of step with the picture's | The real output marks such sound, as the brief allows. So `Spare.TwoThatAreTakenTogetherAtOnce...` may pass by marking, but it must also recover. The rig has its own copy of the rule, and `Pairs` checks the real one. |
+| `Studio::play` does not look for torn pictures in a studio that paints their tops | Only two new tests paint them. |
+
+The three seeds pass by these excuses, and **show no fix** to the product.
+
+**A lead, not traced.** Take the plant of seed 1100041695 with seed 1. Make `reg3`'s disk 5 s slower from 0.4 s on, cut every replica's power at 1 s for 500 ms, and `out2`'s at 1.2 s
+for 100 ms. That node has no routes until about 35 s, which is nearly seven writes, and the judge fails the drill. With 2 s it is about 18.5 s. Seed 2 passes both. No test holds this case.
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| judge: where times do not bind, a cancel near the cut needs a hold-up that was seen | Stricter: it needed none. On real processes any thread's wait for a CPU counts, whichever process it is in. Runs on several hosts are excused as before. |
+| independent: `may_restate` | Stricter, as the fifteenth reading asked: a take that was replaced or called off no longer counts. It is wider in one way, since each level may come from another take. Such a salvo changes nothing, so it may pass a lock. |
+| `seed-610073669` gave way to `noise-in-both-planes` | The old seed now passes by chance. The new one has the same plant, and fails with a frame muted with no fault. |
+| the simulator and the rigs prune plants; the clock rig wakes once a beat | Closer to real processes, with the same limits. Only Larkspur's test still wakes twice a beat too. |
+| `hand_over.py` moves the anchor file by 1 s before the restart | Stricter: the same assertions, on a harder input. |
+| 13 drills left `known/` | Their events, seeds and limits are unchanged, and they must now pass. |
+| expected failures became plain tests in `FullLinks`, `LostHints`, `Order`, `Legs`, `Spare`, `CalledOff`, `GroupsOfTwoNodes` and `Pairs` | The same assertions or more, most on more cases. `CalledOff` now waits for the history, and then asks more of it. |
+| a new theme | Seeds under 2,000,000,000 keep theirs. |
+| swap tests moved to their own file; shared helpers; a renamed known issue in `Pairs` | No assertion changed. |
+
+The rest are additions. The reader ran the nine new drills in `known/`, and each fails as its comment says. It did not run the other new expected failures.

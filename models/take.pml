@@ -112,10 +112,11 @@ active proctype take() {
   :: d_step { running -> said = node; said_of = held }
   :: d_step { running -> running = false; node = none; held = 0 }
   :: d_step { !running && !pending -> running = true; inherited = past > 0 }
-  :: d_step { !running && pending -> running = true; inherited = past > 0; node = accepted; held = named;
+  /* A closing take is marked overdue only if it was due before the leader started, or is known to have aired. */
+  :: atomic { !running && pending -> running = true; inherited = past > 0; node = accepted; held = named;
        if
-       :: past == named && (record != closing || overdue) -> start_on_it()
-       :: else
+       :: past == named && (record != closing || overdue || aired) -> start_on_it()
+       :: past != named || record == closing
        fi }
 
   /* The leader. */

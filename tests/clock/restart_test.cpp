@@ -40,20 +40,24 @@ TEST_P(HiddenDelay, IsRememberedByNeighboursIfBothEndsRestart) {
 
 // Its first round trip then has a doubt as large as the delay.
 TEST_P(HiddenDelay, ShowsIfItBeginsWhileALinkIsFirstMeasured) {
-  for (const Nanos after : {20ms, 100ms, 300ms}) {
-    SCOPED_TRACE(after.count());
-    Network network(on_many_machines(two_planes()));
-    network.allowance = 16ms;
-    settle(network);
-    for (const char* name : {"west", "west-red", "west-blue", "core-red", "core-blue"})
-      network[name].start(network.now());
-    network.run(after);
-    delay_into_west(network, GetParam());
-    EXPECT_EQ(network.run(600ms).leaked, 0U);
-    network["west"].start(network.now());
-    EXPECT_EQ(network.run(6s).leaked, 0U);
-    delay_into_west(network, -GetParam());
-    expect_recovery(network);
+  for (const bool core_too : {false, true}) {
+    for (const Nanos after : {20ms, 100ms, 300ms}) {
+      SCOPED_TRACE(testing::Message() << after.count() << ", core too: " << core_too);
+      Network network(on_many_machines(two_planes()));
+      network.allowance = 16ms;
+      settle(network);
+      for (const char* name : {"west", "west-red", "west-blue"}) network[name].start(network.now());
+      if (core_too) {
+        for (const char* name : {"core-red", "core-blue"}) network[name].start(network.now());
+      }
+      network.run(after);
+      delay_into_west(network, GetParam());
+      EXPECT_EQ(network.run(600ms).leaked, 0U);
+      network["west"].start(network.now());
+      EXPECT_EQ(network.run(6s).leaked, 0U);
+      delay_into_west(network, -GetParam());
+      expect_recovery(network);
+    }
   }
 }
 
