@@ -8,6 +8,6 @@ its sources had never changed.
 
 **Likely cause.** The salvo passes the lock on the strength of a take that has yet to cut. When that take goes, only the locked route is stopped.
 
-**What was tried.** It was repeated on real processes. No fix was tried.
+**What was tried.** It was repeated on real processes and in the simulator. No fix was tried.
 
-**Test.** None yet.
+**Test.** `registry.SavedSalvo.KnownIssueIsNotSplitIfTheOverrideThatItRestatesIsCancelled`, which is expected to fail. It checks the split, not the reason.

@@ -263,6 +263,18 @@ TEST_F(SavedSalvo, SetsADestinationThatWasLockedForAWhileSinceItWasScheduled) {
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
+TEST_F(SavedSalvo, KnownIssueIsNotSplitIfTheOverrideThatItRestatesIsCancelled) {
+  submit(lock("bob", "mon1"));
+  SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
+  override.frame = frame_in(1s);
+  submit(override);
+  submit(later(fire("cam4")));
+  cancel(override.id);
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
 TEST_F(SavedSalvo, DoesNotCutThroughALockIfTheOverrideThatItRestatesIsCancelled) {
   submit(lock("bob", "mon1"));
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
