@@ -20,3 +20,6 @@ while other processes run the old one would break `systemctl restart` of all uni
 **Test.** `Crashes` in `tests/app/launch/several_hosts.py`.
 
 **Still open.** After a power cut, `up` enacts an edit that `apply` had refused. `PowerCut` in the same file shows it, and is expected to fail. No fix was tried.
+
+**What a second model found.** It tested this fix, and had written none of it. If one of a host's three replicas had stopped cleanly before the power cut,
+it starts on the draft and replaces the kept edition, and the two that crashed then follow it. That is open, and no fix was tried (`launch.SeveralHosts.PowerCut`).

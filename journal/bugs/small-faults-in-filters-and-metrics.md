@@ -11,3 +11,6 @@ counted any alarm.
 **Fix.** Numbers are compared as numbers. A comma with a space after it, or a backslash before it, is part of a name. The metric counts failed takes.
 
 **Tests.** `nmos_registry.Rql.*`, `Filters.*` and `Waiting`, and `editions.NameLists.*`.
+
+**What a second model found.** It tested this fix, and had written none of it. Integers above 2^53 then matched their neighbours. Only a
+decimal is now compared as a number (`Filters.TellLargeIntegersApart`).

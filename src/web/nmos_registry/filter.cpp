@@ -23,7 +23,8 @@ Filter::Filter(Test test, std::string_view path, std::string value)
       path_(path_key(path)),
       value_(folded(path, std::move(value))),
       number_(number_of(value_)),
-      respelt_(number_ && fmt::to_string(*number_) != value_),
+      respelt_(number_ && value_.find_first_of(".eE") != std::string::npos &&
+               fmt::to_string(*number_) != value_),
       time_(parse_tai(value_)),
       mark_(Leaves::mark_of(path_, value_)) {}
 

@@ -30,7 +30,7 @@ class Filter {
   PathKey path_ = 0;
   std::string value_;
   std::optional<double> number_;  // the value, if it can be read as one
-  bool respelt_ = false;          // and that is not its shortest form
+  bool respelt_ = false;          // and it is a decimal, but not in its shortest form
   std::optional<PlantTime> time_;
   Leaves::Mark mark_{};
 };

@@ -450,6 +450,23 @@ class Crashes(Hosts):
 
 class PowerCut(Hosts):
     @unittest.expectedFailure
+    def test_known_issue_one_replica_that_had_stopped_cleanly_enacts_no_edit(self) -> None:
+        self.file.write_text(PLANT)
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        self.file.write_text(PLANT.replace("cam{1..2}", "cam1"))
+        self.stop("r1")
+        for name in list(self.running):
+            self.running[name].kill()
+            self.running.pop(name).wait()
+
+        self.alone("main", "r1")
+        wait_until(lambda: self.get("/api/v1/sources"), "the first replica answers")
+        self.alone("main", "r2", "r3", "hub", "in", "out")
+        self.await_live("mon1", "cam1")
+        self.assertEqual([each["name"] for each in self.get("/api/v1/sources")], ["cam1", "cam2"])
+
+    @unittest.expectedFailure
     def test_known_issue_up_enacts_no_edit_that_was_refused(self) -> None:
         text = with_one_replica(PLANT)
         self.start(text, "main")

@@ -155,6 +155,13 @@ TEST(Rql, IsReadHoweverMuchOfItIsEncoded) {
     EXPECT_TRUE(read_query(Kind::node, 3, "/?query.rql=" + rql).filter.matches(resource)) << rql;
 }
 
+TEST(Filters, TellLargeIntegersApart) {
+  const std::string text = R"({"n":9007199254740992})";
+  const Leaves resource(boost::json::parse(text), text);
+  EXPECT_TRUE(parse_rql("eq(n,9007199254740992)").matches(resource));
+  EXPECT_FALSE(parse_rql("eq(n,9007199254740993)").matches(resource));
+}
+
 TEST(Filters, TakeAPlusInANameForASpace) {
   const std::string text = R"({"tags":{"Studio Name":["HQ 1"]}})";
   EXPECT_TRUE(read_query(Kind::node, 3, "/?tags.Studio+Name=HQ+1")
