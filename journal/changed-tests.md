@@ -607,3 +607,8 @@ for 100 ms. That node has no routes until about 35 s, which is nearly seven writ
 | swap tests moved to their own file; shared helpers; a renamed known issue in `Pairs` | No assertion changed. |
 
 The rest are additions. The reader ran the nine new drills in `known/`, and each fails as its comment says. It did not run the other new expected failures.
+
+## Nineteenth reading
+
+A model that had written none of it read the changes from 25688a57 to 1e0f9067, and ran nothing. `take.pml` and `HiddenDelay.ShowsIfItBegins*` are stricter, and nothing is looser.
+A change of timing could make `restart-beside-a-slow-disk` pass.

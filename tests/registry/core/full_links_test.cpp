@@ -48,7 +48,7 @@ TEST(FullLinks, AFirstRouteMustFitBesideADeadNodes) {
   ASSERT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
   rig.sim.kill(rig.process("in1"), true);
   rig.run(5s);
-  std::string ends(kEnds);
+  std::string ends(kNarrowEnds);
   ends.insert(ends.rfind(']'), R"(, { name = "added", node = "out2", route = "cam2" })");
   const Plant next = parse_plant(narrow_hall(kRoomForTwo, kRoomForTwo) + ends);
   const auto links = rig.registry(rig.follower()).annals().values_at(registry::Topic::link, PlantTime::max());

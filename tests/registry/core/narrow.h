@@ -28,7 +28,7 @@ inline std::string narrow_hall(std::string_view red, std::string_view blue) {
                      red, blue);
 }
 
-inline constexpr std::string_view kEnds = R"(
+inline constexpr std::string_view kNarrowEnds = R"(
   source = [{ name = "first", node = "in1" }, { name = "cam{1..12}", node = "in2" }]
   destination = [{ name = "pgm", node = "out1", route = "first" }, { name = "aux{1..6}", node = "out1" },
                  { name = "mon{1..12}", node = "out2" }]
@@ -36,7 +36,7 @@ inline constexpr std::string_view kEnds = R"(
 
 class Narrow : public Rig {
  public:
-  explicit Narrow(std::string_view red, std::string_view blue = "", std::string_view ends = kEnds)
+  explicit Narrow(std::string_view red, std::string_view blue = "", std::string_view ends = kNarrowEnds)
       : Rig(ends, narrow_hall(red, blue.empty() ? red : blue)) {
     start(4s);
   }

@@ -7,7 +7,7 @@ namespace {
 
 class Restore : public Apply {
  protected:
-  Restore() : Apply(kEnds, narrow_hall(kRoomForTwo, kRoomForTwo)) {}
+  Restore() : Apply(kNarrowEnds, narrow_hall(kRoomForTwo, kRoomForTwo)) {}
 
   // `pgm` keeps its source, which is one of the two that fit.
   std::string restore(const char* mon1, const char* mon2, bool confirm) {
