@@ -143,10 +143,18 @@ void Edges::send(Sender& sender, std::span<const EdgeBatch> batches, std::vector
 // the plane names its own.
 bool Edges::unsent(const EdgeAddress& to) const {
   const Address address(to.address, to.port);
-  if (unplugged_[static_cast<std::size_t>(to.plane)]) {
+  const bool unplugged = unplugged_[static_cast<std::size_t>(to.plane)];
+  if (address.multicast()) {
+    if (unplugged) return true;
+  } else if (!address.loopback()) {
     const Interface own = interface_in(process_, to.plane);
-    if (address.multicast() || (!own.name.empty() && to.address != own.address && !address.loopback()))
+    if (own.name.empty()) {
+      const WayOut way{Address(own.address, 0).host(), address.host()};
+      ways_.insert(way);
+      if (unplugged_ways_.contains(way)) return true;
+    } else if (unplugged && to.address != own.address) {
       return true;
+    }
   }
   return std::ranges::binary_search(switched_off_, address.host()) ||
          std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });

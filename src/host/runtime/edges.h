@@ -11,6 +11,7 @@
 #include "host/runtime/host_network.h"
 #include "host/runtime/outlet.h"
 #include "host/runtime/stamp_clock.h"
+#include "host/runtime/ways_out.h"
 #include "plant/plant.h"
 
 namespace fabric::runtime {
@@ -47,11 +48,13 @@ class Edges {
                  Machine& machine);
 
   // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() and
-  // unplugged_planes() too.
+  // unplugged_planes() too, and those of its ways_in_use() that have no carrier.
   void tend(TrueTime now);
   bool sends_afar() const;
   void note_unresolved(std::vector<std::uint32_t> hosts);
   void note_unplugged(Unplugged planes) { unplugged_ = planes; }
+  std::set<WayOut> ways_in_use() { return std::exchange(ways_, {}); }  // since the last call
+  void note_unplugged_ways(std::set<WayOut> ways) { unplugged_ways_ = std::move(ways); }
 
   // Reopens the sockets whose interface has gone, and those in a group on a plane whose address has come
   // back.
@@ -79,6 +82,8 @@ class Edges {
   std::vector<std::uint32_t> unresolved_;    // at the last look
   std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer
   Unplugged unplugged_{};
+  mutable std::set<WayOut> ways_;  // that `unsent` has been asked about
+  std::set<WayOut> unplugged_ways_;
   std::vector<epoll_event> events_;  // one for each socket
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing

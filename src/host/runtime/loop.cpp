@@ -89,6 +89,9 @@ void Loop::tend_sockets(TrueTime now) {
   const auto planes = std::make_shared<Unplugged>();
   aside([this, planes] { *planes = unplugged_planes(process_); },
         [this, planes](LocalTime) { edges_.note_unplugged(*planes); });
+  const auto ways = std::make_shared<std::set<WayOut>>(edges_.ways_in_use());
+  aside([ways] { *ways = those_with_no_carrier(*ways); },
+        [this, ways](LocalTime) { edges_.note_unplugged_ways(std::move(*ways)); });
 }
 
 // After a failure it tries again at the next look.

@@ -34,7 +34,15 @@ def lay_cable(name: str) -> None:
         shell(f"{ip} address add {CABLES[name]}.{end}/24 dev {name} && {ip} link set {name} up")
 
 
-class TwoNetworks(unittest.TestCase):
+class Patient(unittest.TestCase):
+    def eventually(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 60
+        while not condition():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+
+
+class TwoNetworks(Patient):
     def setUp(self) -> None:
         shell("mount -t tmpfs none /run && ip netns add studio")
         self.addCleanup(shell, "; ".join(f"ip link delete {name}" for name in CABLES))
@@ -54,12 +62,6 @@ class TwoNetworks(unittest.TestCase):
         self.eventually(lambda: all(listing.exists() for listing in listings))
         processes = [each for listing in listings for each in json.loads(listing.read_text())["processes"]]
         self.urls = {process["name"]: process["url"] for process in processes}
-
-    def eventually(self, condition: Callable[[], object]) -> None:
-        deadline = time.monotonic() + 60
-        while not condition():
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.1)
 
     def get(self, process: str, path: str) -> str:
         token = (self.secrets / "viewer.token").read_text().strip()
@@ -166,6 +168,33 @@ class TwoNetworks(unittest.TestCase):
         self.assertGreater(self.count("in", "datagrams_fragmented"), 0)
         log = (self.work / "studio/logs/in.log").read_text()
         self.assertIn("the path to 192.0.2.2 has an MTU of 1280", log)
+
+
+class Gateway(Patient):
+    def test_an_output_beyond_it_is_not_live_with_its_cable_out(self) -> None:
+        shell("ip link set lo up && ip link add name out type veth peer name wall")
+        self.addCleanup(shell, "ip link delete out")
+        shell("ip address add 192.0.2.1/24 dev out && ip link set out up && ip link set wall up")
+        shell("ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev out")
+        shell("ip route add 198.51.100.0/24 via 192.0.2.2")
+        work = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        plant = PLANT.with_name("gateway.toml")
+        secrets = work / "secrets"
+        subprocess.run([FABRIC, "credentials", plant, secrets], check=True)
+        up = subprocess.Popen([FABRIC, "up", plant, "--dir", work / "run", "--credentials", secrets])
+        self.addCleanup(self.enterContext(up).terminate)
+
+        def says(words: str) -> bool:
+            command = [FABRIC, "status", "--json", "--dir", work / "run", "--ca", secrets / "authority.pem"]
+            command += ["--token-file", secrets / "viewer.token"]
+            return words in subprocess.run(command, capture_output=True, text=True).stdout
+
+        self.eventually(lambda: says('"live"'))
+        shell("ip link set wall down")
+        time.sleep(6)  # longer than a failed send is remembered
+        self.eventually(lambda: says("its plain RTP is not being sent"))
+        shell("ip link set wall up")
+        self.eventually(lambda: says('"live"'))
 
 
 if __name__ == "__main__":

@@ -174,13 +174,28 @@ TEST_F(TwoCables, NothingCountsAsSentByAnInterfaceWithNoCarrier) {
   EXPECT_TRUE(comes_to("239.1.1.1", Plane::blue, true));
 }
 
-TEST_F(TwoCables, KnownIssueWhatGoesThroughAGatewayCountsAsSentUnlessThePlaneNamesItsInterface) {
-  const Process process{.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}};
-  shell("ip route replace 198.51.100.0/24 via 192.0.2.2 && ip link set red-end down");
-  Edges edges(process, {});
+TEST_F(TwoCables, WhatGoesThroughAGatewayIsJudgedByTheCableThatItLeavesBy) {
+  shell(
+      "ip route add 198.51.100.0/24 via 192.0.2.2 && ip rule add from 203.0.113.1 to 198.51.100.2 table 9 && "
+      "ip route add default via 203.0.113.2 table 9");
+  Edges edges({.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}}, {});
   edges.open({"127.0.0.1", 0});
-  edges.note_unplugged({true, false});
-  EXPECT_TRUE(edges.unsent({.address = "198.51.100.1", .plane = Plane::red}));
+  const auto comes_to = [&](const std::string& address, Plane plane, bool unsent) {
+    const EdgeAddress to{.address = address, .plane = plane};
+    edges.unsent(to);
+    for (int look = 0; look < 2000; ++look, std::this_thread::sleep_for(10ms)) {
+      edges.note_unplugged_ways(those_with_no_carrier(edges.ways_in_use()));
+      if (edges.unsent(to) == unsent) return true;
+    }
+    return false;
+  };
+  shell("ip link set red-end down");
+  EXPECT_TRUE(comes_to("198.51.100.1", Plane::red, true));
+  EXPECT_TRUE(comes_to("198.51.100.1", Plane::blue, true));
+  EXPECT_TRUE(comes_to("198.51.100.2", Plane::blue, false));
+  EXPECT_TRUE(comes_to("192.0.2.1", Plane::red, false));
+  shell("ip link set red-end up");
+  EXPECT_TRUE(comes_to("198.51.100.1", Plane::red, false));
 }
 
 struct Marking {
