@@ -20,9 +20,10 @@ They now let the plant meet an older part.
 **Cost.** An amendment has one more field. After a power cut and a slow date the old source still airs for about two seconds, and the take is on record with its second cut.
 A jump of under 10 s is waited out.
 
-**What is left.** A salvo that takes a spare input is not brought forward, since the input is given its stream at the first instant. It holds its
-destinations' later takes until it is cancelled: `registry.SetBack.KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp`. The events leave out an
-output's marked frames until the time of its last recorded ones is reached: `registry.SetBack.KnownIssueMarkedFramesAreRecordedAfterwardsToo`. No fix was tried.
+**Two that the first fix left.** A salvo that took a spare input was not brought forward, and held its destinations' later takes. The reason given, that the input
+gets its stream at the salvo's first instant, was wrong: it gets it at the commit. And the events left out an output's marked frames until the old time was reached,
+since the node joined them to its last run and the replica took them for repeats. Both now look only a few seconds back.
+
 Only read, with no test: stored settings and NMOS versions keep their old times.
 
 **Tests.** `registry.SetBack.*`, `edge.Ingest.AudioIsStillReadAfterTheTimeHasGoneBack` and `Output.ReportsAndPacingGoOnAfterTheTimeHasGoneBack`. The time of doubt, the time of

@@ -26,7 +26,8 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
   for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
   const auto goes_on = [&](const pb::Blemish& run) {
     const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
-    return gap < kGap && (run.mark() == 0) == (mark == Mark::none) && decode_flows(run.active()) == route;
+    return std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
+           decode_flows(run.active()) == route;
   };
   std::vector<Run>& runs = runs_[frame.destination];
   if (runs.empty() || !goes_on(runs.back().blemish)) {
@@ -47,10 +48,11 @@ void Blemishes::survey(PlantTime now, std::uint64_t number) {
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
     const auto ended_for = [&](const Run& run) {
-      return now - due_at(spec, FrameNumber{run.blemish.last_frame()} + 2);
+      return now - run.left_at.value_or(due_at(spec, FrameNumber{run.blemish.last_frame()} + 2));
     };
     for (Run& run : runs) {
-      const bool open = &run == &runs.back() && ended_for(run) <= 0ns;
+      if (ended_for(run) < -timing::kFarAhead) run.left_at = now;
+      const bool open = &run == &runs.back() && !run.left_at && ended_for(run) <= 0ns;
       if (run.changed == 0 || open != run.blemish.open()) run.changed = number;
       run.blemish.set_open(open);
     }

@@ -35,7 +35,8 @@ class Blemishes {
  private:
   struct Run {
     pb::Blemish blemish;
-    std::uint64_t changed = 0;  // the report; zero until one has had it as it is
+    std::uint64_t changed = 0;                        // the report; zero until one has had it as it is
+    std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
   };
 
   void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);

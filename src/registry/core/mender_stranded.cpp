@@ -33,7 +33,6 @@ void Mender::look_for_stranded() {
   std::map<SalvoKey, std::vector<DestinationId>> ready;
   std::set<SalvoKey> held;
   may_be_stranded_ = false;
-  const auto is_spare = [&](FlowId flow) { return is_flow(flow) && context_.plant.flows[flow].spare; };
   for (const DestinationId id : context_.state.busy().all()) {
     const ProcessId node = context_.plant.destinations[id].node;
     bool is_first = true;
@@ -41,8 +40,7 @@ void Mender::look_for_stranded() {
       if (!is_stranded(id, take)) continue;
       may_be_stranded_ = true;
       if (!is_current(node)) continue;
-      // A spare input is given its stream at the salvo's first instant, and may have another until then.
-      if (!std::exchange(is_first, false) || take.closing || std::ranges::any_of(take.flows, is_spare)) {
+      if (!std::exchange(is_first, false) || take.closing) {
         held.insert(take.key);
       } else if (!is_over(word_on(id, take).state)) {
         ready[take.key].push_back(id);

@@ -144,7 +144,10 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
                          .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
   const FrameNumber now = first_due(destination, surveyed_);
   const auto recent = [&](FrameNumber frame) { return std::clamp(frame, now - 100'000'000, now + 1'000); };
-  if (last <= blemished_[blemish.destination()] || !fits(plant_, destination, seen)) return;
+  // A node repeats only its last few seconds, so one that is further back means that the time has gone back.
+  const std::int64_t behind = blemished_[blemish.destination()] - last;
+  const bool is_known = behind >= 0 && behind < timing::kFarAhead / frame_period(destination.rate);
+  if (is_known || !fits(plant_, destination, seen)) return;
   Event event{.time = due_at(destination, recent(last) + 1),
               .id = blemish.destination(),
               .before = epoch_ns(due_at(destination, recent(decode_frame(blemish.first_frame())))),

@@ -132,7 +132,7 @@ TEST_F(SetBack, AScheduledTakeThatHadJustCutHoldsNoneUp) {
   expect_a_take_to_cut();
 }
 
-TEST_F(SetBack, KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
+TEST_F(SetBack, ATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
   tap = [node = process("out1")](ProcessId, ProcessId to, std::string_view) { return to != node; };
   ASSERT_EQ(submit({.id = "spare", .force = true, .routes = {route("mon1", "spare")}})->outcome,
             Outcome::accepted);
@@ -142,7 +142,7 @@ TEST_F(SetBack, KnownIssueATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
 
 TEST_F(SetBack, MarkedFramesAreRecordedBefore) { expect_an_outage_on_record(); }
 
-TEST_F(SetBack, KnownIssueMarkedFramesAreRecordedAfterwardsToo) {
+TEST_F(SetBack, MarkedFramesAreRecordedAfterwardsToo) {
   expect_an_outage_on_record();
   set_back();
   expect_an_outage_on_record();
