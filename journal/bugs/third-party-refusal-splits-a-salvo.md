@@ -1,11 +1,19 @@
-# A third party's refusal does not stop a salvo that requires all
+# A third party's refusal did not stop a salvo that requires all
 
-Found by a model that read the manual's limits, and shown by another. This is **open**.
+Found by a model that read the manual's limits, and shown by another.
 
-**How it shows.** The device refuses its take a second ahead. That route is `failed`, with an alarm, and the salvo's other routes cut.
+**How it showed.** The device refused its take a second ahead. That route was `failed`, with an alarm, and the salvo's other routes cut.
 
-**Cause.** A device is asked 1 s before the cut, and a cancel of a third party's take must come 2 s ahead.
+**Cause.** The entry that recorded a refusal touched only its own route.
 
-**A fix, not yet tried.** Ask earlier where the salvo is far enough ahead, and on a refusal cancel it and withdraw it from other devices. A device holds only one pending activation, and one that refuses at the last moment will always split a salvo.
+**Fix.** If there is time, that same entry withdraws the plant's own takes and marks those of other devices. The leader then cancels each on its device, reads
+what it plays, and only then records the outcome, so a new leader can carry on.
 
-**Test.** `test_known_issue_a_refusal_does_not_stop_a_salvo_that_requires_all` in `nmos_registry.EndToEnd.Waiting` is expected to fail.
+**What was set aside.** Asking devices earlier: each holds one pending activation, so that would block the takes before it. An ordinary cancel: it does nothing
+within 2 s of a third party's take.
+
+**Cost.** An amendment and an order have one more field each. A saved salvo requires all by default, so one refusing device now stops it.
+
+**What cannot be mended.** IS-05 has no way to commit several devices together. One that is silent until the cut, or will not drop its take, still splits a salvo, and has an alarm.
+
+**Tests.** The three `test_a_refusal_*` and `test_a_device_that_will_not_give_its_take_back_raises_an_alarm` in `nmos_registry.EndToEnd.Waiting`.

@@ -34,6 +34,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return commit();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
+  if (entry.stops_all()) stop_for_refusal(entry, *record);
 
   const auto amend = [&](DestinationId destination, auto change) {
     RouteResult* route = drafts_.take(record->key, destination);

@@ -58,6 +58,7 @@ class TakeChanges {
   void name_spoilt(SalvoResult& cause);
   void name_spoilt_in_locks(const Record& withdrawn);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
+  void stop_for_refusal(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(Record& record, const std::string& cause = "its routes were stopped");
   void drop_setting(Record& record, const SettingPtr& setting, const std::string& cause);

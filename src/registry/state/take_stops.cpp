@@ -195,6 +195,15 @@ std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::st
   return fmt::format("all routes were required, and \"{}\" was {}", schedule_.name_of(stopped), cause);
 }
 
+// Other third parties may hold their takes already, so those routes stay until their devices have answered.
+void TakeChanges::stop_for_refusal(const pb::AmendEntry& entry, Record& record) {
+  if (entry.undelivered().empty()) return;
+  const std::string cause = cause_for_all({.name = entry.undelivered(0).name()}, "refused");
+  for (RouteResult& route : record.result.routes) {
+    if (route.state != TakeState::relayed) stop(record, route, cause, false);
+  }
+}
+
 void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) {
   const RouteResult* first = nullptr;
   for (const DestinationId destination : entry.withdrawn()) {

@@ -91,12 +91,15 @@ web::Request patch(const json::object& body) {
       .method = "PATCH", .body = json::serialize(body), .headers = {{"content-type", "application/json"}}};
 }
 
+web::Request cancellation() { return patch({{"activation", json::object{{"mode", nullptr}}}}); }
+
 }  // namespace
 
 void Caller::call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
                   Done done) {
   boost::asio::post(worker_.context(),
                     [this, errand = Errand{api, order, earlier, Steady::now() + patience, std::move(done)}] {
+                      if (errand.order.withdrawn()) return take_back(errand);
                       errand.order.recalls() > 0 ? look_first(errand) : hand_over(errand);
                     });
 }
@@ -112,6 +115,27 @@ void Caller::look_first(const Errand& errand) {
                 has_cut(active, errand.order) ? errand.done({}) : hand_over(errand);
               });
        });
+}
+
+// What is pending for another time is not this take, and is left alone.
+void Caller::take_back(const Errand& errand) {
+  const std::string receiver = fmt::format("{}single/receivers/{}/", errand.api, errand.order.receiver());
+  const auto then = [errand](auto next) {
+    return [errand, next](const http::Result& result) {
+      succeeded(result) ? next(result) : errand.done(failure_of("the receiver", result));
+    };
+  };
+  const auto judge = then(
+      [errand](const http::Result& active) { errand.done({.taken_back = !has_cut(active, errand.order)}); });
+  const auto look = then([this, errand, receiver, judge](const http::Result&) {
+    send(errand, receiver + "active", {.method = "GET"}, false, judge);
+  });
+  send(errand, receiver + "staged", {.method = "GET"}, false,
+       then([this, errand, receiver, look](const http::Result& staged) {
+         const PlantTime due{Nanos{errand.order.time()}};
+         if (pending_time(staged).value_or(due) != due) return look(staged);
+         send(errand, receiver + "staged", cancellation(), false, look);
+       }));
 }
 
 void Caller::hand_over(const Errand& errand) {
@@ -179,7 +203,7 @@ void Caller::make_way(const Errand& errand, const std::string& staged, const Cal
          const bool is_earlier = is_pending(pending, errand.earlier.order);
          const bool is_anothers = !is_earlier && pending_time(pending);
          if (errand.earlier.may_yet_cut && !is_anothers) return errand.done(refused);
-         send(errand, staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
+         send(errand, staged, cancellation(), false,
               [done = errand.done, refused, is_earlier](const http::Result& result) {
                 Called called = refused;
                 called.displaced_earlier = is_earlier && succeeded(result);

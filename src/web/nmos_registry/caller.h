@@ -15,6 +15,7 @@ struct Called {
   bool worth_repeating = false;
   bool may_have_it = false;        // the receiver was sent the take, and did not answer
   bool displaced_earlier = false;  // the take before was still pending there, and has been cancelled
+  bool taken_back = false;         // the order was withdrawn, and the receiver does not have it
 };
 
 // The take that the receiver was given last.
@@ -35,6 +36,7 @@ class Caller {
   void allow_for(Nanos time) { allowed_until_ = Steady::now() + time; }
 
   // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`. `api` ends in a slash.
+  // A withdrawn order is taken back instead, unless the receiver has cut to it.
   void call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
             Done done);
 
@@ -50,6 +52,7 @@ class Caller {
   };
 
   void look_first(const Errand& errand);
+  void take_back(const Errand& errand);
   void hand_over(const Errand& errand);
   void start_sender(const Errand& errand);
   void fetch_sdp(const Errand& errand);

@@ -13,6 +13,8 @@ constexpr Nanos kLastAnswer = 1s;        // after its instant
 constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
+constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
+constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
 
 // Together they are shorter than an election and a successor's delivery of a newer take.
 constexpr Nanos kHeardQuorum = 200ms;
@@ -30,9 +32,11 @@ std::string server_of(const std::string& href) {
 }
 
 // The entry that puts a take's failure in its salvo's record.
-std::string undelivered(const stored::Order& order, const std::string& reason) {
+std::string undelivered(const stored::Order& order, const std::string& reason, bool stops_all = false) {
   pb::Entry entry;
   entry.set_format(registry::kStoredFormat);
+  entry.set_rules(registry::kRules);
+  entry.mutable_amend()->set_stops_all(stops_all);
   entry.mutable_amend()->set_key(order.salvo());
   pb::Note& note = *entry.mutable_amend()->add_undelivered();
   note.set_name(order.name());
@@ -71,8 +75,10 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   if (attempt.salvo != order.salvo()) begin(receiver, attempt);
   if (attempt.outcome) return record(order, attempt);
   attempt.may_have_it = attempt.may_have_it || order.recalls() > 0;
+  if (order.withdrawn()) return take_back(receiver, order, attempt);
 
-  const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time();
+  const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time() &&
+                            !routing.waiting(1).withdrawn();
   if (!attempt.may_have_it && (overtaken || shares_frame))
     return conclude(order, attempt, "it never played, since a later take has its place", true);
   if ((attempt.may_have_it || now > time_of(order) + kGiveUp) && has_cut(order))
@@ -84,6 +90,13 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   if (obstacle.empty()) return call(receiver, renewed, attempt);
   if (now > time_of(order) + kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
+}
+
+void Dispatcher::take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
+  if (context_.time() > time_of(order) + kGiveUp)
+    return conclude(order, attempt, std::string(kSalvoStopped) + kMayHaveCut);
+  if (ledger_.find(receiver.id()) && !connection_api(context_.plant, finder(ledger_), receiver).empty())
+    call(receiver, order, attempt);
 }
 
 // A former leader may have recorded its failure in the salvo, and stopped before it had told the ledger.
@@ -127,6 +140,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   Attempt& attempt = attempts_.at(order.receiver());
   attempt.busy = false;
   attempt.may_have_it = attempt.may_have_it || called.may_have_it;
+  if (called.taken_back) return conclude(order, attempt, kSalvoStopped, true);
   if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
   if (!context_.log->leading() || (called.worth_repeating && context_.time() < time_of(order) + kLastAnswer))
     return;
@@ -152,18 +166,32 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
   record(order, attempt);
 }
 
+// Whether the take's failure comes in time to stop a salvo that requires all.
+bool Dispatcher::stops_all(const stored::Order& order, const stored::Delivery& outcome) const {
+  if (outcome.needless() || order.withdrawn() || order.salvo() == stopped_) return false;
+  const auto salvo = context_.state.history().record(order.salvo());
+  return salvo && salvo->result.require_all && !registry::has_partly_aired(salvo->result) &&
+         context_.time() + kTimeToStop + 2 * context_.transit.longest_round_trip() < time_of(order);
+}
+
 // The salvo's own record changes first: if this replica stops in between, the next leader finishes the work.
 // A step that fails is repeated at the next look.
 void Dispatcher::record(const stored::Order& order, Attempt& attempt) {
   attempt.busy = true;
   if (!attempt.on_record) {
-    const auto on_fate = [this, &attempt](LocalTime, log::Fate fate) {
+    const bool stops = stops_all(order, *attempt.outcome);
+    const auto on_fate = [this, &attempt, stops](LocalTime, log::Fate fate) {
       attempt.busy = false;
       attempt.on_record = fate == log::Fate::committed;
+      if (stops && !attempt.on_record) stopped_ = 0;
       look_again();
     };
-    if (!context_.log->propose(context_.now, undelivered(order, attempt.outcome->failure()), on_fate))
+    if (!context_.log->propose(context_.now, undelivered(order, attempt.outcome->failure(), stops),
+                               on_fate)) {
       attempt.busy = false;
+    } else if (stops) {
+      stopped_ = order.salvo();
+    }
     return;
   }
   stored::Change change;

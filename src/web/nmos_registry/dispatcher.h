@@ -37,12 +37,14 @@ class Dispatcher {
   };
 
   void consider(const stored::Resource& receiver);
+  void take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
   void begin(const stored::Resource& receiver, Attempt& attempt) const;
   void call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
   void on_called(const stored::Order& order, const Called& called);
   bool has_cut(const stored::Order& order) const;
   void conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
                 bool needless = false);
+  bool stops_all(const stored::Order& order, const stored::Delivery& outcome) const;
   void record(const stored::Order& order, Attempt& attempt);
 
   registry::Context& context_;
@@ -54,6 +56,7 @@ class Dispatcher {
   std::map<std::string, Attempt> attempts_;      // by receiver
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;
+  SalvoKey stopped_ = 0;  // the last one, which its other refusals need not stop again
   SteadyTime next_look_;
   std::uint64_t delivered_ = 0;
   std::uint64_t failed_ = 0;

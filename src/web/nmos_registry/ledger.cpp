@@ -285,6 +285,18 @@ void Ledger::drop_orders(const std::function<bool(const stored::Order&)>& unwant
   }
 }
 
+void Ledger::withdraw_orders(SalvoKey salvo) {
+  std::vector<Record> receivers = departed();
+  for (std::size_t slot = 0; slot < contents_.records.size(); ++slot) {
+    if (const Record& record = contents_.records[slot]; record && record->has_routing())
+      receivers.push_back(record);
+  }
+  for (const Record& receiver : receivers) {
+    if (has_order_of(receiver->routing(), salvo))
+      change_routing(receiver->id(), [salvo](stored::Routing& routing) { withdraw(routing, salvo); });
+  }
+}
+
 void Ledger::deliver(const stored::Delivery& delivery) {
   change_receiver(delivery.receiver(),
                   [&](stored::Resource& receiver) { note_delivery(receiver, delivery); });

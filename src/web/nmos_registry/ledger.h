@@ -68,6 +68,7 @@ class Ledger {
 
   void clear_alarm(const std::string& receiver);
   void add_order(const stored::Order& order);
+  void withdraw_orders(SalvoKey salvo);
   void drop_orders(const std::function<bool(const stored::Order&)>& unwanted);
 
   // Once the plant is described, a switch gives the destination's receivers new stamps. Returns the first.

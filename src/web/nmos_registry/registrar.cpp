@@ -158,6 +158,10 @@ void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> cha
   if (entry.salvo().settings_size() > 0) senders_.look_again();
   if (entry.has_cancel() && !entry.cancel().near())
     ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
+  if (entry.amend().stops_all()) {
+    ledger_.withdraw_orders(entry.amend().key());
+    dispatcher_.look_again();
+  }
   if (entry.salvo().has_intent())
     ledger_.drop_orders(std::bind_front(&Registrar::is_cancelled, this));  // by a lock
   if (entry.has_catalog()) {

@@ -81,4 +81,19 @@ void note_restart(stored::Routing& routing, Stamp time) {
     waiting[0].set_recalls(waiting[0].recalls() + 1);
 }
 
+bool has_order_of(const stored::Routing& routing, std::uint64_t salvo) {
+  return routing.delivered().salvo() == salvo ||
+         std::ranges::count(routing.waiting(), salvo, &stored::Order::salvo) != 0;
+}
+
+// It counts as a recall, so that a call which is under way does not settle it.
+void withdraw(stored::Routing& routing, std::uint64_t salvo) {
+  if (routing.delivered().salvo() == salvo) recall(routing);
+  for (stored::Order& order : *routing.mutable_waiting()) {
+    if (order.salvo() != salvo) continue;
+    order.set_withdrawn(true);
+    order.set_recalls(order.recalls() + 1);
+  }
+}
+
 }  // namespace fabric::nmos

@@ -34,4 +34,8 @@ void note_word(stored::Resource& receiver);
 void note_restart(stored::Routing& routing, Stamp time);
 bool minds_a_restart(const stored::Routing& routing, Stamp time);  // never for orders of 0.6.0 or before
 
+// The salvo's take waits again if it was handed over, and is marked as withdrawn.
+void withdraw(stored::Routing& routing, std::uint64_t salvo);
+bool has_order_of(const stored::Routing& routing, std::uint64_t salvo);
+
 }  // namespace fabric::nmos

@@ -21,8 +21,11 @@ class Takes(WithBox):
     def frame_in(self, seconds: int) -> int:
         return int(self.plant.get("/api/v1/plant")["frame"] + 25 * seconds)
 
+    def routes_of(self, salvo: Json) -> Any:
+        return self.plant.get(f"/api/v1/salvos/{salvo['id']}")["routes"]
+
     def state_of(self, salvo: Json) -> str:
-        return str(self.plant.get(f"/api/v1/salvos/{salvo['id']}")["routes"][0]["state"])
+        return str(self.routes_of(salvo)[0]["state"])
 
     def handed_over(self, salvo: Json) -> None:
         def has_it() -> bool:
@@ -81,13 +84,43 @@ class Waiting(Takes):
         self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
         self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
 
-    @unittest.expectedFailure
-    def test_known_issue_a_refusal_does_not_stop_a_salvo_that_requires_all(self) -> None:
+    def test_a_refusal_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [400]
         salvo = self.take("mic", frame=self.frame_in(4), require="all")
         self.failure_of(salvo)
         self.pass_frame_of(salvo)
         self.assertEqual(self.row("mon1")["wanted"]["video"], "cam1")
+        self.assertIn('"speaker" was refused', self.routes_of(salvo)[1]["reason"])
+
+    def test_a_refusal_stops_no_other_salvo(self) -> None:
+        self.box.refusals = [400]
+        salvo = self.take("mic", frame=self.frame_in(4))
+        self.failure_of(salvo)
+        wait_until(lambda: self.row("mon1")["wanted"]["video"] == "cam2", "the rest cuts")
+
+    def refused_beside(self, box: devices.Box) -> tuple[Json, Json]:
+        """Returns a salvo that the speaker has refused, and its other receiver, which is on that box."""
+        device = self.add("device", devices.device(self.node, box.url))
+        other = self.add("receiver", devices.receiver("other", device))
+        self.box.refusals = [503] * 5 + [400]  # so the other has its take by then
+        routes = [{"destination": name, "source": "mic"} for name in ("speaker", "other")]
+        body = {"id": "all", "frame": self.frame_in(3), "require": "all", "routes": routes}
+        salvo = self.plant.post(body)[1]
+        wait_until(lambda: self.routes_of(salvo)[1]["state"] == "failed", "the other take ends")
+        return salvo, other
+
+    def test_a_refusal_takes_the_salvo_back_from_other_devices(self) -> None:
+        box = self.serve("127.0.0.1")
+        salvo, other = self.refused_beside(box)
+        self.assertEqual(box.patches(other)[-1], {"activation": {"mode": None}})
+        self.assertRegex(self.routes_of(salvo)[1]["reason"], "another was refused$")
+        self.assertNotIn("alarm", self.row("other"))
+
+    def test_a_device_that_will_not_give_its_take_back_raises_an_alarm(self) -> None:
+        box = self.serve("127.0.0.1")
+        box.refusals = [202] + [500] * 1000
+        self.refused_beside(box)
+        wait_until(lambda: "may have cut" in self.row("other").get("alarm", ""), "it has an alarm")
 
     def test_a_take_is_listed_as_waiting(self) -> None:
         route = {"destination": "speaker", "source": "mic"}
