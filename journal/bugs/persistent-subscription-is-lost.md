@@ -1,11 +1,13 @@
-# A persistent IS-04 subscription is lost
+# A persistent IS-04 subscription was lost
 
-Found by a model that read the manual's limits, and shown by another. This is **open**.
+Found by a model that read the manual's limits, and shown by another.
 
-**How it shows.** It gets 404 once its replica has restarted. One with no socket can also be displaced when the replica has no room. Its client must subscribe again, and then gets the whole state.
+**How it showed.** It got 404 once its replica had restarted. One with no socket could also be displaced when the replica had no room.
 
-**Cause.** Subscriptions are held in one replica's memory.
+**Cause.** Subscriptions were held in one replica's memory.
 
-**A fix, not yet tried.** Store persistent ones in the log, with a share for each client that is never taken back.
+**Fix.** Persistent ones are in the log and its snapshots, and every replica serves them. The id follows from the terms, so a repeated request makes no second one.
 
-**Test.** `test_known_issue_a_restart_ends_a_persistent_subscription` in `nmos_registry.EndToEnd.Failover` is expected to fail.
+**Cost.** Making or deleting one takes a commit. Since none is displaced, an address may hold 256, where it could use all 1,024.
+
+**Tests.** `test_a_persistent_subscription_is_on_every_replica_until_it_is_deleted` in `nmos_registry.EndToEnd.Failover`, and `Subscriptions.PersistentOnesKeepToTheirSharesAndOutlastASnapshotAndACrowd`.

@@ -85,6 +85,11 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
     case stored::Change::kAbsence:
       note_absence(change.absence(), time);
       return {};
+    case stored::Change::kSubscribe:
+      return subscribe(change.subscribe());
+    case stored::Change::kUnsubscribe:
+      subscriptions_.remove(change.unsubscribe());
+      return {204};
     case stored::Change::KIND_NOT_SET:
       break;
   }
@@ -147,6 +152,15 @@ Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders, Stamp t
   return {204};
 }
 
+Verdict Ledger::subscribe(const stored::Subscription& subscription) {
+  if (subscriptions_.all().contains(subscription.id())) return {200};
+  if (!subscriptions_.has_room_for(subscription))
+    return {503,
+            "there is no room for another persistent subscription of yours; delete one, or do not persist"};
+  subscriptions_.add(subscription);
+  return {201};
+}
+
 std::vector<Record> Ledger::family_of(const Record& head) const {
   std::vector<Record> family{head};
   for (std::size_t i = 0; i < family.size(); ++i) {
@@ -195,6 +209,7 @@ Record Ledger::find_or_departed(const std::string& id) const {
 Ledger Ledger::orders_alone() const {
   Ledger left([](const Record&, bool) {}, limits_);
   for (const auto& [id, receiver] : departed_) left.keep_departed(*receiver);
+  left.subscriptions_ = subscriptions_;
   left.contents_.former_labels = contents_.former_labels;
   for (const auto& [kind, label, id] : labels_) left.contents_.former_labels.insert(label_key(kind, label));
   for (const auto& [id, place] : places_) {

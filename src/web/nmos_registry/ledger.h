@@ -8,6 +8,7 @@
 #include "registry/log/log.h"
 #include "registry/state/paged.h"
 #include "web/nmos_registry/former_labels.h"
+#include "web/nmos_registry/kept_subscriptions.h"
 #include "web/nmos_registry/routing.h"
 #include "web/nmos_registry/schema.h"
 
@@ -81,6 +82,7 @@ class Ledger {
   Ledger orders_alone() const;  // as if every device had left
 
   const stored::Head& head() const { return contents_.head; }
+  const KeptSubscriptions& subscriptions() const { return subscriptions_; }
   std::size_t size() const { return places_.size(); }
   bool empty() const { return places_.empty() && departed_.empty(); }
   OwnSender sender(FlowId flow) const {
@@ -123,6 +125,7 @@ class Ledger {
   Verdict apply(stored::Change& change, Stamp time);
   Verdict put(stored::Resource resource, Stamp time);
   Verdict remove(const stored::Resource& named, bool keeps_orders, Stamp time);
+  Verdict subscribe(const stored::Subscription& subscription);
   void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
   void note_absence(const stored::Absence& news, Stamp time);
@@ -143,6 +146,7 @@ class Ledger {
   OnChange on_change_;
   LedgerLimits limits_;
   Contents contents_;
+  KeptSubscriptions subscriptions_;
   std::unordered_map<std::string, Place> places_;
   std::vector<std::size_t> gaps_;
   Labels labels_;

@@ -11,6 +11,7 @@ struct Writer {
   Ledger::Contents left;
   std::vector<Record> departed;
   std::vector<std::uint64_t> former_labels;
+  KeptSubscriptions::ById subscriptions;
   bool begun = false;
 
   std::optional<std::string> operator()() {
@@ -37,6 +38,8 @@ struct Writer {
       piece.add_former_labels(former_labels.back());
       bytes += sizeof(std::uint64_t);
     }
+    for (; !subscriptions.empty() && bytes < kPieceBytes; subscriptions.erase(subscriptions.begin()))
+      bytes += (*piece.add_subscriptions() = *subscriptions.begin()->second).ByteSizeLong();
     if (bytes == 0 && !piece.has_head()) return std::nullopt;
     pb::Piece outer;
     outer.set_annex(piece.SerializeAsString());
@@ -52,7 +55,7 @@ Ledger::Contents Ledger::freeze() {
 }
 
 log::SnapshotPieces Ledger::snapshot() {
-  return Writer{freeze(), departed(), contents_.former_labels.sorted()};
+  return Writer{freeze(), departed(), contents_.former_labels.sorted(), subscriptions_.all()};
 }
 
 void Ledger::restore(std::span<const std::string> pieces) {
@@ -64,6 +67,7 @@ void Ledger::restore(std::span<const std::string> pieces) {
     if (piece.has_head()) contents_.head = piece.head();
     for (const Stamp stamp : piece.switched()) contents_.switched.push_back(stamp);
     for (const stored::OwnSender& sender : piece.senders()) keep_sender(sender);
+    for (const stored::Subscription& each : piece.subscriptions()) subscriptions_.add(each);
     for (const stored::Resource& receiver : piece.departed()) keep_departed(receiver);
     for (stored::Resource& resource : *piece.mutable_resources()) {
       if (resource.kind() >= kKinds.size()) throw registry::FormatError();

@@ -61,6 +61,17 @@ boost::json::value describe(const Entry& entry, const std::string& url) {
   return json;
 }
 
+web::Response subscribed(const Entry& entry, const std::string& url, int status) {
+  web::Response response = json_response(describe(entry, url), status);
+  response.headers["location"] =
+      fmt::format("{}/subscriptions/{}", base_of(entry.terms.query.minor), entry.id);
+  return response;
+}
+
+void refuse(const web::Reply& reply, const Verdict& verdict) {
+  reply(web::Ready{error_response(verdict.status, verdict.cause)});
+}
+
 web::Response no_subscription() { return error_response(404, "this replica has no such subscription"); }
 
 // The server keeps `on_message` for as long as the socket is open, and so the token that it holds.
@@ -95,15 +106,13 @@ class QueryApi {
     const std::string url = url_for(call);
     Terms terms = read_terms(call.request.body, minor_, url.starts_with("https"));
     terms.holder = http::holder_of(call.request);
+    if (terms.persist) return keep(std::move(terms), url, reply);
     answer(reply, [terms = std::move(terms), url](QueryDesk& desk) {
       const auto [entry, fresh] = desk.subscriptions().add(terms, Ticks::now());
       if (entry == nullptr)
         return error_response(
             503, "this replica has as many subscriptions as it can hold, and you have your share");
-      web::Response response = json_response(describe(*entry, url), fresh ? 201 : 200);
-      response.headers["location"] =
-          fmt::format("{}/subscriptions/{}", base_of(terms.query.minor), entry->id);
-      return response;
+      return subscribed(*entry, url, fresh ? 201 : 200);
     });
   }
 
@@ -124,12 +133,19 @@ class QueryApi {
   }
 
   void unsubscribe(const Call& call, const web::Reply& reply) const {
-    with_subscription(call, reply, [](QueryDesk& desk, const Entry& entry) {
-      if (!entry.terms.persist)
-        return error_response(403, "a subscription that does not persist goes by itself");
-      desk.subscriptions().remove(std::string(entry.id));
-      return web::Response{204};
-    });
+    registrar_.consult(
+        [&registrar = registrar_, minor = minor_, id = call.arguments.at("id"), reply](QueryDesk& desk) {
+          const Entry* entry = desk.subscriptions().find(id, minor);
+          if (entry == nullptr) return reply(web::Ready{no_subscription()});
+          if (!entry->kept)
+            return refuse(reply, {403, "a subscription that does not persist goes by itself"});
+          stored::Change change;
+          change.set_unsubscribe(id);
+          registrar.change(std::move(change), [reply](const Verdict& verdict) {
+            verdict.status == 204 ? reply(web::Ready{web::Response{204}}) : refuse(reply, verdict);
+          });
+        },
+        std::bind_front(refuse, reply));
   }
 
   void connect(const Call& call, const web::Reply& reply) const {
@@ -145,9 +161,19 @@ class QueryApi {
   template <class Build>
   void answer(const web::Reply& reply, Build build) const {
     registrar_.consult([reply, build = std::move(build)](QueryDesk& desk) { reply(web::Ready{build(desk)}); },
-                       [reply](const Verdict& verdict) {
-                         reply(web::Ready{error_response(verdict.status, verdict.cause)});
-                       });
+                       std::bind_front(refuse, reply));
+  }
+
+  void keep(Terms terms, const std::string& url, const web::Reply& reply) const {
+    stored::Change change;
+    const stored::Subscription& kept = *change.mutable_subscribe() = to_keep(terms);
+    read_terms(kept.terms(), minor_,
+               false);  // as every replica will, since writing it out can make it longer
+    auto done = [id = kept.id(), terms = std::move(terms), url, reply](const Verdict& verdict) {
+      if (verdict.status >= 300) return refuse(reply, verdict);
+      reply(web::Ready{subscribed({id, terms}, url, verdict.status)});
+    };
+    registrar_.change(std::move(change), std::move(done));
   }
 
   template <class Build>

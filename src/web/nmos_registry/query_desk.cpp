@@ -59,6 +59,10 @@ void QueryDesk::update(News news, Stamp clock) {
   });
 }
 
+void QueryDesk::keep(KeptSubscriptions kept) {
+  post([this, kept = std::move(kept)] { subscriptions_.keep(kept); });
+}
+
 bool QueryDesk::overwhelmed() const { return news_waiting_ > kMaxNews; }
 
 bool QueryDesk::consult(Work work) {

@@ -30,6 +30,7 @@ class QueryDesk {
   void replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
                registry::Settings settings);
   void update(News news, Stamp clock);
+  void keep(KeptSubscriptions kept);
 
   // So much news waits that no more should be sent.
   bool overwhelmed() const;

@@ -142,6 +142,7 @@ void Registrar::brief_library() {
   } else if (!news_.empty()) {
     desk_->update(std::move(news_), ledger_.head().clock());
   }
+  if (told_ != ledger_.subscriptions()) desk_->keep(told_ = ledger_.subscriptions());
   news_.clear();
 }
 

@@ -82,7 +82,8 @@ class Registrar final : public registry::Annex {
 
   std::unique_ptr<QueryDesk> desk_;  // from the first query on
   News news_;
-  Stamp briefed_ = 0;  // the description that the desk has, or 0 if it needs everything again
+  Stamp briefed_ = 0;       // the description that the desk has, or 0 if it needs everything again
+  KeptSubscriptions told_;  // as the desk has them
   bool described_ = false;
   bool describing_ = false;
 };

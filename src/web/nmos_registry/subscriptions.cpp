@@ -1,6 +1,9 @@
 #include "web/nmos_registry/subscriptions.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/json/serialize.hpp>
 
 #include "web/api/field.h"
 #include "web/api/json_text.h"
@@ -75,6 +78,16 @@ Terms read_terms(std::string_view body, Minor minor, bool secure) {
           .persist = persist};
 }
 
+stored::Subscription to_keep(const Terms& terms) {
+  stored::Subscription kept;
+  kept.set_minor(terms.query.minor);
+  kept.set_terms(boost::json::serialize(terms.asked));
+  kept.set_id(name_uuid(fmt::format("subscription {} {}", kept.minor(), kept.terms())));
+  kept.set_address(terms.holder.address);
+  kept.set_viewer(terms.holder.viewer);
+  return kept;
+}
+
 std::pair<const Subscriptions::Entry*, bool> Subscriptions::add(Terms terms, Ticks::time_point now) {
   for (Entry& entry : entries_) {
     if (entry.terms.query.minor != terms.query.minor || entry.terms.asked != terms.asked) continue;
@@ -90,19 +103,29 @@ std::pair<const Subscriptions::Entry*, bool> Subscriptions::add(Terms terms, Tic
 
 // Of those of the client that gives way, the oldest with the fewest sockets goes.
 bool Subscriptions::make_room(const http::Holder& newcomer) {
-  if (entries_.size() < kMaxSubscriptions) return true;
   std::vector<http::Holder> holders;
-  for (const Entry& entry : entries_) holders.push_back(entry.terms.holder);
+  for (const Entry& entry : entries_) {
+    if (!entry.kept) holders.push_back(entry.terms.holder);
+  }
+  if (holders.size() < kMaxSubscriptions) return true;
   const auto loser = http::who_gives_way(holders, newcomer);
   if (!loser) return false;
   entries_.erase(std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
-    return std::pair(entry.terms.holder != *loser, entry.subscribers.size());
+    return std::pair(entry.kept || entry.terms.holder != *loser, entry.subscribers.size());
   }));
   return true;
 }
 
-void Subscriptions::remove(const std::string& id) {
-  entries_.remove_if([&](const Entry& entry) { return entry.id == id; });
+void Subscriptions::keep(const KeptSubscriptions& kept) {
+  KeptSubscriptions::ById fresh = kept.all();
+  entries_.remove_if([&](const Entry& entry) { return entry.kept && fresh.erase(entry.id) == 0; });
+  for (const auto& [id, each] : fresh) {
+    try {
+      entries_.push_back({.id = id, .terms = read_terms(each->terms(), each->minor(), false), .kept = true});
+    } catch (const api::BadRequest& error) {
+      spdlog::error("the stored subscription {} cannot be read: {}", id, error.what());
+    }
+  }
 }
 
 const Subscriptions::Entry* Subscriptions::find(const std::string& id, Minor minor) const {

@@ -1,4 +1,4 @@
-// WebSocket subscriptions. They belong to one replica, as their sockets do.
+// WebSocket subscriptions. They belong to one replica, as their sockets do, unless they persist.
 #pragma once
 
 #include <list>
@@ -6,6 +6,7 @@
 #include "base/io/web.h"
 #include "web/http/fair_share.h"
 #include "web/nmos_registry/index.h"
+#include "web/nmos_registry/kept_subscriptions.h"
 
 namespace fabric::nmos {
 
@@ -59,6 +60,9 @@ struct Terms {
 // From the body of POST /subscriptions. Throws api::BadRequest.
 Terms read_terms(std::string_view body, Minor minor, bool secure);
 
+// As the log is to hold it. Its id follows from its terms.
+stored::Subscription to_keep(const Terms& terms);
+
 class Subscriptions {
  public:
   struct Entry {
@@ -66,6 +70,7 @@ class Subscriptions {
     Terms terms;
     Ticks::time_point wanted;  // one that does not persist goes a while after this, unless it has sockets
     std::list<Subscriber> subscribers;
+    bool kept = false;  // in the log, so it takes none of this replica's room
   };
 
   explicit Subscriptions(std::uint64_t seed) : source_id_(name_uuid(std::to_string(seed))) {}
@@ -73,7 +78,7 @@ class Subscriptions {
   // An equal one is used again. At the limit, it displaces one of a client that has more than its share, or
   // is null.
   std::pair<const Entry*, bool> add(Terms terms, Ticks::time_point now);
-  void remove(const std::string& id);
+  void keep(const KeptSubscriptions& kept);  // in place of those that were kept before
   const Entry* find(const std::string& id, Minor minor) const;
   const std::list<Entry>& all() const { return entries_; }
 

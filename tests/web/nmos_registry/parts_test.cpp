@@ -209,6 +209,41 @@ TEST(Subscriptions, AViewerThatHasTakenThemAllGivesWay) {
   EXPECT_EQ(add(viewer), nullptr);
 }
 
+TEST(Subscriptions, PersistentOnesKeepToTheirSharesAndOutlastASnapshotAndACrowd) {
+  const auto terms_of = [](int number, bool persist, const http::Holder& holder) {
+    Terms terms = read_terms(
+        fmt::format(R"({{"resource_path":"/nodes","params":{{}},"persist":{},"max_update_rate_ms":{}}})",
+                    persist, number),
+        3, false);
+    terms.holder = holder;
+    return terms;
+  };
+  Ledger ledger([](const Record&, bool) {});
+  int made = 0;
+  const auto fill = [&](const http::Holder& holder) {
+    for (int count = 0;; ++count) {
+      stored::Batch batch;
+      batch.set_number(++made);
+      *batch.add_changes()->mutable_subscribe() = to_keep(terms_of(made, true, holder));
+      if (ledger.apply(batch, 0).at(0).status != 201) return count;
+    }
+  };
+  EXPECT_EQ(fill({"a", true}), 256);
+  EXPECT_EQ(fill({"b", true}), 256);
+  EXPECT_EQ(fill({"c", true}), 0);
+  EXPECT_EQ(fill({"a", false}), 256);
+
+  std::vector<std::string> pieces;
+  for (const log::SnapshotPieces next = ledger.orders_alone().snapshot(); auto piece = next();)
+    pieces.push_back(*piece);
+  ledger.restore(pieces);
+  Subscriptions subscriptions(1);
+  subscriptions.keep(ledger.subscriptions());
+  for (int number = 0; number < 1024; ++number) subscriptions.add(terms_of(number, false, {"a", true}), {});
+  EXPECT_NE(subscriptions.add(terms_of(1024, false, {"d", false}), {}).first, nullptr);
+  EXPECT_EQ(std::ranges::count(subscriptions.all(), true, &Subscriptions::Entry::kept), 3 * 256);
+}
+
 TEST(Subscriptions, ASlowClientUnder6000ChangesASecondCostsOneEntryAResourceAndEndsUpRight) {
   constexpr int kReceivers = 500;
   Subscriptions subscriptions(1);

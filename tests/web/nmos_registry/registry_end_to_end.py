@@ -171,12 +171,20 @@ class Failover(WithRegistry):
         (self.plant.dir / "plant.json").unlink(missing_ok=True)
         self.assertTrue(self.plant.start(urlsplit(self.plant.processes["reg1"]["url"]).port or 0))
 
-    @unittest.expectedFailure
-    def test_known_issue_a_restart_ends_a_persistent_subscription(self) -> None:
+    def test_a_persistent_subscription_is_on_every_replica_until_it_is_deleted(self) -> None:
         terms = {"resource_path": "/nodes", "params": {}, "persist": True, "max_update_rate_ms": 10}
-        made = self.ask("POST", f"{QUERY}/subscriptions", terms)[1]
+        status, made, _ = self.ask("POST", f"{QUERY}/subscriptions", terms)
+        self.assertEqual(status, 201)
+        path = f"{QUERY}/subscriptions/{made['id']}"
         self.restart()
-        self.assertEqual(self.ask("GET", f"{QUERY}/subscriptions/{made['id']}")[0], 200)
+        self.assertEqual(self.ask("GET", path)[0], 200)
+        status, again, _ = self.ask("POST", f"{QUERY}/subscriptions", terms, via=1)
+        self.assertEqual((status, again["id"]), (200, made["id"]))
+        socket = websocket.create_connection(again["ws_href"], timeout=60)
+        self.addCleanup(socket.close)
+        self.assertEqual(json.loads(socket.recv())["flow_id"], made["id"])
+        self.assertEqual(self.ask("DELETE", path, via=2)[0], 204)
+        self.assertEqual([self.ask("GET", path, via=via)[0] for via in range(3)], [404] * 3)
 
     def test_a_killed_node_of_the_plant_is_dropped_and_comes_back_as_news(self) -> None:
         kinds = ("nodes", "devices", "sources", "flows", "senders", "receivers")
