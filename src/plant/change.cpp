@@ -29,6 +29,7 @@ Flow without_tuning(Flow flow) {
   flow.input_buffer = 0ns;
   if (flow.input) flow.input.emplace();
   flow.second_input.reset();
+  flow.colour = {};
   return flow;
 }
 

@@ -107,6 +107,15 @@ struct Process {
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
+// What a picture's numbers mean, in the words of ST 2110-20. They are only passed on.
+struct Colorimetry {
+  std::string colorimetry = "BT709";
+  std::string transfer = "SDR";
+  std::string range = "NARROW";
+
+  bool operator==(const Colorimetry&) const = default;
+};
+
 struct Flow {
   std::string level;   // "video", "audio", "audio2" to "audio16", or "data"
   ProcessId node = 0;  // may differ from its source's node, and then so does its clock
@@ -119,6 +128,7 @@ struct Flow {
   std::optional<Nanos> locked_within;  // of plant time: a foreign stream that keeps its timestamps
   std::vector<ProcessId> via;          // routers to pass through: in each plane, the first that it can reach
   std::optional<EdgeAddress> second_input;  // the blue leg of `input` (ST 2022-7)
+  Colorimetry colour = {};
 
   bool operator==(const Flow&) const = default;
 };

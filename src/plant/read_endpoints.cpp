@@ -126,7 +126,8 @@ class EndpointReader {
               .format = level.format,
               .lag = level.fields.duration("lag", 0s, 1s, lag),
               .input = level.edge,
-              .second_input = level.second_edge};
+              .second_input = level.second_edge,
+              .colour = level.colour};
     const Nanos frame = frame_period(flow.format.rate);
     const bool locked = entry.has("locked_within");
     const Nanos buffer = entry.duration("input_buffer", 1ms, 2s, locked ? 2 * frame : 100ms);

@@ -88,6 +88,7 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
                                  describe(level.format.rate)));
     }
     level.format = format;
+    level.colour = colorimetry_of(*media);
     level.edge = media->address;
     level.second_edge = second_leg(sections, *media, level.fields.has("input") ? nullptr : &plant);
     if (level.fields.has("input")) return;

@@ -34,6 +34,11 @@ Essence essence_of(const SdpMedia& media);
 // Throws SdpError naming what is not supported. `rate` is used where the section states none.
 Format format_of(const SdpMedia& media, Rate rate);
 
+Colorimetry colorimetry_of(const SdpMedia& media);
+
+// What is true of every source that could feed such a level. The rest is UNSPECIFIED.
+Colorimetry common_colour(const Plant& plant, const Format& level);
+
 struct SdpStream {
   Format format;
   EdgeAddress address;
@@ -42,6 +47,7 @@ struct SdpStream {
   Nanos read_offset{0};    // of a picture: TROFF
   std::string sender;      // its address, in place of the session's origin
   std::string duplicates;  // the mid of the stream whose second leg this is (ST 2022-7)
+  Colorimetry colour = {};
 };
 
 struct SdpSession {

@@ -79,6 +79,14 @@ std::string connection_lines(const std::string& address, const std::string& orig
                      origin);
 }
 
+std::string colour_parameters(const Colorimetry& colour) {
+  const Colorimetry usual;
+  std::string text = fmt::format("colorimetry={}; ", colour.colorimetry);
+  if (colour.transfer != usual.transfer) text += fmt::format("TCS={}; ", colour.transfer);
+  if (colour.range != usual.range) text += fmt::format("RANGE={}; ", colour.range);
+  return text;
+}
+
 std::string encoding_lines(const SdpStream& stream) {
   const Format& format = stream.format;
   const int type = stream.address.payload_type;
@@ -101,9 +109,9 @@ std::string encoding_lines(const SdpStream& stream) {
   }
   return fmt::format(
       "a=rtpmap:{0} raw/90000\r\na=fmtp:{0} sampling=YCbCr-4:2:2; width={1}; height={2}; exactframerate={3}; "
-      "depth={4}; {5}colorimetry=BT709; PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; TROFF={7}; {6}\r\n",
+      "depth={4}; {5}{8}PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; TROFF={7}; {6}\r\n",
       type, format.width, format.height, rate, format.depth, format.interlaced ? "interlace; " : "", timing,
-      stream.read_offset / 1us);
+      stream.read_offset / 1us, colour_parameters(stream.colour));
 }
 
 }  // namespace
@@ -119,6 +127,36 @@ Format format_of(const SdpMedia& media, Rate rate) {
   } catch (const std::invalid_argument& error) {
     throw SdpError(error.what());
   }
+}
+
+Colorimetry colorimetry_of(const SdpMedia& media) {
+  Colorimetry colour;
+  const auto read = [&](const std::string& name, std::string& value) {
+    const auto found = media.parameters.find(name);
+    const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-'; };
+    if (found != media.parameters.end() && !found->second.empty() &&
+        std::ranges::all_of(found->second, is_plain))
+      value = boost::to_upper_copy(found->second);
+  };
+  read("colorimetry", colour.colorimetry);
+  read("tcs", colour.transfer);
+  read("range", colour.range);
+  if (colour.colorimetry == "BT709-2" || colour.colorimetry == "BT601-5")  // as RFC 4175 spells them
+    colour.colorimetry.erase(colour.colorimetry.find('-'));
+  return colour;
+}
+
+// ST 2110-20 has no word for a range that is not known, so a mixed one is left out.
+Colorimetry common_colour(const Plant& plant, const Format& level) {
+  std::optional<Colorimetry> common;
+  for (const Flow& flow : plant.flows) {
+    if (flow.removed || !can_feed(flow.format, level)) continue;
+    if (!common) common = flow.colour;
+    if (common->colorimetry != flow.colour.colorimetry) common->colorimetry = "UNSPECIFIED";
+    if (common->transfer != flow.colour.transfer) common->transfer = "UNSPECIFIED";
+    if (common->range != flow.colour.range) common->range = Colorimetry().range;
+  }
+  return common.value_or(Colorimetry());
 }
 
 // Streams that name one grandmaster share a clock. Any process may come to lead, and the time runs on when it

@@ -49,6 +49,7 @@ struct LevelSpec {
   Format format;
   std::optional<EdgeAddress> edge;
   std::optional<EdgeAddress> second_edge;
+  Colorimetry colour = {};
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.

@@ -20,6 +20,7 @@ std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Lev
     SdpStream stream =
         sdp_stream(level.format, *level.output, level.name, edge::output_delay(destination, level.format));
     stream.sender = address_of_leg(node, 0);
+    if (level.format.essence == Essence::video) stream.colour = common_colour(plant, level.format);
     streams.push_back(stream);
     if (!level.second_output) continue;
     stream.address = *level.second_output;

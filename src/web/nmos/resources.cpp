@@ -60,12 +60,12 @@ json::object subscription_json(std::string_view peer_key, const Subscription& su
           {"active", subscription.active}};
 }
 
-void add_video(json::object& flow, const Format& format) {
+void add_video(json::object& flow, const Format& format, const Colorimetry& colour) {
   flow["frame_width"] = format.width;
   flow["frame_height"] = format.height;
   flow["interlace_mode"] = interlace_mode(format);
-  flow["colorspace"] = "BT709";
-  flow["transfer_characteristic"] = "SDR";
+  flow["colorspace"] = colour.colorimetry;
+  flow["transfer_characteristic"] = colour.transfer;
   json::array& components = flow["components"].emplace_array();
   for (const std::string_view name : {"Y", "Cb", "Cr"}) {
     components.push_back({{"name", name},
@@ -242,7 +242,7 @@ json::object Resources::flow(FlowId flow, PlantTime version) const {
   json::object resource = flow_core(Kind::flow, flow, version);
   resource["source_id"] = source_id(flow);
   resource["media_type"] = media_type(format);
-  if (format.essence == Essence::video) add_video(resource, format);
+  if (format.essence == Essence::video) add_video(resource, format, plant_->flows[flow].colour);
   if (format.essence == Essence::audio) {
     resource["sample_rate"] = rational({kSampleRate, 1});
     resource["bit_depth"] = format.sample_bytes * 8;

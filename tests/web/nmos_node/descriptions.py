@@ -4,6 +4,7 @@ import itertools
 import tempfile
 import unittest
 from pathlib import Path
+from urllib.request import urlopen
 
 from nmos_plant import NODE, NOW, PlantTest, audio_sdp, free_port, packets, request, tone, with_file
 from running_plant import wait_until
@@ -22,7 +23,7 @@ class Described(PlantTest):
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.feed = ("127.0.0.1", free_port())
         (folder / "feed.sdp").write_text(audio_sdp(cls.feed, source=f"{SENDER} {BACKUP}"))
-        wide = VIDEO_SDP.format(free_port()).replace("interlace", "colorimetry=BT2020; interlace")
+        wide = VIDEO_SDP.format(free_port()).replace("interlace", "colorimetry=BT2020; TCS=HLG; interlace")
         (folder / "wide.sdp").write_text(wide)
         sources = f"""
           {{ name = "feed", node = "in", video = false, audio = {{ sdp = "{folder}/feed.sdp" }} }},
@@ -69,9 +70,31 @@ class SourceFilters(Described):
 
 
 class Claims(Described):
+    def test_a_flow_and_its_sender_state_the_colour_that_came_in(self) -> None:
+        flow = self.resource("flows", "cam-wide video")
+        self.assertEqual((flow["colorspace"], flow["transfer_characteristic"]), ("BT2020", "HLG"))
+        self.assertIn("colorimetry=BT2020; TCS=HLG; ", self.text(self.sender("cam-wide video") + "/transportfile"))
+        self.assertIn("colorimetry=BT709; PM", self.text(self.sender("cam1 video") + "/transportfile"))
+
+    def test_an_output_whose_sources_differ_states_no_colour(self) -> None:
+        sdp = self.text(f"{self.plant.url}/api/v1/destinations/air/sdp")
+        self.assertIn("colorimetry=UNSPECIFIED; TCS=UNSPECIFIED; ", sdp)
+
+    def text(self, url: str) -> str:
+        with urlopen(url, timeout=60) as reply:
+            return str(reply.read().decode())
+
+    def wide_spare(self) -> str:
+        sdp = VIDEO_SDP.format(free_port()).replace("interlace", "colorimetry=BT2020; interlace")
+        self.patch(self.receiver("mon1 video"), with_file(sdp, activation=NOW))
+        return str(self.plant.get("/api/v1/destinations/mon1")["wanted"]["video"]) + " video"
+
+    def test_a_spares_sender_states_the_colour_of_its_stream(self) -> None:
+        self.assertIn("colorimetry=BT2020; ", self.text(self.sender(self.wide_spare()) + "/transportfile"))
+
     @unittest.expectedFailure
-    def test_known_issue_every_flow_is_called_bt709(self) -> None:
-        self.assertEqual(self.resource("flows", "cam-wide video")["colorspace"], "BT2020")
+    def test_known_issue_a_spares_flow_is_called_bt709(self) -> None:
+        self.assertEqual(self.resource("flows", self.wide_spare())["colorspace"], "BT2020")
 
     @unittest.expectedFailure
     def test_known_issue_a_restart_forgets_what_is_staged(self) -> None:
