@@ -1,11 +1,13 @@
-# IS-04 says that a node without the time is locked
+# IS-04 said that a node without the time was locked
 
-Found by a model that read the manual's limits, and shown by another. This is **open**.
+Found by a model that read the manual's limits, and shown by another.
 
-**How it shows.** A node that starts while no router answers lists its clock with `locked` true.
+**How it showed.** A node that started while no router answered listed its clock with `locked` true.
 
-**Cause.** The node and each replica build that resource from the plant file alone.
+**Cause.** That resource was built from the plant file alone.
 
-**A fix, not yet tried.** Report the clock's state to the registry, and give each change a version on which the node, the replicas and outside registries agree. A node with no time has none to date it by.
+**Fix.** The Node API says false until the node has the time. The locked resource's version is a nanosecond later, so no date is needed. A node registers outside only once it has the time.
 
-**Test.** `Claims.test_known_issue_a_node_without_the_time_says_that_it_is_locked` in `nmos_node.Claims` is expected to fail.
+**Limit.** The replicas list the locked resource for as long as they list the node. After a restart without the time, that is up to 4 s.
+
+**Test.** `test_a_node_is_locked_only_once_it_has_the_time` in `nmos_node.Claims`.

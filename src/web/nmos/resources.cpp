@@ -163,12 +163,13 @@ std::vector<std::string_view> Resources::receiver_legs(DestinationId destination
   return legs_of(plant_->destinations[destination].planes);
 }
 
-json::object Resources::node(ProcessId node, PlantTime version) const {
+// Getting the time is a change, so it gives a later version.
+json::object Resources::node(ProcessId node, PlantTime version, bool locked) const {
   const Process& process = plant_->processes[node];
   const std::string href = url_of_(node) + '/';
   const boost::urls::url_view url = boost::urls::parse_uri(href).value();
-  json::object resource =
-      core(node_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+  json::object resource = core(node_id(node), std::max(version, plant_->edition.made) + (locked ? 1ns : 0ns),
+                               process.name, process.site);
   add_asset_tags(resource, *plant_, process);
   resource["href"] = href;
   resource["caps"].emplace_object();
@@ -185,7 +186,7 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
                                                 {"traceable", false},
                                                 {"version", kPtpVersion},
                                                 {"gmid", grandmaster_id(*plant_)},
-                                                {"locked", true}});
+                                                {"locked", locked}});
   json::array& interfaces = resource["interfaces"].emplace_array();
   for (const std::string_view name : legs_of({})) {
     interfaces.push_back({{"name", name}, {"chassis_id", nullptr}, {"port_id", port_id(node, name)}});

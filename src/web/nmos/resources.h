@@ -60,7 +60,7 @@ class Resources {
   std::vector<std::string_view> sender_legs(FlowId flow) const;
   std::vector<std::string_view> receiver_legs(DestinationId destination) const;
 
-  boost::json::object node(ProcessId node, PlantTime version) const;
+  boost::json::object node(ProcessId node, PlantTime version, bool locked = true) const;
   boost::json::object device(ProcessId node, PlantTime version) const;
   boost::json::object source(FlowId flow, PlantTime version) const;
   boost::json::object flow(FlowId flow, PlantTime version) const;

@@ -102,6 +102,7 @@ void Mirror::fit_legs(const End& end, pb::Connection& connection) const {
 std::vector<const End*> Mirror::apply(const Update& update) {
   source_port_ = update.source_port;
   current_ = update.current;
+  locked_ = update.locked;
   lent_ = update.lent;
   std::set<End*> touched;
   for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);
@@ -308,7 +309,7 @@ boost::json::object Mirror::resource(const End& end) const {
 }
 
 void Mirror::each_resource(Kind kind, const std::function<void(boost::json::object)>& use) const {
-  if (kind == Kind::node) return use(resources_.node(self_, {}));
+  if (kind == Kind::node) return use(resources_.node(self_, {}, locked_));
   if (kind == Kind::device) return use(resources_.device(self_, {}));
   for (const End& end : ends_) {
     if (end.removed) continue;

@@ -99,6 +99,7 @@ class Mirror {
   ProcessId self_;
   std::uint16_t source_port_ = 0;
   bool current_ = false;
+  bool locked_ = false;
   std::deque<End> ends_;
   std::unordered_map<std::string, End*> by_id_;
   std::unordered_map<std::string, End*> by_key_;

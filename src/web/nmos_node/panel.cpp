@@ -93,6 +93,7 @@ void Panel::poll(LocalTime now) {
   if (time >= next_binding_) bind_spares(time);
   for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
     changed_settings_.insert(coming_.begin()->second);
+  if (!locked_ && clock_.locked()) locked_ = publish_due_ = true;
   if (!current_ && clock_.locked() && agent_.is_informed()) current_ = publish_due_ = true;
   if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
     publish(time);
@@ -248,6 +249,7 @@ void Panel::publish(PlantTime now) {
       update.destinations.push_back(view_of(agent_.crosspoint(id), plant_->destinations[id]));
   }
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
+  update.locked = locked_;
   update.lent = agent_.lent();
   update.others_groups = agent_.others_groups();
   update.plant = keep_alive(*plant_);

@@ -36,6 +36,7 @@ struct Update {
   std::vector<FlowId> lent;            // always all of them
   Agent::Groups others_groups;         // likewise
   std::shared_ptr<const Plant> plant;  // as keep_alive gives it
+  bool locked = false;                 // the node has the time; this stays true
 };
 
 // A salvo as the web side asks for it, which knows no time.
@@ -106,6 +107,7 @@ class Panel final : private AgentWatcher {
   std::function<void(Update)> publish_;
   bool publish_due_ = false;
   bool current_ = false;
+  bool locked_ = false;
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;
   std::set<DestinationId> changed_destinations_;

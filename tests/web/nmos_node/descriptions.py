@@ -104,8 +104,7 @@ class Claims(Described):
         wait_until(lambda: request("GET", receiver + "/staged")[0] == 200, "it knows what is stored")
         self.assertEqual(self.get(receiver + "/staged")["sender_id"], staged["sender_id"])
 
-    @unittest.expectedFailure
-    def test_known_issue_a_node_without_the_time_says_that_it_is_locked(self) -> None:
+    def test_a_node_is_locked_only_once_it_has_the_time(self) -> None:
         def answers() -> bool:
             with contextlib.suppress(OSError):
                 return request("GET", f"{self.url('out')}{NODE}/self")[0] == 200
@@ -114,7 +113,10 @@ class Claims(Described):
         with self.paused("red", "blue"):
             self.start_again("out")
             wait_until(answers, "it answers")
-            self.assertFalse(self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"])
+            without = self.get(f"{self.url('out')}{NODE}/self")
+        wait_until(lambda: self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"], "it has the time")
+        self.assertFalse(without["clocks"][0]["locked"])
+        self.assertGreater(self.get(f"{self.url('out')}{NODE}/self")["version"], without["version"])
 
 
 if __name__ == "__main__":
