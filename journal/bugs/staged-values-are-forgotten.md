@@ -1,11 +1,14 @@
-# A node forgets staged IS-05 values
+# A node forgot staged IS-05 values
 
-Found by a model that read the manual's limits, and shown by another. This is **open**.
+Found by a model that read the manual's limits, and shown by another.
 
-**How it shows.** A PATCH with no activation is answered 200. After a restart or a hand-over, `staged` shows the active values, so a bare activation connects the old sender.
+**How it showed.** A PATCH with no activation was answered 200. After a restart or a hand-over, `staged` showed the active values, so a bare activation connected the old sender.
 
-**Cause.** Only activations are stored.
+**Cause.** Only activations were stored.
 
-**A fix, not yet tried.** Pass them on in a hand-over, and write them to the node's disk or the log before answering. Staging would then wait for a disk or a quorum.
+**Fix.** The node writes them to its own disk before it answers, and its next run reads them at its first request. Each notes the activation that it followed, so a later
+one voids it with no write. The log was not used, since a node that is cut off can stage.
 
-**Test.** `Claims.test_known_issue_a_restart_forgets_what_is_staged` in `nmos_node.Claims` is expected to fail.
+**Cost.** Staging waits for the disk, for 2 s at most. If the disk fails, the PATCH still succeeds, and the node's log says so.
+
+**Tests.** `test_a_restart_keeps_what_is_staged_until_an_activation_replaces_it` in `nmos_node.Claims`, and `test_what_is_staged_meanwhile_is_handed_over` in `nmos_node.HandOvers`.

@@ -107,12 +107,21 @@ std::shared_ptr<Plant> packed(const Plant& plant) {
   return std::async(std::launch::async, [&] { return copy_of(plant); }).get();
 }
 
-nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path file = dir / "delays" / node;
-  nmos_node::DelayFile kept{.write = [dir, file](const std::string& text) {
+auto writer_of(const std::filesystem::path& dir, const std::filesystem::path& file) {
+  return [dir, file](const std::string& text) {
     std::filesystem::create_directories(file.parent_path());
     security::write_durably(file, text, std::filesystem::perms{0644}, dir);
-  }};
+  };
+}
+
+nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node) {
+  const std::filesystem::path file = dir / "staged" / node;
+  return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
+}
+
+nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::string& node) {
+  const std::filesystem::path file = dir / "delays" / node;
+  nmos_node::DelayFile kept{.write = writer_of(dir, file)};
   try {
     if (std::filesystem::exists(file)) kept.text = read_text_file(file);
   } catch (const std::exception& error) {
@@ -253,7 +262,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                                        .url_of = url_of,
                                        .as_operator = access_as(security::Rank::operator_, credentials),
                                        .web_context = &worker.context(),
-                                       .hooks = hooks});
+                                       .hooks = hooks,
+                                       .staged_file = staged_file(options.plant.dir, options.name)});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get()))
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

@@ -82,9 +82,14 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
     return handler_of(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
   });
   if (options.web_context == nullptr) return;
-  role.web = nmos_node::serve(
-      {{plant, options.url_of}, self, io, node.panel(), *options.web_context, options.as_operator},
-      std::move(role.web));
+  role.web = nmos_node::serve({{plant, options.url_of},
+                               self,
+                               io,
+                               node.panel(),
+                               *options.web_context,
+                               options.as_operator,
+                               options.staged_file},
+                              std::move(role.web));
 }
 
 void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,

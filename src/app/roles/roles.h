@@ -7,6 +7,7 @@
 #include "base/io/web.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
+#include "web/nmos_node/staged_file.h"
 
 namespace fabric {
 
@@ -28,6 +29,7 @@ struct RoleOptions {
   boost::asio::io_context* web_context = nullptr;
 
   editions::Hooks hooks;
+  nmos_node::StagedFile staged_file;
 };
 
 struct RunningRole {

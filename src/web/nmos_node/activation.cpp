@@ -138,7 +138,9 @@ class Job : public std::enable_shared_from_this<Job> {
     }
   }
 
-  static void stage(Item& item, SalvoKey salvo) {
+  void stage(Item& item, SalvoKey salvo) {
+    only_staged_ = only_staged_ || salvo == 0;
+    item.target->staged_after = item.target->last_salvo();
     item.target->staged = std::move(item.patched.staged);
     item.target->staged_salvo = salvo;
   }
@@ -197,7 +199,7 @@ class Job : public std::enable_shared_from_this<Job> {
       self->service_.await([&first, key] { return first.failed() || !first.end->has_record(key); }, kPatience,
                            [self, items] {
                              for (Item* item : items) {
-                               if (!item->failed()) stage(*item, 0);
+                               if (!item->failed()) self->stage(*item, 0);
                              }
                              self->finish_step();
                            });
@@ -218,7 +220,10 @@ class Job : public std::enable_shared_from_this<Job> {
       if (item.locks) item.target->busy = false;
       release_spare(item);
     }
-    done_({items_.begin(), items_.end()});
+    const auto answer = [self = shared_from_this()] {
+      self->done_({self->items_.begin(), self->items_.end()});
+    };
+    only_staged_ ? service_.keep_staged(answer) : answer();
   }
 
   Service& service_;
@@ -226,6 +231,7 @@ class Job : public std::enable_shared_from_this<Job> {
   std::function<void(const std::vector<PatchOutcome>&)> done_;
   std::vector<Item> items_;
   std::size_t open_ = 0;
+  bool only_staged_ = false;  // of some end, so the log does not have it
 };
 
 }  // namespace

@@ -101,6 +101,7 @@ api::Action with_connections(Service& service, MirrorAction action) {
           "this node has had no contact with the registry since it started, so it does not know its "
           "connections",
           503);
+    of.recall_staged();
     action(of, call, reply);
   };
   return with_mirror(service, [if_current](Service& of, const Call& call, const web::Reply& reply) {

@@ -1,6 +1,7 @@
 #include "web/nmos_node/service.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -8,6 +9,7 @@
 #include <random>
 
 #include "plant/networks.h"
+#include "web/nmos_node/staged_copy.h"
 
 namespace fabric::nmos_node {
 
@@ -46,6 +48,10 @@ void Service::on_update(const Update& update) {
   if (mirror_->current()) {
     for (const auto& task : std::exchange(until_current_, {})) task();
   }
+  wake_waiters();
+}
+
+void Service::wake_waiters() {
   for (Waiter& waiter : waiters_) {
     if (waiter.condition()) waiter.timer.cancel();
   }
@@ -58,6 +64,39 @@ void Service::await(std::function<bool()> condition, Nanos patience, std::functi
   waiter->timer.async_wait([this, waiter, done = std::move(done)](boost::system::error_code) {
     waiters_.erase(waiter);
     done();
+  });
+}
+
+void Service::recall_staged() try {
+  if (!std::exchange(recalled_, true) && with_.staged_file.read)
+    restore_staged(*mirror_, with_.staged_file.read());
+} catch (const std::exception& error) {
+  spdlog::error("cannot read the staged values: {}", error.what());
+}
+
+void Service::keep_staged(std::function<void()> done) {
+  if (!with_.staged_file.write) return done();
+  await([this, number = ++stagings_] { return stagings_written_ >= number; }, 2s, std::move(done));
+  write_staged_if_due();
+}
+
+void Service::write_staged_if_due() {
+  if (stagings_written_ == stagings_ || std::exchange(writing_, true)) return;
+  const auto work = [write = with_.staged_file.write, text = write_staged(*mirror_)] {
+    try {
+      write(text);
+    } catch (const std::exception& error) {
+      spdlog::error("cannot keep the staged values: {}", error.what());
+    }
+  };
+  const auto written = [this, number = stagings_] {
+    stagings_written_ = number;
+    writing_ = false;
+    wake_waiters();
+    write_staged_if_due();
+  };
+  with_.io.post([this, work, written](LocalTime) {
+    with_.io.aside(work, [this, written](LocalTime) { asio::post(with_.context, written); });
   });
 }
 

@@ -7,6 +7,7 @@
 
 #include "web/http/client.h"
 #include "web/nmos_node/mirror.h"
+#include "web/nmos_node/staged_file.h"
 
 namespace fabric::nmos_node {
 
@@ -18,6 +19,7 @@ struct Surroundings {
   Panel& panel;
   boost::asio::io_context& context;  // one thread, which also calls the handlers
   http::Access access;               // to the plant's own replicas
+  StagedFile staged_file;
 };
 
 class Service {
@@ -40,6 +42,11 @@ class Service {
   // Calls `done` once the mirror makes `condition` true, or patience has run out.
   void await(std::function<bool()> condition, Nanos patience, std::function<void()> done);
 
+  // Once the mirror is current, before its first use. In a hand-over, the last run has stopped serving by
+  // then.
+  void recall_staged();
+  void keep_staged(std::function<void()> done);  // a disk that stalls holds `done` up for 2 s at most
+
   std::string new_salvo_id() const;
   void submit(Order order, SalvoCallback done);
   void cancel(SalvoRequest request, SalvoCallback done);
@@ -58,6 +65,8 @@ class Service {
   };
 
   void on_update(const Update& update);
+  void wake_waiters();
+  void write_staged_if_due();
   void take_edition(const Plant& edition);
   SalvoCallback back_here(SalvoCallback done);
 
@@ -68,6 +77,10 @@ class Service {
   std::function<void(const End&)> listener_;
   std::vector<OnEdition> edition_listeners_;
   std::list<Waiter> waiters_;
+  bool recalled_ = false;
+  std::uint64_t stagings_ = 0;
+  std::uint64_t stagings_written_ = 0;
+  bool writing_ = false;
 };
 
 // Why a call gave no reply of 200 to 299, or nothing.

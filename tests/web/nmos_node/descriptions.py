@@ -4,6 +4,7 @@ import itertools
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any
 from urllib.request import urlopen
 
 from nmos_plant import NODE, NOW, PlantTest, audio_sdp, free_port, packets, request, tone, with_file
@@ -73,7 +74,8 @@ class Claims(Described):
     def test_a_flow_and_its_sender_state_the_colour_that_came_in(self) -> None:
         flow = self.resource("flows", "cam-wide video")
         self.assertEqual((flow["colorspace"], flow["transfer_characteristic"]), ("BT2020", "HLG"))
-        self.assertIn("colorimetry=BT2020; TCS=HLG; ", self.text(self.sender("cam-wide video") + "/transportfile"))
+        sdp = self.text(self.sender("cam-wide video") + "/transportfile")
+        self.assertIn("colorimetry=BT2020; TCS=HLG; ", sdp)
         self.assertIn("colorimetry=BT709; PM", self.text(self.sender("cam1 video") + "/transportfile"))
 
     def test_an_output_whose_sources_differ_states_no_colour(self) -> None:
@@ -96,13 +98,17 @@ class Claims(Described):
     def test_known_issue_a_spares_flow_is_called_bt709(self) -> None:
         self.assertEqual(self.resource("flows", self.wide_spare())["colorspace"], "BT2020")
 
-    @unittest.expectedFailure
-    def test_known_issue_a_restart_forgets_what_is_staged(self) -> None:
+    def staged_after_a_restart(self, end: str) -> Any:
+        self.restart("out")
+        wait_until(lambda: request("GET", end + "/staged")[0] == 200, "it knows what is stored")
+        return self.get(end + "/staged")
+
+    def test_a_restart_keeps_what_is_staged_until_an_activation_replaces_it(self) -> None:
         receiver = self.receiver("mon2 video")
         staged = self.patch(receiver, {"sender_id": self.to("cam2 video")["sender_id"]})
-        self.restart("out")
-        wait_until(lambda: request("GET", receiver + "/staged")[0] == 200, "it knows what is stored")
-        self.assertEqual(self.get(receiver + "/staged")["sender_id"], staged["sender_id"])
+        self.assertEqual(self.staged_after_a_restart(receiver), staged)
+        active = self.patch(receiver, self.to("cam1 video"))
+        self.assertEqual(self.staged_after_a_restart(receiver)["sender_id"], active["sender_id"])
 
     def test_a_node_is_locked_only_once_it_has_the_time(self) -> None:
         def answers() -> bool:
@@ -114,7 +120,7 @@ class Claims(Described):
             self.start_again("out")
             wait_until(answers, "it answers")
             without = self.get(f"{self.url('out')}{NODE}/self")
-        wait_until(lambda: self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"], "it has the time")
+        wait_until(lambda: self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"], "it is locked")
         self.assertFalse(without["clocks"][0]["locked"])
         self.assertGreater(self.get(f"{self.url('out')}{NODE}/self")["version"], without["version"])
 

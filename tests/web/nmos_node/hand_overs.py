@@ -44,6 +44,27 @@ class HandOvers(PlantTest):
             heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
             self.assertNotIn(0x11, heard)
 
+    def test_what_is_staged_meanwhile_is_handed_over(self) -> None:
+        staged = self.receiver("mon2 video") + "/staged"
+        restart = self.restart_on_air()
+        self.addCleanup(restart.wait)
+
+        def stage(port: int) -> bool:
+            return request("PATCH", staged, {"transport_params": [{"destination_port": port}, {}]})[0] == 200
+
+        def is_kept(port: int) -> bool:
+            status, shown = request("GET", staged)
+            return bool(status != 200 or shown["transport_params"][0]["destination_port"] >= port)
+
+        port = 5004
+        while restart.poll() is None:
+            with contextlib.suppress(OSError):
+                self.assertTrue(is_kept(port))
+                port += stage(port + 1)
+        self.assertEqual(restart.returncode, 0)
+        self.assertGreater(port, 5004)
+        self.assertTrue(is_kept(port))
+
     def test_a_stream_that_is_connected_meanwhile_is_handed_over(self) -> None:
         leg, log = ("127.0.0.1", free_port()), self.plant.dir / "logs/out.log"
         staged = self.receiver("speaker audio") + "/staged"

@@ -1,0 +1,51 @@
+#include "web/nmos_node/staged_copy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/json.hpp>
+
+#include "web/nmos_node/staging.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+// The node's own addresses and port, and the number of legs, may be others in this run.
+boost::json::value as_patch(const End& end, boost::json::value staged) {
+  boost::json::array& legs = staged.at("transport_params").as_array();
+  legs.resize(end.legs, boost::json::object());
+  for (boost::json::value& leg : legs) {
+    for (const char* own : {"source_port", end.is_sender() ? "source_ip" : "interface_ip"}) {
+      const boost::json::value* value = leg.as_object().if_contains(own);
+      if (value != nullptr && *value != "auto") leg.as_object().erase(own);
+    }
+  }
+  return staged;
+}
+
+}  // namespace
+
+std::string write_staged(Mirror& mirror) {
+  boost::json::object all;
+  for (const End& end : mirror.ends()) {
+    if (!end.removed && end.staged && end.staged_salvo == 0)
+      all[end.id] = {{"after", std::to_string(end.staged_after)}, {"staged", *end.staged}};
+  }
+  return boost::json::serialize(all);
+}
+
+void restore_staged(Mirror& mirror, std::string_view text) {
+  if (text.empty()) return;
+  const boost::json::value all = boost::json::parse(text);
+  for (End& end : mirror.ends()) {
+    const boost::json::value* kept = all.as_object().if_contains(end.id);
+    if (kept == nullptr || kept->at("after").as_string() != std::to_string(end.last_salvo())) continue;
+    try {
+      end.staged = apply_patch(mirror, end, as_patch(end, kept->at("staged"))).staged;
+      end.staged_after = end.last_salvo();
+    } catch (const std::exception& error) {
+      spdlog::warn("what was staged for {} is dropped: {}", end.key, error.what());
+    }
+  }
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,13 @@
+// The values that are only staged, as text for the node's next run. The log has those that were activated.
+#pragma once
+
+#include "web/nmos_node/mirror.h"
+
+namespace fabric::nmos_node {
+
+std::string write_staged(Mirror& mirror);
+
+// It leaves out what an activation has since replaced, and what the plant no longer takes.
+void restore_staged(Mirror& mirror, std::string_view text);
+
+}  // namespace fabric::nmos_node
