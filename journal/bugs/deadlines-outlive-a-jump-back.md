@@ -24,7 +24,7 @@ A jump of under 10 s is waited out.
 gets its stream at the salvo's first instant, was wrong: it gets it at the commit. And the events left out an output's marked frames until the old time was reached,
 since the node joined them to its last run and the replica took them for repeats. Both now look only a few seconds back.
 
-Only read, with no test: stored settings and NMOS versions keep their old times.
+Stored settings and NMOS versions have [a page of their own](settings-outlive-a-jump-back.md).
 
 **Tests.** `registry.SetBack.*`, `edge.Ingest.AudioIsStillReadAfterTheTimeHasGoneBack` and `Output.ReportsAndPacingGoOnAfterTheTimeHasGoneBack`. The time of doubt, the time of
 resuming and the look at settings have none.

@@ -20,6 +20,11 @@ inline SettingPtr find_setting(const SettingsByKey& settings, std::string_view k
   return found == settings.end() ? nullptr : found->second;
 }
 
+// For IS-04, whose versions must never go back.
+inline std::int64_t version_of(const pb::Setting::Value& value) {
+  return std::max(value.time(), value.version());
+}
+
 // Why these flows of one node must not stop, by its settings, or nothing.
 using SenderOnAir = std::string (*)(const Plant&, std::span<const FlowId>, const SettingsByKey&,
                                     PlantTime now);

@@ -62,6 +62,11 @@ struct Withdrawal {
   Flows flows;         // which its node may still fetch
 };
 
+// A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.
+inline PlantTime cut_after(PlantTime last, PlantTime due) {
+  return due + timing::kFarAhead < last ? last + 1ns : std::max(last, due);
+}
+
 struct Timeline {
   Revision revision = 0;
   Flows base;                                     // after every take that is known to have fired

@@ -58,6 +58,7 @@ class Mender {
   bool has_been_due(DestinationId destination, const Take& take) const;
   void follow_time();
   void look_for_stranded();
+  void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
   void settle();
   void inquire_if_silent(DestinationId destination);

@@ -33,6 +33,7 @@ void Mender::look_for_stranded() {
   std::map<SalvoKey, std::vector<DestinationId>> ready;
   std::set<SalvoKey> held;
   may_be_stranded_ = false;
+  set_settings_back();
   for (const DestinationId id : context_.state.busy().all()) {
     const ProcessId node = context_.plant.destinations[id].node;
     bool is_first = true;
@@ -58,6 +59,17 @@ void Mender::look_for_stranded() {
         amending_.size() < kMostAmending)
       bring_forward(key, destinations);
   }
+}
+
+void Mender::set_settings_back() {
+  if (!context_.knows_time() || !context_.state.settings().has_stranded(gone_back_from_, context_.time()))
+    return;
+  may_be_stranded_ = true;
+  pb::Entry entry;
+  pb::SetBack& set_back = *entry.mutable_amend()->mutable_set_back();
+  set_back.set_from(epoch_ns(gone_back_from_));
+  set_back.set_to(epoch_ns(context_.time()));
+  if (!amending_.contains(entry.amend().key())) propose_amend(entry);
 }
 
 void Mender::bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations) {

@@ -117,8 +117,9 @@ void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revi
   if (was == old.values().rend()) return;
   const SettingPtr restored = find_setting(settings.of(old.node()).by_key, old.key());
   pb::Setting::Value value = restored ? restored->values(0) : pb::Setting::Value();
-  if (value.time() > was->time()) return;
+  if (value.time() > version_of(*was)) return;
   value.set_time(value.content() == was->content() ? was->time() : epoch_ns(now));
+  if (was->version() != 0) value.set_version(was->version() + (value.content() == was->content() ? 0 : 1));
   value.set_salvo(digest(value.SerializeAsString()));
   pb::Setting dated = old;
   dated.clear_values();

@@ -1,21 +1,49 @@
 #include "registry/state/settings.h"
 
+#include "control/timing.h"
+
 namespace fabric::registry {
 namespace {
 
 // The one in force, one that is scheduled, and one that is about to replace that.
 constexpr int kMaxValues = 3;
 
+// With those before them. An input holds whatever its time.
+int count_stranded(const pb::Setting& setting, PlantTime from, PlantTime now) {
+  for (int count = is_input(setting) ? 0 : setting.values_size(); count > 0; --count) {
+    const pb::Setting::Value& value = setting.values(count - 1);
+    const PlantTime time{Nanos{value.time()}};
+    const bool was_due = time <= from || Nanos{value.time() - value.asked()} < timing::kFarAhead;
+    if (was_due && time > now + timing::kFarAhead) return count;
+  }
+  return 0;
+}
+
+// They go well into the past, so that they hold for media that is still on its way.
+bool set_back_values(pb::Setting& setting, PlantTime from, PlantTime now) {
+  const int count = count_stranded(setting, from, now);
+  for (int i = 0; i < count; ++i) {
+    pb::Setting::Value& value = *setting.mutable_values(i);
+    value.set_version(version_of(value));
+    value.set_time(std::min(value.time(), epoch_ns(now - timing::kFarAhead)));
+  }
+  return count > 0;
+}
+
 }  // namespace
 
 void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result,
-                      Revision revision) {
+                      Revision revision, bool dated) {
   const SettingsByKey& known = of(change.node()).by_key;
   const auto before = known.find(change.key());
   pb::Setting setting = before == known.end() ? pb::Setting{} : *before->second;
   setting.set_node(change.node());
   setting.set_key(change.key());
   setting.set_revision(revision);
+
+  if (dated) set_back_values(setting, {}, result.asked);
+  std::int64_t version = 0;
+  for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
 
   auto& values = *setting.mutable_values();
   if (is_input(setting)) values.Clear();
@@ -25,6 +53,8 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   value.set_salvo(salvo);
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
+  if (dated) value.set_asked(epoch_ns(result.asked));
+  if (version >= value.time()) value.set_version(version + 1);
   for (int i = values.size() - 1; i > 0 && values[i].time() < values[i - 1].time(); --i) {
     values.SwapElements(i, i - 1);
   }
@@ -40,6 +70,19 @@ bool Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) 
   setting.set_revision(revision);
   put(std::move(setting));
   return true;
+}
+
+bool Settings::has_stranded(PlantTime from, PlantTime now) const {
+  return std::ranges::any_of(all(),
+                             [&](const SettingPtr& each) { return count_stranded(*each, from, now) > 0; });
+}
+
+void Settings::set_back(PlantTime from, PlantTime now, Revision revision) {
+  for (const SettingPtr& old : all()) {
+    pb::Setting setting = *old;
+    setting.set_revision(revision);
+    if (set_back_values(setting, from, now)) put(std::move(setting));
+  }
 }
 
 void Settings::put(pb::Setting setting) {

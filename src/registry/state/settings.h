@@ -13,9 +13,14 @@ class Settings {
     SettingsByKey by_key;
   };
 
-  void change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result, Revision revision);
+  void change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result, Revision revision,
+              bool dated = false);
   bool cancel(SalvoKey salvo, Revision revision, const SettingPtr& old);  // whether it had such a value
   void put(pb::Setting setting);
+
+  // Of values that were in force, or were about to be, and are far ahead since the time has gone back.
+  bool has_stranded(PlantTime from, PlantTime now) const;
+  void set_back(PlantTime from, PlantTime now, Revision revision);
 
   const std::map<std::string, OfNode>& nodes() const { return nodes_; }
   const OfNode& of(const std::string& node) const;

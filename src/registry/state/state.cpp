@@ -162,7 +162,8 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
     if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))
       note_override(record.result, record.result.routes[overridden.route()], *lock);
   }
-  for (const auto& change : entry.settings()) settings_.change(change, record.key, record.result, revision_);
+  for (const auto& change : entry.settings())
+    settings_.change(change, record.key, record.result, revision_, rules_ >= 3);
   return changed;
 }
 

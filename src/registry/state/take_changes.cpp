@@ -29,6 +29,8 @@ NodeWord word_in(const pb::TakeReport& report) {
 
 Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.renamed_size() != entry.frames_size()) throw FormatError();
+  if (entry.has_set_back())
+    settings_.set_back(decode_time(entry.set_back().from()), decode_time(entry.set_back().to()), revision_);
   for (const pb::TakeReport& report : entry.confirmed())
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
@@ -164,7 +166,8 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       // A node that has just restarted may have left a closing take out.
       if (reported || (rules_ > 2 && first.closing)) folded.revision = revision_;
       overlay(folded.base, first.flows);
-      folded.cut = std::max(folded.cut, schedule_.due(destination, first.frame));
+      const PlantTime due = schedule_.due(destination, first.frame);
+      folded.cut = rules_ >= 3 ? cut_after(folded.cut, due) : std::max(folded.cut, due);
       folded.takes.erase(folded.takes.begin());
     });
   }

@@ -134,7 +134,8 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
   end.records.clear();
   if (!setting) return;
   for (const pb::Setting::Value& value : setting->values()) {
-    Record record{value.salvo(), decode_time(value.time()), connection_of(value)};
+    Record record{value.salvo(), decode_time(value.time()), connection_of(value),
+                  decode_time(version_of(value))};
     fit_legs(end, record.connection);
     end.records.push_back(std::move(record));
   }
@@ -187,7 +188,7 @@ bool Mirror::judge(End& end, PlantTime now) {
     }
   }
   // The version follows from the log alone, so that the replicas show the same one.
-  const PlantTime version = end.is_sender() && latest != nullptr ? latest->time : view.cut;
+  const PlantTime version = end.is_sender() && latest != nullptr ? latest->version : view.cut;
   const bool renewed = std::exchange(end.version, version) != version;
   if (end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0)) return renewed;
 

@@ -17,6 +17,7 @@ struct Record {
   SalvoKey salvo = 0;
   PlantTime time;
   pb::Connection connection;
+  PlantTime version = {};  // a sender's, once this holds
 };
 
 // A sender or a receiver.

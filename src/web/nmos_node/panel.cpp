@@ -18,7 +18,7 @@ DestinationView view_of(const Crosspoint& crosspoint, const Destination& destina
   for (const Take& take : crosspoint.timeline().takes) {
     view.takes.push_back(
         {take.key, take.flows, due_at(destination, take.frame), crosspoint.has_fired(view.takes.size())});
-    if (view.takes.back().fired) view.cut = std::max(view.cut, view.takes.back().due);
+    if (view.takes.back().fired) view.cut = cut_after(view.cut, view.takes.back().due);
   }
   return view;
 }

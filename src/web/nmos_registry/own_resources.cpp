@@ -54,7 +54,7 @@ stored::OwnSender sender_at(FlowId flow, const pb::Setting& setting, PlantTime t
     const pb::Connection connection = nmos_node::connection_of(value);
     sender.set_active(connection.enabled());
     sender.set_peer(connection.peer());
-    sender.set_version(value.time());
+    sender.set_version(version_of(value));
   }
   return sender;
 }

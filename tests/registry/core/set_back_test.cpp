@@ -148,6 +148,38 @@ TEST_F(SetBack, MarkedFramesAreRecordedAfterwardsToo) {
   expect_an_outage_on_record();
 }
 
+TEST_F(SetBack, SettingsThatWereInForceStaySoAndTheirVersionsGrow) {
+  const auto last = [&](const std::string& key) {
+    return *agent(process("out1")).settings().at(key)->values().rbegin();
+  };
+  submit({.id = "at once", .settings = {{"out1", "at once", "old"}}});
+  submit({.id = "passed", .frame = frame_in(1h + 12s), .settings = {{"out1", "passed", "old"}}});
+  submit({.id = "ahead", .frame = frame_in(2h), .settings = {{"out1", "ahead", "old"}}});
+  run(13s);
+  const std::int64_t version = version_of(last("at once"));
+  const std::int64_t ahead = last("ahead").time();
+  set_back();
+  EXPECT_LT(last("at once").time(), version - Nanos{1h}.count() + Nanos{30s}.count());
+  EXPECT_LT(last("passed").time(), version - Nanos{1h}.count() + Nanos{30s}.count());
+  EXPECT_EQ(last("ahead").time(), ahead);
+  EXPECT_EQ(version_of(last("at once")), version);
+
+  submit({.id = "next", .settings = {{"out1", "at once", "new"}}});
+  run(1s);
+  EXPECT_EQ(last("at once").content(), "new");
+  EXPECT_GT(version_of(last("at once")), version);
+}
+
+TEST_F(SetBack, ADestinationsVersionGrowsWithEachCut) {
+  const auto version = [&] { return agent(process("out1")).crosspoint(0).timeline().cut; };
+  take("cam2");
+  run(1s);
+  set_back();
+  const PlantTime before = version();
+  expect_a_take_to_cut();
+  EXPECT_GT(version(), before);
+}
+
 TEST_F(SetBack, ATimelyCancelIsConfirmed) {
   set_back();
   const SalvoRequest cue{.id = "cue", .frame = frame_in(10min), .routes = {route("mon1", "cam2")}};
