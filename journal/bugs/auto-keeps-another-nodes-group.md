@@ -6,6 +6,6 @@ Found by a model that tested the fixes and had written none of them.
 
 **Cause.** A sender stayed on a group if it was the first known keeper, and its node was not told of the other.
 
-**Fix.** A node is told who shares its senders' groups, and a sender stays only where it is alone. An `"auto"` that comes before the node's next grant still stays.
+**Fix.** A node is told who shares its senders' groups, and a sender stays only where it is alone. An `"auto"` that comes before the node's next grant [is refused](two-senders-get-one-auto-group.md).
 
 **Test.** `nmos_node.SharedGroup`.

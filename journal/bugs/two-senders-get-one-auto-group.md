@@ -16,4 +16,8 @@ Found by a model that tested the connectors and had written none of them.
 
 **Across nodes.** A node knew only its own senders' groups, so it could give one that another node's sender had kept. Each replica now reads the groups that senders keep, and
 its grant names those that are in the way of the node's own. A sender that is set to `"auto"` again stays on the group that it has. It would otherwise go back to its own,
-which another node may be giving out in exchange at that moment. A group that a controller names outright is known to other nodes about 200 ms later.
+which another node may be giving out in exchange at that moment.
+
+**Within 200 ms.** A group that a controller names outright is known to other nodes only that much later, and one could give it out meanwhile. A leg now says that its
+group was the node's choice, and the leader refuses it if it would itself choose another. The controller gets 503, and sends it again. Waiting for a grant before each
+such activation was set aside, since all would be slower. The test is `test_auto_gives_no_group_that_a_sender_on_another_node_has_only_just_been_given` in `SharedGroup`.

@@ -43,6 +43,9 @@ class Annex {
   // Adds the multicast groups that the node's senders must leave to those of other nodes.
   virtual void tell_groups(ProcessId node, pb::Grant& grant) = 0;
 
+  // Why a node must choose again, since it had yet to be told of a group, or nothing.
+  virtual std::string check_groups(const SettingChange& change) = 0;
+
   // For a new epoch that starts from `state`: its pieces for the takes that still wait.
   virtual std::vector<std::string> salvage(const State& state) const = 0;
 

@@ -16,6 +16,9 @@ std::string check_settings(const Context& context, const SalvoRequest& request) 
   for (const SettingChange& change : request.settings) {
     if (std::string cause = context.check_setting ? context.check_setting(change) : ""; !cause.empty())
       return cause;
+    if (std::string cause = context.annex != nullptr ? context.annex->check_groups(change) : "";
+        !cause.empty())
+      return cause;
   }
   return {};
 }

@@ -50,7 +50,8 @@ using Items = std::vector<Item*>;
 void fail_with(const SalvoResult& result, Item& item) {
   if (result.outcome == Outcome::unknown)
     return item.fail(504, fmt::format("{}; it may yet happen, as the salvo {}", result.reason, result.id));
-  if (result.refusal == Refusal::unavailable) return item.fail(503, result.reason);
+  if (result.refusal == Refusal::unavailable || result.reason == kGroupJustTaken)
+    return item.fail(503, result.reason);
   const bool has_route = item.route < result.routes.size() && item.activates();
   if (has_route && result.routes[item.route].state == TakeState::rejected)
     return item.fail(result.routes[item.route].locked ? 423 : 500, result.routes[item.route].reason);

@@ -65,6 +65,12 @@ std::string KeptGroups::choose(const Plant& plant, FlowId flow, std::size_t leg,
   return is_anothers(flow, group) ? "" : group;
 }
 
+bool KeptGroups::is_outdated(const Plant& plant, FlowId flow, std::size_t leg,
+                             const std::string& group) const {
+  const auto kept = keepers_.find(group);
+  return kept != keepers_.end() && kept->second != std::set{flow} && choose(plant, flow, leg, group) != group;
+}
+
 void KeptGroups::find_shared(const Plant& plant, ProcessId node, Keepers& out) const {
   const auto is_its = [&](FlowId flow) { return plant.flows[flow].node == node; };
   for (const auto& kept : keepers_) {

@@ -11,6 +11,9 @@
 
 namespace fabric::nmos_node {
 
+inline constexpr std::string_view kGroupJustTaken =
+    "another sender has just been given the group that this node chose; send it again";
+
 // Each flow has a group of its own on each leg. Another plant file numbers the flows differently, while
 // senders keep the groups that they were given. So a sender whose own group another has kept takes that
 // sender's own in exchange.
@@ -25,6 +28,9 @@ class KeptGroups {
 
   // Empty if none is free. `held` is the leg's address now, if it was activated.
   std::string choose(const Plant& plant, FlowId flow, std::size_t leg, const std::string& held) const;
+
+  // Whether "auto" gave that group only because its node had yet to hear of another sender on it.
+  bool is_outdated(const Plant& plant, FlowId flow, std::size_t leg, const std::string& group) const;
 
   // Adds those that one of the node's senders keeps beside another.
   void find_shared(const Plant& plant, ProcessId node, Keepers& out) const;

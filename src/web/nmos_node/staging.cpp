@@ -166,6 +166,7 @@ pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patc
     if (const json::value& port = params.at("destination_port"); port.is_int64())
       leg.set_port(port.get_int64());
     const std::string address = text_of(params.at(end.is_sender() ? "destination_ip" : "multicast_ip"));
+    leg.set_automatic(end.is_sender() && (address == "auto" || address == leg.address()));
     if (address != "auto") leg.set_address(address);
     if (!end.is_sender()) leg.set_source(text_of(params.at("source_ip")));
     *connection.add_legs() = std::move(leg);

@@ -28,6 +28,24 @@ void GroupWatch::tell(ProcessId node, pb::Grant& grant) {
   }
 }
 
+bool GroupWatch::has_outdated_group(const SettingChange& change) {
+  const Plant& plant = context_.plant;
+  pb::Connection connection;
+  if (!change.key.starts_with("sender ") || !connection.ParseFromString(change.value)) return false;
+  if (read_senders() || context_.time() >= kept_until_) gather();
+  const std::size_t space = change.key.find(' ', std::strlen("sender "));
+  const auto source = plant.source_ids.find(change.key.substr(space + 1));
+  if (source == plant.source_ids.end()) return false;
+  for (const FlowId flow : plant.sources[source->second].flows) {
+    if (nmos_node::sender_key(plant, flow) != change.key) continue;
+    for (int leg = 0; leg < connection.legs_size(); ++leg) {
+      const pb::Connection::Leg& asked = connection.legs(leg);
+      if (asked.automatic() && kept_.is_outdated(plant, flow, leg, asked.address())) return true;
+    }
+  }
+  return false;
+}
+
 bool GroupWatch::read_senders() {
   const Plant& plant = context_.plant;
   const std::pair<Era, std::size_t> now(context_.era(), plant.edition.number());

@@ -12,6 +12,7 @@ class GroupWatch {
   explicit GroupWatch(const registry::Context& context) : context_(context) {}
 
   void tell(ProcessId node, pb::Grant& grant);
+  bool has_outdated_group(const SettingChange& change);
 
  private:
   struct OfNode {

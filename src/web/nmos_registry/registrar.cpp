@@ -301,6 +301,10 @@ std::optional<registry::Relay> Registrar::check(const RouteRequest& route, bool 
   return check_order(ledger_, *names_, route, force, context_.time());
 }
 
+std::string Registrar::check_groups(const SettingChange& change) {
+  return std::string(groups_.has_outdated_group(change) ? nmos_node::kGroupJustTaken : "");
+}
+
 std::string Registrar::undo(SalvoKey salvo, RouteRequest& route) const {
   return undo_order(ledger_, *names_, salvo, route, context_.time());
 }

@@ -40,6 +40,7 @@ class Registrar final : public registry::Annex {
   std::string undo(SalvoKey salvo, RouteRequest& route) const override;
   bool borrows(FlowId spare) const override;
   void tell_groups(ProcessId node, pb::Grant& grant) override { groups_.tell(node, grant); }
+  std::string check_groups(const SettingChange& change) override;
   std::vector<std::string> salvage(const registry::State& state) const override;
   std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const override;
   ListThirdParties freeze_destinations() override;

@@ -132,6 +132,14 @@ class SharedGroup(WithGroups):
             self.patch(self.sender(guest), {"transport_params": legs, "activation": NOW})
             self.wait_until_it_leaves(guest, kept)
 
+    def test_auto_gives_no_group_that_a_sender_on_another_node_has_only_just_been_given(self) -> None:
+        guests = {"cam2 audio": "spare1 audio", "small audio": "spare2 audio", "small video": "booth audio"}
+        for asker, guest in guests.items():
+            own = self.group_of(asker)
+            legs = [{"destination_ip": own, "rtp_enabled": False}, {"rtp_enabled": False}]
+            self.patch(self.sender(guest), {"transport_params": legs, "activation": NOW})
+            self.assertNotEqual(self.activate(asker), own)
+
     def wait_until_it_leaves(self, label: str, group: str) -> None:
         wait_until(lambda: self.activate(label) != group, "its node has heard of the other")
 
