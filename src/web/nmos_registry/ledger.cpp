@@ -70,7 +70,7 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
     case stored::Change::kPut:
       return put(std::move(*change.mutable_put()), time);
     case stored::Change::kRemove:
-      return remove(change.remove(), change.keeps_orders(), time);
+      return remove(change, time);
     case stored::Change::kDescribe:
       describe(change.describe(), time);
       return {};
@@ -99,6 +99,8 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
 Verdict Ledger::put(stored::Resource resource, Stamp time) {
   const Kind kind = kind_of(resource);
   const Record held = find(resource.id());
+  if (is_leaving(held) || is_leaving(find(resource.parent())))
+    return {503, "its last registration is still being removed; try again"};
   if (held) {
     if (kind_of(*held) != kind) return {400, fmt::format("the id belongs to a {}", singular(kind_of(*held)))};
     if (held->minor() != resource.minor()) return other_version(held);
@@ -136,10 +138,45 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
   return {held ? 200 : 201, "", record};
 }
 
-Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders, Stamp time) {
-  Verdict found = look_up(kind_of(named), named.minor(), named.id());
-  if (found.status != 200) return found;
-  const Record& held = found.record;
+// A large family goes over many entries, so that takes get their turns between them.
+Verdict Ledger::remove(const stored::Change& change, Stamp time) {
+  const stored::Resource& named = change.remove();
+  Record held = find(named.id());
+  if (change.goes_on() && !leaving_.contains(named.id())) return {204};
+  if (!leaving_.contains(named.id())) {
+    if (Verdict found = look_up(kind_of(named), named.minor(), named.id()); found.status != 200) return found;
+  }
+  if (change.most() == 0 || size_of_family(held) <= change.most()) {
+    drop(held, change.keeps_orders(), time);
+    return {204};
+  }
+  auto marked = std::make_shared<stored::Resource>(*held);
+  marked->set_leaving(true);
+  store(marked);
+  for (std::uint32_t dropped = 0; dropped < change.most(); ++dropped) {
+    const Place* last = &places_.at(held->id());
+    while (!last->children.empty()) last = &places_.at(*last->children.begin());
+    drop(Record(contents_.records[last->slot]), change.keeps_orders(), time);
+  }
+  return {kStillLeaving};
+}
+
+std::size_t Ledger::size_of_family(const Record& head) const {
+  const std::set<std::string>& children = places_.at(head->id()).children;
+  std::size_t size = 1 + children.size();
+  if (kind_of(*head) != Kind::node) return size;
+  for (const std::string& device : children) size += places_.at(device).children.size();
+  return size;
+}
+
+bool Ledger::is_leaving(Record record) const {
+  if (leaving_.empty()) return false;
+  while (record && !record->leaving())
+    record = kind_of(*record) == Kind::node ? nullptr : find(record->parent());
+  return record != nullptr;
+}
+
+void Ledger::drop(const Record& held, bool keeps_orders, Stamp time) {
   if (kind_of(*held) != Kind::node) places_.at(held->parent()).children.erase(held->id());
   const std::vector<Record> family = family_of(held);
   std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
@@ -149,7 +186,6 @@ Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders, Stamp t
     note_restart(*receiver.mutable_routing(), time);
     keep_departed(receiver);
   }
-  return {204};
 }
 
 Verdict Ledger::subscribe(const stored::Subscription& subscription) {
@@ -338,7 +374,8 @@ Record Ledger::find(const std::string& id) const {
 
 Verdict Ledger::look_up(Kind kind, Minor minor, const std::string& id) const {
   const Record held = find(id);
-  if (!held || kind_of(*held) != kind) return {404, fmt::format("no such {} is registered", singular(kind))};
+  if (!held || kind_of(*held) != kind || is_leaving(held))
+    return {404, fmt::format("no such {} is registered", singular(kind))};
   return held->minor() == minor ? Verdict{200, "", held} : other_version(held);
 }
 
@@ -423,6 +460,7 @@ void Ledger::erase(const Record& record) {
 
 void Ledger::tally(const stored::Resource& resource, bool held) {
   bytes_ = held ? bytes_ + resource.json().size() : bytes_ - resource.json().size();
+  if (resource.leaving()) held ? void(leaving_.insert(resource.id())) : void(leaving_.erase(resource.id()));
   const Kind kind = kind_of(resource);
   if (kind != Kind::sender && kind != Kind::receiver) return;
   const auto note = [held](auto& index, const auto&... key) {

@@ -32,6 +32,8 @@ struct Verdict {
   Record record;  // as now held; with 409, the one in the way
 };
 
+inline constexpr int kStillLeaving = 202;  // of a removal that needs more entries
+
 inline Verdict not_its_own() { return {403, "it was registered from another device, or with a token"}; }
 
 // Whether a ledger can apply it.
@@ -107,6 +109,7 @@ class Ledger {
   bool borrows(const std::string& sender, Stamp now) const;
 
   const std::set<std::string>& awaiting_orders() const { return awaiting_orders_; }
+  const std::set<std::string>& leaving() const { return leaving_; }
 
   // Receivers that have left with a take waiting, an alarm or a spare input. Each has only its id, label,
   // essence and routing.
@@ -124,7 +127,10 @@ class Ledger {
   bool is_new(const stored::Batch& batch);
   Verdict apply(stored::Change& change, Stamp time);
   Verdict put(stored::Resource resource, Stamp time);
-  Verdict remove(const stored::Resource& named, bool keeps_orders, Stamp time);
+  Verdict remove(const stored::Change& change, Stamp time);
+  void drop(const Record& held, bool keeps_orders, Stamp time);  // with all that is under it
+  std::size_t size_of_family(const Record& head) const;
+  bool is_leaving(Record record) const;  // or is under one that is
   Verdict subscribe(const stored::Subscription& subscription);
   void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
@@ -153,6 +159,7 @@ class Ledger {
   Labels folded_labels_;
   std::set<std::pair<std::string, std::string>> listeners_;  // senders, each with a receiver that may want it
   std::set<std::string> awaiting_orders_;
+  std::set<std::string> leaving_;
   std::map<std::string, Record> departed_;
   std::size_t bytes_ = 0;
 };

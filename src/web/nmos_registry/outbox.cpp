@@ -8,6 +8,7 @@ constexpr std::size_t kMaxQueuedBytes = 16 << 20;
 constexpr Nanos kPatience = 2s;  // a node gives a registry about 5 s before it tries the next
 constexpr Nanos kRepeat = 250ms;
 constexpr Nanos kOutboxPoll = 10ms;
+constexpr std::uint32_t kMostRemoved = 128;  // by one change: about 2 ms of work
 
 }  // namespace
 
@@ -19,6 +20,14 @@ void send_gossip(registry::Context& context, ProcessId to, const stored::Gossip&
 
 void Outbox::submit(stored::Change change, OnVerdict done) {
   change.set_keeps_orders(change.has_remove());
+  if (change.has_remove()) {
+    change.set_most(kMostRemoved);
+    done = [this, rest = change, done = std::move(done)](const Verdict& verdict) mutable {
+      if (verdict.status != kStillLeaving) return done(verdict);
+      rest.set_goes_on(true);
+      submit(std::move(rest), std::move(done));
+    };
+  }
   const std::size_t bytes = change.ByteSizeLong() + sizeof(Waiting);
   if (bytes + 2 * kBatchBytes > log::kMaxEntryBytes) return done({413, "the change is too large to record"});
   if (!is_sound(change)) return done({400, "the change cannot be applied"});

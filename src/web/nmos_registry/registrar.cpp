@@ -280,6 +280,7 @@ void Registrar::tell_others() {
 }
 
 void Registrar::collect() {
+  finish_removals();
   for (const std::string& id : leases_.lapsed(context_.steady())) {
     if (!collecting_.insert(id).second) continue;
     stored::Change change;
@@ -289,6 +290,17 @@ void Registrar::collect() {
       collecting_.erase(id);
       if (verdict.status == 204) ++collected_;
     });
+  }
+}
+
+// The replica that began one may have stopped.
+void Registrar::finish_removals() {
+  for (const std::string& id : ledger_.leaving()) {
+    if (!collecting_.insert(id).second) continue;
+    stored::Change change;
+    change.mutable_remove()->set_id(id);
+    change.set_goes_on(true);
+    outbox_.submit(std::move(change), [this, id](const Verdict&) { collecting_.erase(id); });
   }
 }
 

@@ -59,6 +59,7 @@ class Registrar final : public registry::Annex {
   void watch_quorum();
   void tell_others();
   void collect();
+  void finish_removals();
   void describe(const OnVerdict& done);
   void brief_library();
 

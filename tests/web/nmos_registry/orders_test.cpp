@@ -128,6 +128,38 @@ class Orders : public testing::Test {
   std::uint64_t batches_ = 0;
 };
 
+TEST_F(Orders, ALargeNodeGoesBitByBitThroughASnapshotAndCannotComeBackMeanwhile) {
+  for (int number = 0; number < 25; ++number) add_receiver(std::to_string(number), "in");
+  stored::Change back;
+  *back.mutable_put() = *ledger.find("node");
+  stored::Change removal;
+  removal.mutable_remove()->set_id("node");
+  removal.set_most(10);
+  auto status_of = [&, run = 0](const stored::Change& change) mutable {
+    stored::Batch batch;
+    batch.set_run(++run);
+    *batch.add_changes() = change;
+    return ledger.apply(batch, 1'000).at(0).status;
+  };
+  EXPECT_EQ(status_of(removal), kStillLeaving);
+  EXPECT_EQ(ledger.size(), 18);
+
+  std::vector<std::string> pieces;
+  for (const log::SnapshotPieces next = ledger.snapshot(); auto piece = next();) pieces.push_back(*piece);
+  ledger.restore(pieces);
+  EXPECT_THAT(ledger.leaving(), testing::ElementsAre("node"));
+  EXPECT_EQ(ledger.look_up(Kind::node, 0, "node").status, 404);
+  EXPECT_EQ(status_of(back), 503);
+
+  removal.set_goes_on(true);
+  EXPECT_EQ(status_of(removal), kStillLeaving);
+  EXPECT_EQ(status_of(removal), 204);
+  EXPECT_EQ(ledger.size(), 0);
+  EXPECT_EQ(status_of(back), 201);
+  EXPECT_EQ(status_of(removal), 204);
+  EXPECT_TRUE(ledger.find("node")) << "a late entry of the old removal";
+}
+
 TEST_F(Orders, WaitThroughASnapshotForAReceiverThatHasLeft) {
   ledger.add_order(order_in(5s));
   const stored::Order on_its_way = order_in(6s);
