@@ -12,14 +12,24 @@ was a restart of the plant.
 the noted edition or a later one of that plant. It still follows a quorum that runs the file.
 
 **Cost.** One durable write at the start of a process that runs without `up`. To restart a killed process on a new file, stop it once more or delete
-the note. A reboot after a clean stop, and any start of `up`, still read the file: neither can be told from an operator's restart.
+the note. A reboot after a clean stop still reads the file, since it cannot be told from an operator's restart.
 
 **What failed.** Two other ways were considered and dropped. `--as-kept` in the unit would leave no way to restart on a new file. To refuse a new file
 while other processes run the old one would break `systemctl restart` of all units, whose stops and starts overlap.
 
 **Test.** `Crashes` in `tests/app/launch/several_hosts.py`.
 
-**Still open.** After a power cut, `up` enacts an edit that `apply` had refused. `PowerCut` in the same file shows it, and is expected to fail. No fix was tried.
+## Three ways round that fix
 
-**What a second model found.** It tested this fix, and had written none of it. If one of a host's three replicas had stopped cleanly before the power cut,
-it starts on the draft and replaces the kept edition, and the two that crashed then follow it. That is open, and no fix was tried (`launch.SeveralHosts.PowerCut`).
+Each was found by a model that tested it and had written none of it.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a power cut, `up` enacted a refused edit. | It kept no note. | It keeps one, with the file's path. A start that fails leaves the note as it found it, so a supervisor's retry enacts nothing, and a file that cannot start can be mended. |
+| One of a host's three replicas had stopped cleanly before the power cut. It started on the edit, and the other two followed. | Each read only its own note. | A replica that starts on an edited file, and finds that one beside it has crashed, gives a note to each that is down. Otherwise one that started later would withhold its vote. |
+| A `fabric restart` was refused for the edit. At its next crash the node started on the edit, and stayed black. | The successor wrote the note before it was refused. | A successor leaves the note alone. |
+
+**Cost.** One durable write as `up` starts. A replica that has crashed and stays down keeps those beside it from restarting on a new file, until its
+note is deleted. They log that.
+
+**Tests.** `PowerCut` and `Crashes` in `tests/app/launch/several_hosts.py`. All five new cases failed without the fixes.

@@ -4,7 +4,9 @@
 
 #include "app/launch/edition.h"
 #include "app/launch/occupants.h"
+#include "host/runtime/layout.h"
 #include "host/security/durable_file.h"
+#include "host/store/store.h"
 #include "plant/load.h"
 #include "plant/record.h"
 
@@ -13,7 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path note_path(const ProcessOptions& options) { return options.plant.dir / ("last-run." + options.name); }
+fs::path note_path(const fs::path& dir, const std::string& name) { return dir / ("last-run." + name); }
+fs::path note_path(const ProcessOptions& options) { return note_path(options.plant.dir, options.name); }
 
 // Those of the edition that the file stands for. None if it is half written, or gone.
 std::vector<std::uint64_t> digests_of_file(PlantOptions options) try {
@@ -23,24 +26,59 @@ std::vector<std::uint64_t> digests_of_file(PlantOptions options) try {
   return {};
 }
 
+// Null if the file stands for what ran, or for what the host has kept since.
+std::shared_ptr<Plant> in_place_of_edits(const PlantOptions& options, const std::string& ran) {
+  const std::string kept = read_kept_edition(options.dir);
+  const std::vector<std::uint64_t> own = digests_in(ran);
+  const std::vector<std::uint64_t> hosts = digests_in(kept);
+  const std::vector<std::uint64_t> file = digests_of_file(options);
+  if (own.empty() || hosts.empty() || file == own || file == hosts) return nullptr;
+  // They differ if it was started on a new file that no quorum has confirmed yet.
+  std::shared_ptr<Plant> plant = read_record(own.front() == hosts.front() ? kept : ran, options.seed);
+  if (!file.empty()) plant->edition.started_with = file.back();  // it follows a quorum that runs the file
+  return plant;
+}
+
+// The replicas of a host stand or fall together. One that had stopped cleanly would otherwise start on the
+// edits, and then either lead the others to them or leave them without its vote.
+void share_crash_among_replicas(const ProcessOptions& options) try {
+  const fs::path& dir = options.plant.dir;
+  const std::string kept = read_kept_edition(dir);
+  const std::vector<std::uint64_t> hosts = digests_in(kept);
+  if (hosts.empty() || digests_of_file(options.plant) == hosts) return;
+  const std::shared_ptr<const Plant> plant = read_record(kept, options.plant.seed);
+  bool any_crashed = false;
+  std::vector<fs::path> missing;
+  for (const ProcessId id : plant->replicas) {
+    const std::string& name = plant->processes[id].name;
+    if (is_name_occupied(dir, name) || !store::has_log(runtime::data_path(dir, name))) continue;
+    if (const fs::path note = note_path(dir, name); !fs::exists(note)) {
+      missing.push_back(note);
+    } else if (const std::vector<std::uint64_t> ran = digests_in(read_text_file(note)); !ran.empty()) {
+      any_crashed |= ran.front() == hosts.front();
+    }
+  }
+  if (!any_crashed) return;
+  for (const fs::path& note : missing) security::write_durably(note, kept, fs::perms{0644}, dir);
+} catch (const std::exception& error) {
+  spdlog::warn("cannot tell how the other replicas stopped: {}", error.what());
+}
+
 }  // namespace
 
 std::shared_ptr<Plant> edition_before_crash(const ProcessOptions& options) {
+  if (options.plant.as_kept || options.take_over) return nullptr;
+  if (options.role == Role::registry) share_crash_among_replicas(options);
   const fs::path note = note_path(options);
-  if (options.plant.as_kept || options.take_over || !fs::exists(note)) return nullptr;
-  const std::string ran = read_text_file(note);
-  const std::string kept = read_kept_edition(options.plant.dir);
-  const std::vector<std::uint64_t> own = digests_in(ran);
-  const std::vector<std::uint64_t> hosts = digests_in(kept);
-  const std::vector<std::uint64_t> file = digests_of_file(options.plant);
-  if (own.empty() || hosts.empty() || file == own || file == hosts) return nullptr;
-  spdlog::warn(
-      "it did not stop cleanly, so it ignores the edits to {}. To run them, stop it or delete {}, "
-      "and start it again",
-      options.plant.plant_file.string(), note.string());
-  // They differ if it was started on a new file that no quorum has confirmed yet.
-  std::shared_ptr<Plant> plant = read_record(own.front() == hosts.front() ? kept : ran, options.plant.seed);
-  if (!file.empty()) plant->edition.started_with = file.back();  // it follows a quorum that runs the file
+  if (!fs::exists(note)) return nullptr;
+  std::shared_ptr<Plant> plant = in_place_of_edits(options.plant, read_text_file(note));
+  if (plant) {
+    spdlog::warn(
+        "it{} did not stop cleanly, so it ignores the edits to {}. To run them, stop it, delete {}, "
+        "and start it again",
+        options.role == Role::registry ? ", or a replica beside it," : "", options.plant.plant_file.string(),
+        note_path(options.plant.dir, "*").string());
+  }
   return plant;
 }
 
@@ -57,6 +95,39 @@ void note_clean_stop(const ProcessOptions& options) {
   std::error_code ignored;
   if (fs::exists(note_path(options), ignored) && !is_name_occupied(options.plant.dir, options.name))
     fs::remove(note_path(options), ignored);
+}
+
+void note_replica_stop(const ProcessOptions& options) {
+  std::error_code ignored;
+  fs::remove(note_path(options), ignored);
+}
+
+UpNote::UpNote(PlantOptions options)
+    : options_(std::move(options)),
+      path_(options_.dir / "last-run"),
+      text_(fs::absolute(options_.plant_file).lexically_normal().string() + '\n'),
+      found_(fs::exists(path_) && read_text_file(path_) == text_) {}
+
+std::shared_ptr<Plant> UpNote::edition_before_crash() const {
+  return found_ && !options_.as_kept ? in_place_of_edits(options_, read_kept_edition(options_.dir)) : nullptr;
+}
+
+std::string UpNote::warning() const {
+  return fmt::format(
+      "The last run did not stop cleanly, so the edits to {} are ignored. To run them, use "
+      "`fabric apply`, or stop this and start it again",
+      options_.plant_file.string());
+}
+
+void UpNote::write() const { security::write_durably(path_, text_, fs::perms{0644}, options_.dir); }
+
+void UpNote::on_failed_start() const {
+  if (!found_) on_clean_stop();
+}
+
+void UpNote::on_clean_stop() const {
+  std::error_code ignored;
+  fs::remove(path_, ignored);
 }
 
 }  // namespace fabric::launch

@@ -14,4 +14,28 @@ void note_run(const ProcessOptions& options, const Plant& plant);
 // Once the process has given up its name. It leaves the note to a successor.
 void note_clean_stop(const ProcessOptions& options);
 
+// While it still holds its name, or a replica that starts just then would take it to have crashed.
+void note_replica_stop(const ProcessOptions& options);
+
+// The same for `up`, whose edition is the folder's. It notes the file's path, since only an operator starts
+// it with another.
+class UpNote {
+ public:
+  explicit UpNote(PlantOptions options);
+
+  std::shared_ptr<Plant> edition_before_crash() const;
+  std::string warning() const;  // to give if there is one
+
+  // These are for the `up` that holds the folder.
+  void write() const;
+  void on_failed_start() const;  // a file that cannot start may be mended, but an earlier crash still counts
+  void on_clean_stop() const;
+
+ private:
+  PlantOptions options_;
+  std::filesystem::path path_;
+  std::string text_;
+  bool found_;
+};
+
 }  // namespace fabric::launch

@@ -315,7 +315,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
     guardian.async_wait(guardian.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
   }
 
-  note_run(options, plant);
+  if (!inheritance) note_run(options, plant);  // a successor may yet be refused, for its file
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
   give_back_heap(options);
@@ -348,6 +348,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   // Giving its memory back takes a while, and others have media to move on this CPU.
   runtime::run_in_turn();
   worker.stop();
+  if (replica && !moves) note_replica_stop(options);
   spdlog::info("stopped");
   return moves;
 }

@@ -9,6 +9,7 @@
 #include "app/launch/access.h"
 #include "app/launch/children.h"
 #include "app/launch/edition.h"
+#include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
 #include "app/launch/occupants.h"
@@ -92,12 +93,13 @@ class Supervisor {
         layout_(*plant_, options_.base_port),
         janitor_([this] { tidy(); }) {}
 
-  void start() {
+  void start(const UpNote& note) {
     check_no_log_is_left(options_, *plant_, here_);
     tidy();
     for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
     keep_edition(options_.dir, *plant_, true);
+    note.write();
     if (!spans_hosts_) fs::remove(restart_path(options_.dir));  // no lookout would keep it true
     estimate_ = estimate(*plant_);
     check_buffers();
@@ -423,31 +425,47 @@ class Supervisor {
   json::array listing_;
 };
 
+// False if asked to stop first, or if it must start again.
+bool start_playing(Supervisor& supervisor, const UpNote& note) try {
+  supervisor.start(note);
+  return supervisor.await_playing();
+} catch (const std::exception&) {
+  note.on_failed_start();
+  throw;
+}
+
 }  // namespace
 
-int run_up(const UpOptions& options) {
+int run_up(UpOptions options) {
   // Now, for the link names no file once a later release has taken its place.
   const fs::path program = fs::read_symlink("/proc/self/exe");
-  std::shared_ptr<Plant> plant = starting_edition(options.plant, !options.host.empty());
+  const UpNote note(options.plant);
+  std::shared_ptr<Plant> plant = note.edition_before_crash();
+  const bool ignores_edits = plant != nullptr;
+  options.plant.as_kept |= ignores_edits;
+  if (!plant) plant = starting_edition(options.plant, !options.host.empty());
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
   const auto has_place = [&](const Plant& edition) { return !processes_on(edition, options.host).empty(); };
   std::optional<runtime::Descriptor> folder;
-  while (true) {
-    plant = edition_with_place(plant, options.plant, has_place);
-    if (!plant) return 0;
+  bool clean = true;
+  while (plant && (plant = edition_with_place(plant, options.plant, has_place))) {
     if (!has_place(*plant))
       throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", options.host));
-    if (!folder) folder = occupy_folder(options.plant.dir);
+    if (!folder) {
+      folder = occupy_folder(options.plant.dir);
+      if (ignores_edits) Herald(options.plant.json).trouble("edits_ignored", note.warning());
+    }
     Supervisor supervisor(program, plant, options);
-    supervisor.start();
-    if (supervisor.await_playing()) {
+    if (start_playing(supervisor, note)) {
       supervisor.announce();
       supervisor.watch(options.seconds);
     }
-    const bool clean = supervisor.stop();
+    clean = supervisor.stop();
     plant = supervisor.right_edition();
-    if (!plant) return clean ? 0 : 1;
+    clean |= plant != nullptr;
   }
+  if (folder) note.on_clean_stop();
+  return clean ? 0 : 1;
 }
 
 }  // namespace fabric::launch

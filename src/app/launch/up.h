@@ -15,6 +15,6 @@ struct UpOptions {
 // plant cannot start. Each process is this program run as:
 //   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS --as-kept
 // and then the options that apply to it. plant.json has each one's whole command line.
-int run_up(const UpOptions& options);
+int run_up(UpOptions options);
 
 }  // namespace fabric::launch

@@ -437,6 +437,14 @@ class Crashes(Hosts):
         self.alone("main", "r1")
         self.assertCountEqual(self.sources(), ["cam0", "cam1", "cam2"])
 
+    def test_nor_does_a_hand_over_that_was_refused_lead_to_one(self) -> None:
+        self.file.write_text(with_cam0(self.TEXT))
+        self.assertEqual(self.fabric("restart", "out", "--dir", str(self.folder / "main")).returncode, 1)
+        self.crash("out")
+        self.alone("main", "out")
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+
     def test_a_stop_and_a_start_take_up_a_new_file_and_what_had_crashed_follows(self) -> None:
         self.crash("out")
         self.stop(*self.running)
@@ -449,8 +457,11 @@ class Crashes(Hosts):
 
 
 class PowerCut(Hosts):
-    @unittest.expectedFailure
-    def test_known_issue_one_replica_that_had_stopped_cleanly_enacts_no_edit(self) -> None:
+    def sources(self) -> list[str]:
+        wait_until(lambda: self.get("/api/v1/sources"), "the replica answers")
+        return [each["name"] for each in self.get("/api/v1/sources")]
+
+    def cut_with_one_replica_stopped(self, first: str) -> None:
         self.file.write_text(PLANT)
         self.alone("main", *ROLES)
         self.await_live("mon1", "cam1")
@@ -460,14 +471,19 @@ class PowerCut(Hosts):
             self.running[name].kill()
             self.running.pop(name).wait()
 
-        self.alone("main", "r1")
-        wait_until(lambda: self.get("/api/v1/sources"), "the first replica answers")
-        self.alone("main", "r2", "r3", "hub", "in", "out")
+        self.alone("main", first)
+        wait_until(lambda: self.get("/api/v1/sources", first), "the first replica answers")
+        self.alone("main", *(name for name in ROLES if name != first))
         self.await_live("mon1", "cam1")
-        self.assertEqual([each["name"] for each in self.get("/api/v1/sources")], ["cam1", "cam2"])
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
 
-    @unittest.expectedFailure
-    def test_known_issue_up_enacts_no_edit_that_was_refused(self) -> None:
+    def test_one_replica_that_had_stopped_cleanly_enacts_no_edit(self) -> None:
+        self.cut_with_one_replica_stopped(first="r1")
+
+    def test_nor_does_it_withhold_its_vote_if_it_starts_later(self) -> None:
+        self.cut_with_one_replica_stopped(first="r2")
+
+    def cut_up_after_a_refused_edit(self) -> None:
         text = with_one_replica(PLANT)
         self.start(text, "main")
         self.must("take", "mon1", "cam2")
@@ -481,10 +497,25 @@ class PowerCut(Hosts):
             os.kill(pid, signal.SIGKILL)
         self.running["main"].kill()
         self.running.pop("main").wait()
+        wait_until(lambda: not any(self.answers(name) for name in Crashes.NAMES), "all have gone")
 
+    def test_up_enacts_no_edit_that_was_refused_until_it_is_stopped_and_started(self) -> None:
+        self.cut_up_after_a_refused_edit()
         self.up("main")
-        wait_until(lambda: self.get("/api/v1/sources"), "the replica answers")
-        self.assertEqual([each["name"] for each in self.get("/api/v1/sources")], ["cam1", "cam2"])
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
+        self.await_live("mon1", "cam2")
+        self.assertIn("are ignored", self.said("main"))
+        self.stop("main")
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1"])
+
+    def test_nor_after_a_start_that_failed(self) -> None:
+        self.cut_up_after_a_refused_edit()
+        with socket.create_server(("127.0.0.1", self.port)):
+            self.up("main")
+            self.assertEqual(self.running.pop("main").wait(PATIENCE_S), 1)
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can act as two users")
