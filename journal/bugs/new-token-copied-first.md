@@ -10,12 +10,17 @@ Found by a model that tested the operator's tools and had written none of them.
 without that list keeps what it had, and logs that. A token from `--replace --revoke`, or one written by hand, has no mark and shuts the old one out
 at once.
 
-**Cost.** Such tokens are five characters longer, and the list has lines that earlier releases skip. A process that starts on a half-copied folder has
-no old token to keep.
+**Cost.** Such tokens are five characters longer, and the list has lines that earlier releases skip.
 
 **What failed.** To go by the list's date was considered and dropped: a tool that copies only changed contents would then never revoke a leaked token.
 
 **Test.** `Credentials.ANewTokenThatIsCopiedFirstDoesNotLockOutTheOldOne`.
 
-**Still open.** A process that starts on a half-copied folder refuses the old token, which no file there holds any more.
-`Credentials.KnownIssueAStartOnAHalfCopiedFolderKeepsTheOldToken` is expected to fail. No fix was tried: the new token's file would have to vouch for the old one.
+**A start on such a folder** refused the old token too, since no file there held it any more. The list now names every current token, and the new
+token's mark ends in eight digits of its predecessor's SHA-256. A process that finds a marked token which the list lacks also accepts the listed token
+with those digits. A revocation rewrites the list, so it brings no revoked token back.
+
+That makes such tokens nine characters longer still. A folder from an earlier release has no such list until its first `--revoke`.
+To put the whole digest in the token, and need no list, was dropped: a list that was copied first, or deleted, would have revived a revoked token.
+
+**Tests.** `Credentials.AStartOnAHalfCopiedFolderKeepsTheOldToken` and `AStartOnAHalfCopiedFolderBringsNoRevokedTokenBack`.

@@ -33,11 +33,16 @@ std::vector<std::pair<Rank, std::string>> read_tokens(const fs::path& folder,
     if (rank != kRankNames.end() && token.size() >= kShortestSecret)
       tokens.emplace_back(static_cast<Rank>(rank - kRankNames.begin()), token);
   }
-  for (std::size_t rank = 0; rank < in_use.size(); ++rank) {
-    const std::string& token = tokens[rank].second;
-    if (token != in_use[rank] && token.starts_with(kOverlapMark) && !listed.contains(token))
+  for (std::size_t rank = 0; rank < kRankNames.size(); ++rank) {
+    const std::string token = tokens[rank].second;
+    if (!token.starts_with(kOverlapMark) || listed.contains(token)) continue;
+    if (!in_use.empty() && token != in_use[rank])
       throw std::runtime_error(
           fmt::format("{} is older than the {} token", kReplacedTokens, kRankNames[rank]));
+    for (const std::string& old : listed) {
+      if (old.size() >= kShortestSecret && token.starts_with(overlap_mark(old)))
+        tokens.emplace_back(static_cast<Rank>(rank), old);
+    }
   }
   in_use.clear();
   for (std::size_t rank = 0; rank < kRankNames.size(); ++rank) in_use.push_back(tokens[rank].second);

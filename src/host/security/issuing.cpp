@@ -40,6 +40,13 @@ void write_private(const fs::path& file, const std::string& text) {
                 model);
 }
 
+void list_only_current_tokens(const fs::path& folder) {
+  std::string list;
+  for (const std::string_view rank : kRankNames)
+    list += fmt::format("{} {}\n", kCurrent, read_secret(token_file(folder, rank)));
+  write_private(folder / kReplacedTokens, list);
+}
+
 }  // namespace
 
 void create_credentials(const Plant& plant, const fs::path& folder) {
@@ -50,8 +57,8 @@ void create_credentials(const Plant& plant, const fs::path& folder) {
   renew_certificate(plant, folder);
   write_private(folder / kLinkKey, new_secret());
   write_private(folder / kDevices, "");
-  write_private(folder / kReplacedTokens, "");
   for (const std::string_view rank : kRankNames) write_private(token_file(folder, rank), new_secret());
+  list_only_current_tokens(folder);
 }
 
 void renew_certificate(const Plant& plant, const fs::path& folder) {
@@ -75,7 +82,7 @@ void replace_authority(const fs::path& folder) {
 
 void replace_token(const fs::path& folder, Rank rank, bool overlap) {
   const fs::path file = token_file(folder, name_of(rank));
-  const std::string token = (overlap ? kOverlapMark : "") + new_secret();
+  const std::string token = (overlap ? overlap_mark(read_secret(file)) : "") + new_secret();
   write_private(folder / kReplacedTokens, fmt::format("{} {}\n{} {}{}", name_of(rank), read_secret(file),
                                                       kCurrent, token, text_in(folder / kReplacedTokens)));
   write_private(file, token);
@@ -85,12 +92,7 @@ void check_revocable(const fs::path& folder) { newest_authority(folder / kAuthor
 
 void revoke_replaced(const fs::path& folder) {
   write_private(folder / kAuthority, newest_authority(folder / kAuthority, folder / kCertificate));
-  std::string current;
-  for (const std::string_view rank : kRankNames) {
-    if (const std::string token = text_in(token_file(folder, rank)); token.starts_with(kOverlapMark))
-      current += fmt::format("{} {}", kCurrent, token);
-  }
-  write_private(folder / kReplacedTokens, current);
+  list_only_current_tokens(folder);
 }
 
 }  // namespace fabric::security

@@ -69,7 +69,7 @@ TEST_F(Credentials, ANewTokenThatIsCopiedFirstDoesNotLockOutTheOldOne) {
   EXPECT_TRUE(eventually([&] { return !host.rank_of(leaked); }));
 }
 
-TEST_F(Credentials, KnownIssueAStartOnAHalfCopiedFolderKeepsTheOldToken) {
+TEST_F(Credentials, AStartOnAHalfCopiedFolderKeepsTheOldToken) {
   const fs::path master = folder / "master";
   fs::copy(secrets, master);
   const std::string old = security::read_secret(secrets / "operator.token");
@@ -77,6 +77,18 @@ TEST_F(Credentials, KnownIssueAStartOnAHalfCopiedFolderKeepsTheOldToken) {
   ASSERT_TRUE(security::Credentials(master).rank_of(old));
   fs::copy(master / "operator.token", secrets, fs::copy_options::overwrite_existing);
   EXPECT_TRUE(security::Credentials(secrets).rank_of(old));
+}
+
+TEST_F(Credentials, AStartOnAHalfCopiedFolderBringsNoRevokedTokenBack) {
+  const std::string revoked = security::read_secret(secrets / "operator.token");
+  ASSERT_EQ(finish(start({"credentials", plant_file, secrets, "--replace", "operator"})), 0);
+  const fs::path master = folder / "master";
+  fs::copy(secrets, master);
+  ASSERT_EQ(finish(start({"credentials", plant_file, master, "--replace", "operator", "--revoke"})), 0);
+  fs::copy(master / "replaced-tokens.txt", secrets, fs::copy_options::overwrite_existing);
+  EXPECT_FALSE(security::Credentials(secrets).rank_of(revoked));
+  fs::remove(secrets / "replaced-tokens.txt");
+  EXPECT_FALSE(security::Credentials(secrets).rank_of(revoked));
 }
 
 TEST_F(Credentials, StayTheirOwnersWhenRootChangesThem) {
