@@ -24,13 +24,16 @@ class Adoption {
     std::set<std::string> settings;
   };
 
-  bool explains(const State& state, DestinationId id) const;
   void adopt_settings(const State& state, ProcessId node, const Differences* only, Settings& all) const;
 
   const Context& context_;
   Observations seen_;
+  Revision committed_;
   std::multimap<Revision, ProcessId> awaited_;
   std::map<ProcessId, Differences> compared_;  // a node that is not here is ahead of the whole log
 };
+
+// For a node that the recovery did not hear, once it has said what it plays and holds. Nothing until then.
+std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, const pb::Unheard& unheard);
 
 }  // namespace fabric::registry

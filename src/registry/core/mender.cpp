@@ -5,6 +5,7 @@
 
 #include "control/switching.h"
 #include "control/timing.h"
+#include "registry/core/adoption.h"
 #include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
@@ -27,6 +28,7 @@ SteadyTime Mender::poll() {
     fail_takes_set_aside();
     confirm_cancels();
     repair();
+    adopt_returned();
   }
   look_for_stranded();
   if (context_.steady() >= next_settle_) settle();
@@ -227,6 +229,19 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
 void Mender::propose_amend(pb::Entry& entry) {
   const SalvoKey key = entry.amend().key();
   if (leader_.propose(entry, [this, key] { amending_.erase(key); })) amending_.insert(key);
+}
+
+void Mender::adopt_returned() {
+  std::map<ProcessId, pb::Entry> entries;
+  for (const auto& [name, unheard] : context_.state.unheard()) {
+    const auto node = context_.plant.process_ids.find(name);
+    if (node == context_.plant.process_ids.end() || adopting_.contains(node->second)) continue;
+    if (auto adopted = adopt_on_return(context_, node->second, unheard))
+      *entries[node->second].mutable_adopt() = std::move(*adopted);
+  }
+  for (auto& [node, entry] : entries) {
+    if (leader_.propose(entry, [this, id = node] { adopting_.erase(id); })) adopting_.insert(node);
+  }
 }
 
 // A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it

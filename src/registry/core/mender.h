@@ -55,6 +55,7 @@ class Mender {
   std::set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();
   void repair();
+  void adopt_returned();
   bool has_been_due(DestinationId destination, const Take& take) const;
   void follow_time();
   void look_for_stranded();
@@ -81,6 +82,7 @@ class Mender {
   std::set<DestinationId> confirming_;
   std::size_t confirmations_ = 0;  // for those
   bool repairing_ = false;
+  std::set<ProcessId> adopting_;
   int settling_ = 0;  // entries
   DestinationId settle_from_ = 0;
   SteadyTime next_settle_;

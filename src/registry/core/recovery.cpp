@@ -168,6 +168,7 @@ void start_epoch(Context& context, const Restored* restored) {
   State state = salvage(context);
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
+    state.set_unheard({});
     if (!restored->overridden.empty() || !restored->overridden_third_parties.empty())
       record_overrides(context, state, *restored);
     if (restored->library) state.restore_library(*restored->library);

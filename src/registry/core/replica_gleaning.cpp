@@ -23,7 +23,7 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
   const Gleanings::Of& of = context.gleanings.of(from);
   if (of.has_settings() && !of.ahead_since) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
-                     shuns(decode(report.era()), context.era());
+                     shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
   const bool lasts = of.ahead_since && context.steady() - *of.ahead_since > kTimeAhead;
   const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
                        (needy ? of.has_routes || lasts : lasts && context.log->leading());

@@ -3,6 +3,8 @@
 
 #include "clock/clock.h"
 #include "control/channel.h"
+#include "control/codec.h"
+#include "control/timing.h"
 #include "registry/evidence/annex.h"
 #include "registry/evidence/evidence.h"
 #include "registry/evidence/gleanings.h"
@@ -89,6 +91,17 @@ struct Context {
   }
   // Whether it plays routes that this registry has lost, and so is to be given no others.
   bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
+  // Whether a forced recovery did not hear it, and it may play routes that were lost. It is given no others
+  // until the leader has adopted those.
+  bool awaits_adoption(ProcessId node) const {
+    const auto unheard = state.unheard().find(plant.processes[node].name);
+    if (unheard == state.unheard().end()) return false;
+    const Testimony& said = evidence.of(node);
+    const Era recovered = decode(unheard->second.era());
+    if (evidence.age(node) > timing::kContact) return true;
+    if (said.era == recovered) return said.revision > unheard->second.committed();
+    return said.era != era() && shuns(said.era, recovered);
+  }
   bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
   bool in_service() const { return log->serving() && same_plant() && knows_time(); }
 };

@@ -255,7 +255,7 @@ void Courier::catch_up(ProcessId node, const pb::Report& report) {
 void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
                    const pb::Push& heading) {
   if (SABOTAGED("lone-push") && !context_.log->leading()) return;
-  if (context_.is_estranged(node)) return;
+  if (context_.is_estranged(node) || context_.awaits_adoption(node)) return;
   Pooled<pb::Control> message;
   pb::Push& push = *message->mutable_push() = heading;
   encode(context_.era(), *push.mutable_era());

@@ -70,11 +70,22 @@ std::string_view flaw_in_salvo(const pb::SalvoEntry& entry, const State& state) 
   return is_edit(result.verb) ? flaw_in_edit(entry, result, state) : flaw_in_takes(entry, result, state);
 }
 
+std::string_view flaw_in_adoption(const pb::AdoptEntry& entry, const State& state) {
+  std::size_t levels = 0;
+  for (const DestinationId id : entry.destinations()) {
+    if (id >= state.destinations()) return kNotInPlant;
+    levels += state.timeline(id).base.size();
+  }
+  if (std::cmp_not_equal(levels, entry.flows_size())) return kUneven;
+  return all_exist(entry.flows(), state) ? "" : kNotInPlant;
+}
+
 }  // namespace
 
 std::string_view flaw_in(const pb::Entry& entry, const State& state) {
   if (entry.format() > kStoredFormat) return {};
   if (entry.has_salvo()) return flaw_in_salvo(entry.salvo(), state);
+  if (entry.has_adopt()) return flaw_in_adoption(entry.adopt(), state);
   if (entry.has_catalog()) {
     pb::Catalog catalog;
     return catalog.ParseFromString(entry.catalog().catalog()) && is_consistent(catalog) ? "" : kBadCatalog;

@@ -27,6 +27,8 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
       return takes().amend(entry.amend());
     case pb::Entry::kSettle:
       return takes().settle(entry.settle());
+    case pb::Entry::kAdopt:
+      return apply_adoption(entry.adopt(), decode_time(entry.made()));
     case pb::Entry::kAnnex:
     case pb::Entry::KIND_NOT_SET:
       break;
@@ -78,6 +80,24 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   history_.release_some(key, still_waits, rules_);
   history_.trim(still_waits, rules_ > 0);
   return changed;
+}
+
+Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
+  const auto unheard = unheard_.extract(entry.node());
+  if (!unheard) return {};
+  const Revision recovered = unheard.mapped().revision();
+  std::map<DestinationId, Flows> playing;
+  std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
+  for (const DestinationId id : entry.destinations()) {
+    playing[id] = decode_flows(flows.first(schedule_[id].base.size()));
+    flows = flows.subspan(playing[id].size());
+  }
+  for (pb::Setting setting : entry.settings()) {
+    const SettingPtr own = find_setting(settings_.of(entry.node()).by_key, setting.key());
+    setting.set_revision(revision_);
+    if (!own || own->revision() <= recovered) settings_.put(std::move(setting));
+  }
+  return takes().adopt(playing, made, recovered);
 }
 
 // Whether it may yet be changed, or cancelled.

@@ -38,6 +38,8 @@ struct Drains {
   std::set<std::string> names;
 };
 
+using UnheardNodes = std::map<std::string, pb::Unheard>;  // by name
+
 class State {
  public:
   explicit State(HistoryLimits limits = {}) : limits_(limits), history_(limits) {}
@@ -47,6 +49,8 @@ class State {
 
   // Outside the log, for a new epoch's first state: `routes` play, and only takes scheduled for later stay.
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) { takes().rebase(routes, now); }
+
+  void set_unheard(UnheardNodes nodes) { unheard_ = std::move(nodes); }
 
   void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
@@ -76,6 +80,7 @@ class State {
   const DestinationSet& busy() const { return schedule_.busy(); }
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
+  const UnheardNodes& unheard() const { return unheard_; }
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
@@ -89,6 +94,7 @@ class State {
 
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
+  Changed apply_adoption(const pb::AdoptEntry& entry, PlantTime made);
 
   bool waits(const Record& record, PlantTime now) const;
   void insert_in_order(Timeline& timeline, Take take, PlantTime named) const;
@@ -123,6 +129,7 @@ class State {
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
+  UnheardNodes unheard_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };

@@ -178,6 +178,7 @@ log::SnapshotPieces State::snapshot() {
   if (naming_.file() != 0) *writer.head.mutable_naming() = naming_;
   writer.head.set_drains_revision(drains_->revision);
   for (const std::string& name : drains_->names) writer.head.add_drained(name);
+  for (const auto& [name, node] : unheard_) *writer.head.add_unheard() = node;
   return writer;
 }
 
@@ -195,6 +196,7 @@ void State::restore(std::span<const std::string> pieces) {
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
       state.naming_ = piece.naming();
+      for (const pb::Unheard& node : piece.unheard()) state.unheard_[node.node()] = node;
       state.drains_ = std::make_shared<const Drains>(
           Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
     }

@@ -201,22 +201,33 @@ void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, P
   commit();
 }
 
-void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) {
-  for (const auto& [destination, flows] : routes) {
-    const Timeline& old = schedule_[destination];
-    Timeline rebased{.revision = old.revision, .base = flows, .cut = now, .lock = old.lock};
-    for (const Take& take : old.takes) {
-      if (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= now) {
-        rebased.takes.push_back(take);
-      } else {
-        abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
-      }
+void TakeChanges::rebase(DestinationId destination, const Flows& flows, PlantTime now, Revision recovered) {
+  const Timeline& old = schedule_[destination];
+  Timeline rebased{.revision = old.revision, .base = flows, .cut = now, .lock = old.lock};
+  for (const Take& take : old.takes) {
+    if (take.entry > recovered ||
+        (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= now)) {
+      rebased.takes.push_back(take);
+    } else {
+      abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
     }
-    abandon_withdrawals(destination);
-    schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
-    changed_.push_back(destination);
   }
+  abandon_withdrawals(destination);
+  schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
+  changed_.push_back(destination);
+}
+
+void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) {
+  for (const auto& [destination, flows] : routes) rebase(destination, flows, now, revision_);
   commit();
+}
+
+Changed TakeChanges::adopt(const std::map<DestinationId, Flows>& routes, PlantTime now, Revision recovered) {
+  for (const auto& [destination, flows] : routes) {
+    rebase(destination, flows, now, recovered);
+    schedule_.edit(destination, [&](Timeline& timeline) { timeline.revision = revision_; });
+  }
+  return commit();
 }
 
 Changed TakeChanges::commit() {

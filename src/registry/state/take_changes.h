@@ -26,6 +26,8 @@ class TakeChanges {
   Changed settle(const pb::SettleEntry& entry);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
+  // The same by an entry, after which the takes of entries later than `recovered` stay too.
+  Changed adopt(const std::map<DestinationId, Flows>& routes, PlantTime now, Revision recovered);
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
@@ -36,6 +38,7 @@ class TakeChanges {
   Changed unbar(const SalvoResult& unlock);
 
  private:
+  void rebase(DestinationId destination, const Flows& flows, PlantTime now, Revision recovered);
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
   static constexpr Revision kGap = 0;
 

@@ -206,20 +206,110 @@ TEST_F(ForcedRecovery, ANodeIsNeverWithoutASettingThatStays) {
   EXPECT_THAT(seen, testing::ElementsAre("A"));
 }
 
-// The node's own route is the later one.
-TEST_F(ForcedRecovery, KnownIssueANodeThatWasNotHeardIsSwitchedBack) {
-  lose_survivor();
+class RecoveryWithoutANode : public ForcedRecovery {
+ protected:
+  void cut_node_off() {
+    tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+      return from != node && to != node;
+    };
+  }
+
+  void confirm(const std::string& verb = "recover", const json::object& body = {}) {
+    const std::string epoch = std::to_string(registry(survivor).log().epoch());
+    const std::string target = "/api/v1/admin/" + verb + "?confirm=" + epoch;
+    ASSERT_EQ(verdict(await(send(survivor, "POST", target, body))), "\"accepted\"");
+    run(3s);
+  }
+
+  void miss_a_take() {
+    lose_survivor();
+    cut(first, "mon1", "cam2");
+    cut_node_off();
+    lose_the_others();
+  }
+
+  void expect_on_return(const std::string& source) {
+    tap = nullptr;
+    run(5s);
+    EXPECT_EQ(playing("mon1"), source + " " + source);
+    EXPECT_EQ(seen_by(survivor, "mon1"), source);
+  }
+};
+
+TEST_F(RecoveryWithoutANode, ItIsNotSwitchedBack) {
+  miss_a_take();
+  confirm();
+  expect_on_return("cam2");
+  cut(survivor, "mon1", "cam1");
+}
+
+TEST_F(RecoveryWithoutANode, NorAfterAPowerCutAndASecondRecovery) {
+  miss_a_take();
+  confirm();
+  sim.kill(survivor, true);
+  sim.start(survivor);
+  run(4s);
+  confirm();
+  start(4s);
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfEveryDiskWasLost) {
   cut(first, "mon1", "cam2");
-  tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
-    return from != node && to != node;
-  };
+  cut_node_off();
+  lose_every_disk();
+  confirm();
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, ItKeepsItsSettings) {
+  submit({.id = "old", .settings = {{"out1", "changed", "old"}, {"out1", "kept", "old"}}});
+  lose_survivor();
+  submit(first, {.id = "new", .settings = {{"out1", "changed", "new"}, {"out1", "added", "new"}}});
+  run(1s);
+  cut_node_off();
   lose_the_others();
-  const std::string epoch = serialize(preview(survivor).at("log").at("epoch"));
-  await(send(survivor, "POST", "/api/v1/admin/recover?confirm=" + epoch));
-  run(3s);
+  confirm();
+  expect_on_return("cam1");
+  EXPECT_EQ(setting("changed"), "new");
+  EXPECT_EQ(setting("added"), "new");
+  EXPECT_EQ(setting("kept"), "old");
+}
+
+TEST_F(RecoveryWithoutANode, ItCutsAnAcknowledgedTakeThatItHadNotReceived) {
+  cut_node_off();
+  submit({.id = "soon", .frame = frame_in(2s), .routes = {route("mon1", "cam2")}});
+  run(100ms);
+  lose_survivor();
+  lose_the_others();
+  confirm();
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, ItCutsTheFirstTakeThatIsAcceptedOnItsReturn) {
+  miss_a_take();
+  confirm();
+  ASSERT_NE(await(take(survivor, "mon1", "cam1")).at("outcome"), "accepted");
   tap = nullptr;
-  run(5s);
-  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  for (int i = 0; i < 1000 && await(take(survivor, "mon1", "cam1")).at("outcome") != "accepted"; ++i)
+    run(1ms);
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryWithoutANode, ItFollowsARestore) {
+  const json::value backup = await(send(first, "GET", "/api/v1/admin/backup"));
+  miss_a_take();
+  confirm();
+  confirm("restore", backup.as_object());
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryWithoutANode, ItGetsTheRecoveredRouteIfItHasRestarted) {
+  miss_a_take();
+  confirm();
+  sim.kill(process("out1"), true);
+  sim.start(process("out1"));
+  expect_on_return("cam1");
 }
 
 class RecoveryFromAnEmptyDisk : public ForcedRecovery {
