@@ -13,7 +13,7 @@ void Raft::enter_term(Ballot ballot) {
   vote_to_send_.reset();
   following_ = {};
   for (auto& [id, other] : peers_) {
-    other.voted = false;
+    other.voted = other.will_vote = false;
     other.canvass.reset();
   }
 }
@@ -49,6 +49,10 @@ void Raft::on_hang_up(LocalTime now, Replica from) {
 LocalTime Raft::poll_election() {
   // Nothing is promised before the term is on disk, and a slow disk does not use up the election's time.
   if (!local_.ballot_synced()) {
+    if (vote_to_send_ && peer(*vote_to_send_).unproven) {
+      LocalTime& greet_at = peer(*vote_to_send_).greet_at;
+      greet_at = std::min(greet_at, now_ + timing_.heartbeat);
+    }
     deadline_ = std::max(deadline_, now_ + timing_.election);
     return deadline_;
   }
@@ -69,6 +73,8 @@ LocalTime Raft::poll_election() {
     canvass();
   } else if (leader_ && now_ > deadline_ + timing_.heartbeat && !std::exchange(graced_, true)) {
     // This process was stalled, so the leader's may have been too.
+    deadline_ = now_ + timing_.retry;
+  } else if (now_ >= deadline_ && awaits_slow_voter()) {
     deadline_ = now_ + timing_.retry;
   } else if (now_ >= deadline_) {
     // Pre-votes for the rounds just before count too, or a round trip that has grown would outlast them all.
@@ -165,6 +171,14 @@ void Raft::on_vote(Peer& from, const pb::Message& message) {
   from.voted = true;
   from.voted_proven = !message.unproven();
   count_votes();
+}
+
+// An unproven candidate needs every vote, and a new term would only give that voter another write to make.
+bool Raft::awaits_slow_voter() const {
+  return role_ == Role::candidate && unproven_ && std::ranges::any_of(peers_, [&](const auto& each) {
+           const Peer& other = each.second;
+           return other.will_vote && !other.voted && now_ - *other.heard < timing_.absent;
+         });
 }
 
 // A committed entry is on a majority of disks. With every replica voting, fewer than that cannot hide it.

@@ -108,6 +108,7 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     from.stamp = message.stamp();
     from.unproven = message.unproven();
     from.damaged = message.damaged();
+    from.will_vote = message.will_vote() && message.term() == term();
   }
   const bool current = same_epoch && message.term() == term() && message.to_nonce() == nonce_;
   if (!current) from.greet_at = now_;
@@ -195,6 +196,7 @@ pb::Message Raft::message_to(Peer& to) {
   message.set_echo(to.stamp);
   message.set_unproven(unproven_);
   message.set_damaged(unproven_ && !local_.damage().empty());
+  message.set_will_vote(vote_to_send_ == to.id);
   if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
   const bool prevails = to.stranger && role_ == Role::leader && has_quorum(now_, timing_.election);
   message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);

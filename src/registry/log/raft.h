@@ -87,6 +87,7 @@ class Raft final : public Log {
     bool damaged = false;
     bool stranger = false;
     std::optional<Notice> notice;
+    bool will_vote = false;
     bool voted = false;
     bool voted_proven = false;
     std::optional<std::pair<pb::Canvass, LocalTime>> canvass;  // that came while we still trusted the leader
@@ -133,6 +134,7 @@ class Raft final : public Log {
   void canvass();
   void on_canvass(Peer& from, const pb::Canvass& canvass);
   void on_vote(Peer& from, const pb::Message& message);
+  bool awaits_slow_voter() const;
   bool unanimous();
   void count_votes();
 
