@@ -21,6 +21,12 @@ bool is_on_course(const Edition& own, const Lineage& theirs) {
   return theirs.digests == own.digests || follows(theirs.digests, own);
 }
 
+// Its quorum does not show that the plant was restarted on a file which this host has run, or runs now.
+bool may_be_a_second_plant(const Standing& own, const Lineage& theirs) {
+  if (theirs.digests == own.edition.digests) return theirs.untried && theirs.name == own.name;
+  return theirs.untried && std::ranges::count(own.edition.digests, theirs.digests.front()) != 0;
+}
+
 }  // namespace
 
 bool must_move(const Standing& own, const Lineage& theirs) {
@@ -53,6 +59,9 @@ Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& cr
 void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
   if (theirs.digests.size() > 1 && theirs.made < own.last_restart) keep_restart(options_.dir, theirs.made);
   if (theirs.digests.size() == 1 && !joined_) keep_restart(options_.dir, *theirs.confirmed);
+  // It knows of no restart, but is no longer a new host.
+  if (theirs.digests.size() > 1 && own.last_restart == PlantTime{})
+    keep_restart(options_.dir, PlantTime{1ns});
   joined_ = true;
   others_ = {};
 }
@@ -86,7 +95,10 @@ Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing
                ? std::optional(std::pair(theirs->confirmed.has_value(), theirs->made))
                : std::nullopt;
   };
-  const std::vector<std::optional<Lineage>> answers = ask_for_lineages(urls, access_);
+  std::vector<std::optional<Lineage>> answers = ask_for_lineages(urls, access_);
+  for (std::optional<Lineage>& theirs : answers) {
+    if (theirs && may_be_a_second_plant(own, *theirs)) theirs->confirmed.reset();
+  }
   const auto best = std::ranges::max_element(answers, {}, weight);
   if (best == answers.end() || !weight(*best)) return {};
   const Lineage& theirs = **best;

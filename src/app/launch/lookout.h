@@ -21,7 +21,7 @@ struct Standing {
 bool must_move(const Standing& own, const Lineage& theirs);
 
 // When a quorum last confirmed, to this host, that the plant ran its first edition. Older editions have
-// ended.
+// ended. Zero until the host has joined a plant.
 PlantTime last_restart(const std::filesystem::path& dir);
 
 class Lookout {

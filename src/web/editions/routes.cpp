@@ -158,7 +158,7 @@ web::Response write_file(const Plant& plant) {
 
 // `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
 web::Response write_lineage(const Plant& plant, const std::string& name, PlantTime recovered,
-                            std::optional<PlantTime> confirmed_at) {
+                            std::optional<PlantTime> confirmed_at, bool untried = false) {
   const Edition& edition = plant.edition;
   JsonText json;
   json.open('{').key("name").text(name).key("digests").open('[');
@@ -166,7 +166,21 @@ web::Response write_lineage(const Plant& plant, const std::string& name, PlantTi
   json.close(']').key("made_ns").number(epoch_ns(edition.made));
   json.key("recovered_ns").number(epoch_ns(recovered)).key("confirmed_ns");
   confirmed_at ? json.number(epoch_ns(*confirmed_at)) : json.null();
-  return json.close('}').finish();
+  return json.key("untried").flag(untried).close('}').finish();
+}
+
+// A new host that could ask nobody takes its file for a first edition, and may have a quorum by itself. Until
+// it has had a node, it has nothing on air and knows no better than any host that has run that file.
+bool is_untried(const registry::Context& context, const Hooks& hooks) {
+  const Plant& plant = context.plant;
+  if (plant.edition.number() > 0 || !hooks.last_restart) return false;
+  bool has_nodes = false;
+  for (const ProcessId id : present(plant.processes)) {
+    if (plant.processes[id].role != Role::node) continue;
+    if (context.evidence.of(id).proved != SteadyTime{}) return false;
+    has_nodes = true;
+  }
+  return has_nodes && hooks.last_restart() == PlantTime{};
 }
 
 // Nothing until the log has one for this file.
@@ -178,15 +192,15 @@ std::optional<std::string> agreed_name(const registry::Context& context) {
 }
 
 // A process that starts waits for this, so a replica that has no quorum answers at once.
-void show_lineage(const Front& front, const Call& /*call*/, const web::Reply& reply) {
-  front.io.post([front, reply](LocalTime now) {
+void show_lineage(const Front& front, const Hooks& hooks, const Call& /*call*/, const web::Reply& reply) {
+  front.io.post([front, hooks, reply](LocalTime now) {
     const registry::Context& context = front.registry.wake(now);
-    const auto answer = [&context, reply](bool confirmed) {
+    const auto answer = [&context, untried = is_untried(context, hooks), reply](bool confirmed) {
       const std::optional<std::string> name = agreed_name(context);
       confirmed = confirmed && name && !registry::nodes_are_estranged(context);
       reply(web::Ready{write_lineage(context.plant, confirmed ? *name : context.plant.name,
                                      registry::start_of_epoch(context.log->epoch()),
-                                     confirmed ? std::optional(context.time()) : std::nullopt)});
+                                     confirmed ? std::optional(context.time()) : std::nullopt, untried)});
     };
     context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)
                                                                          : answer(false);
@@ -239,7 +253,7 @@ void add_routes(api::Router& router, const Front& front, Editions& editions, con
   const Plant& plant = front.names->plant();
   router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, std::ref(editions), hooks));
   add_file_route(router, plant);
-  front.add(router, {"GET", api::kLineagePath}, show_lineage);
+  router.add({"GET", api::kLineagePath}, std::bind_front(show_lineage, front, hooks));
   router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {
     front.show(std::bind_front(write_edition, std::cref(plant)), reply);
   });

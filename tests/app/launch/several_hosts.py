@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from typing import Any, Optional
@@ -183,14 +184,19 @@ class MissedChange(Hosts):
         self.alone("main", "r1", "hub", "in", "out")
         wait_until(lambda: self.edition_of("r3") == 1, "it runs the plant's edition")
 
-    def replace_while_off(self, *replicas: str) -> None:
-        """An empty machine starts with those and a router, while the rest of a changed plant is off."""
+    def change_with_a_van(self, *names: str) -> None:
         text = PLANT.replace('"hub" }]', '"hub" }, { name = "van" }]')
         text = text.replace("link = [", 'link = [{ a = "van", b = "{r1,r2,r3}" }, ')
-        text = on_host("away", "van", *replicas, text=text)
+        if "in" in names:
+            text = text.replace("link = [", 'link = [{ a = "van", b = "in" }, ')
+        text = on_host("away", "van", *names, text=text)
         self.start(text, "main", "away")
         self.apply(with_cam0(text))
         wait_until(lambda: b"cam{0..2}" in (self.folder / "main/edition").read_bytes(), "it is kept")
+
+    def replace_while_off(self, *replicas: str) -> None:
+        """An empty machine starts with those and a router, while the rest of a changed plant is off."""
+        self.change_with_a_van(*replicas)
         self.stop("main", "away")
         shutil.rmtree(self.folder / "away")
         self.up("away")
@@ -202,13 +208,45 @@ class MissedChange(Hosts):
         self.up("main")
         wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
 
-    @unittest.expectedFailure
-    def test_known_issue_an_empty_one_with_all_replicas_and_a_router_never_joins(self) -> None:
-        self.replace_while_off("r1", "r2", "r3")
+    def form_a_quorum(self) -> None:
         self.must("lock", "mon1", "--reason", "it has a quorum")
-        wait_until((self.folder / "away/edition.since").exists, "it has taken that for the plant's word")
+        wait_until(lambda: self.get("/api/v1/admin/plant/lineage").get("confirmed_ns"), "it says so")
+        time.sleep(2)  # for its host to hear that
+
+    def test_so_does_an_empty_one_with_all_replicas_and_a_router(self) -> None:
+        self.replace_while_off("r1", "r2", "r3")
+        self.form_a_quorum()
         self.up("main")
         wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
+        self.await_live("mon1", "cam1")
+        self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon1"])
+
+    def replace_while_out_of_reach(self, *names: str) -> None:
+        self.change_with_a_van(*names)
+        wait_until((self.folder / "main/edition.since").exists, "the rest has joined the plant")
+        self.stop("away")
+        shutil.rmtree(self.folder / "away")
+        rest = [self.pid_of(name) for name in ROLES if name not in names]
+        for pid in rest:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            self.up("away")
+            self.form_a_quorum()
+        finally:
+            for pid in rest:
+                os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
+
+    def test_so_it_does_if_the_rest_has_played_on_out_of_reach(self) -> None:
+        self.replace_while_out_of_reach("r1", "r2", "r3")
+        self.must("recover", "--confirm")
+        self.must("take", "mon2", "cam0")
+        self.await_live("mon2", "cam0")
+        self.assertNotIn("starts again", self.said("main"))
+
+    @unittest.expectedFailure
+    def test_known_issue_one_that_has_a_node_too_never_joins(self) -> None:
+        self.replace_while_out_of_reach("r1", "r2", "r3", "in")
 
 
 class LostRegistry(Hosts):
