@@ -19,5 +19,10 @@ A model that tested the second fix restarted the node again, once its blank fram
 **What is left.** If the registry itself has run by the wrong date, and then meets an older part, both have played by their own frames. Whichever time is kept, one part is then ahead of it, or the whole plant
 takes the wrong date. That part's numbers go back once, since its only other course is to stay dead for as long as the date was wrong. A registry that restarts at an earlier date does the same at once, since no node can tell that from its own ring being wrong.
 
+No fix can pass that test. Until the parts meet, the room gets exactly the messages and clock readings that it would if its date were right and
+the rest were switched off. In that case it must play, and number its frames by its date. So it has written numbers 40 s ahead, and 6 s after the
+parts meet they cannot both have grown and be near the true time. To let the later date always win would keep every number growing, but one host that
+is a year ahead would then move the whole plant, and bring every scheduled take due.
+
 **Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date`, `restarts-twice-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
 `WrongDate.KnownIssueOfTheRegistryItselfSendsNumbersBack` is expected to fail.
