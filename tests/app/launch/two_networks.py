@@ -185,8 +185,8 @@ class Gateway(Patient):
         self.addCleanup(self.enterContext(up).terminate)
 
         def says(words: str) -> bool:
-            command = [FABRIC, "status", "--json", "--dir", work / "run", "--ca", secrets / "authority.pem"]
-            command += ["--token-file", secrets / "viewer.token"]
+            command: list[Any] = [FABRIC, "status", "--json", "--dir", work / "run"]
+            command += ["--ca", secrets / "authority.pem", "--token-file", secrets / "viewer.token"]
             return words in subprocess.run(command, capture_output=True, text=True).stdout
 
         self.eventually(lambda: says('"live"'))
