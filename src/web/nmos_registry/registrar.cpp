@@ -89,8 +89,13 @@ void Registrar::health(Minor minor, std::string node, bool beat, std::string dev
   });
 }
 
+// A later change in the same batch may have removed it.
+void Registrar::renew_lease(const std::string& node) {
+  if (ledger_.look_up(Kind::node, 0, node).record) leases_.hear(node, context_.steady());
+}
+
 void Registrar::hear(const std::string& node) {
-  leases_.hear(node, context_.steady());
+  renew_lease(node);
   untold_.insert(node);
 }
 
@@ -185,7 +190,7 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   const std::vector<Verdict> verdicts = ledger_.apply(batch, entry.made());
   for (const Verdict& verdict : verdicts) {
     if (verdict.status >= 300) continue;
-    if (const Record node = ledger_.node_of(verdict.record)) leases_.hear(node->id(), context_.steady());
+    if (const Record node = ledger_.node_of(verdict.record)) renew_lease(node->id());
   }
   for (const stored::Change& change : batch.changes()) {
     const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
@@ -236,9 +241,7 @@ void Registrar::on_message(std::string_view message) {
     return;
   }
   if (batch.changes_size() > 0) outbox_.propose(gossip.batch());
-  for (const std::string& node : gossip.heard()) {
-    if (ledger_.look_up(Kind::node, 0, node).record) leases_.hear(node, context_.steady());
-  }
+  for (const std::string& node : gossip.heard()) renew_lease(node);
 }
 
 SteadyTime Registrar::poll() {

@@ -54,6 +54,7 @@ class Registrar final : public registry::Annex {
   bool decides_its_id(const pb::SalvoEntry& salvo) const;
   bool is_cancelled(const stored::Order& order) const;
   void on_change(const Record& record, bool gone);
+  void renew_lease(const std::string& node);
   void hear(const std::string& node);
   void claim(const stored::Resource& node, const std::string& device);
   void watch_quorum();

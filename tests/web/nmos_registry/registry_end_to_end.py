@@ -8,6 +8,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -162,6 +163,23 @@ class Leases(WithRegistry):
         self.assertEqual(
             len(self.labels(f"/receivers?device_id={box['id']}&paging.limit=10000")), len(registered)
         )
+
+    def test_a_node_that_is_renewed_and_deleted_together_leaves_no_lease(self) -> None:
+        for via in (0, 1, 2) * 20:
+            node = self.add("node", devices.node("brief"), via)
+            renewal, deletion = (HTTPConnection(urlsplit(self.urls[via]).netloc) for _ in range(2))
+            for each in (renewal, deletion):
+                self.addCleanup(each.close)
+                each.connect()
+            time.sleep(0.02)
+            renewal.request("POST", f"{REGISTRATION}/resource", json.dumps({"type": "node", "data": node}))
+            deletion.request("DELETE", f"{REGISTRATION}/resource/nodes/{node['id']}")
+            for each in (renewal, deletion):
+                each.getresponse()
+        self.add("node", devices.node("last"))
+        wait_until(lambda: not self.labels("/nodes?label=last"), "every lease has lapsed")
+        for via in range(3):
+            self.add("node", devices.node("after"), via)
 
 
 class Failover(WithRegistry):
