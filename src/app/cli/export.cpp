@@ -18,7 +18,8 @@ using registry::kEstranged;
 std::set<std::string> spares_among(const json::array& inputs) {
   std::set<std::string> spares;
   for (const json::value& input : inputs) {
-    if (input.at("spare").as_bool()) spares.insert(text_of(input, "source"));
+    const std::string source = text_of(input, "source");
+    if (input.at("spare").as_bool()) spares.insert({source, source + ':' + text_of(input, "level")});
   }
   return spares;
 }

@@ -42,6 +42,11 @@ std::string Adopter::group_of(const Source& source) {
   return "";
 }
 
+bool Adopter::has(const Source& source, const std::string& sender) {
+  return std::ranges::any_of(source.flows,
+                             [&](FlowId flow) { return kept_by(source, flow).peer() == sender; });
+}
+
 // Whoever routed it meant the device that it had, and must not be given the next one.
 bool Adopter::is_released_but_routed(const Source& source) {
   const Mirror& mirror = service_.mirror();
@@ -54,12 +59,18 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
   if (submitting_) return;
   std::erase_if(manifests_,
                 [&](const auto& each) { return !each.second.fetching && !senders.contains(each.first); });
-  std::set<std::string> held;  // the groups that a source has, or asks for by name
+  Held held;
   for (const Source& source : service_.plant().sources) {
     if (source.sender.empty()) continue;
-    held.insert(group_of(source));
+    held.groups.insert(group_of(source));
     for (const auto& [id, sender] : senders) {
-      if (source.sender != kAnySender && is_named(sender, source.sender)) held.insert(sender.group);
+      if (source.sender != kAnySender && is_named(sender, source.sender)) held.groups.insert(sender.group);
+    }
+    for (const FlowId flow : source.flows) {
+      const auto listed = senders.find(kept_by(source, flow).peer());
+      if (listed == senders.end()) continue;
+      held.senders.insert(listed->first);
+      held.groups.insert(listed->second.group);  // which its device may have renamed
     }
   }
   Order order{{.id = service_.new_salvo_id(), .who = "a registered sender"}};
@@ -72,19 +83,22 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
   service_.submit(std::move(order), [this](const auto& /*result*/) { submitting_ = false; });
 }
 
-void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, std::set<std::string>& held,
-                   Order& order) {
+void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, Held& held, Order& order) {
   const bool any = source.sender == kAnySender;
   const std::string own = group_of(source);
   if (any && own.empty() && is_released_but_routed(source)) return;
   std::map<std::string, Group> groups;
   for (const auto& [id, sender] : senders) {
-    const bool open = own.empty() ? !any || !held.contains(sender.group) : sender.group == own;
+    if (any && held.senders.contains(id)) {
+      if (has(source, id)) groups[own].push_back(&sender);  // whatever its group is called by now
+      continue;
+    }
+    const bool open = own.empty() ? !any || !held.groups.contains(sender.group) : sender.group == own;
     if (open && (any || is_named(sender, source.sender))) groups[sender.group].push_back(&sender);
   }
   for (const auto& [name, group] : groups) {
     if (!take(source, group, order)) continue;
-    held.insert(name);
+    held.groups.insert(name);
     return;
   }
 }
@@ -113,9 +127,16 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
       }
     }
   }
-  for (const RegisteredSender* left : group)
+  for (const RegisteredSender* left : group) {
+    // It may have replaced one that has been deleted.
+    const auto shares_role = [&](const auto& each) { return each.second.role() == left->role; };
+    if (!left->role.empty() && std::ranges::any_of(chosen, shares_role)) {
+      watch_.scan_next();
+      if (!watch_.has_just_scanned()) continue;
+    }
     complain(*left,
              fmt::format("it fits no free level of {}; {}", source.name, manifests_[left->id].refusal));
+  }
   for (auto& [flow, connection] : chosen) {
     connection.set_sought(source.sender);
     if (std::string value = connection.SerializeAsString(); value != mirror.input(flow).SerializeAsString())

@@ -16,6 +16,12 @@ class Adopter {
  private:
   using Group = std::vector<const RegisteredSender*>;
 
+  // What sources have, or ask for by name.
+  struct Held {
+    std::set<std::string> groups;
+    std::set<std::string> senders;
+  };
+
   struct Manifest {
     std::string version;
     std::optional<std::string> sdp;  // empty if it could not be fetched
@@ -25,14 +31,14 @@ class Adopter {
   };
 
   void on_round(const SenderWatch::Senders& senders);
-  void fill(const Source& source, const SenderWatch::Senders& senders, std::set<std::string>& held,
-            Order& order);
+  void fill(const Source& source, const SenderWatch::Senders& senders, Held& held, Order& order);
   bool take(const Source& source, Group group, Order& order);
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);
   const std::string* sdp_of(const RegisteredSender& sender);
   void complain(const RegisteredSender& sender, const std::string& cause);
   const pb::Connection& kept_by(const Source& source, FlowId flow);
   std::string group_of(const Source& source);
+  bool has(const Source& source, const std::string& sender);
   bool is_released_but_routed(const Source& source);
 
   Service& service_;

@@ -69,7 +69,7 @@ void SenderWatch::ask() {
     }
     if (read_page(*result.response)) return ask();
     on_round_(senders_);
-    if (++rounds_ == kRoundsPerScan || hurried_) {
+    if (std::exchange(scan_next_, false) || ++rounds_ == kRoundsPerScan || hurried_) {
       rounds_ = 0;
       senders_.clear();
       cursor_.clear();

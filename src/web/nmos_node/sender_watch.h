@@ -27,6 +27,7 @@ class SenderWatch {
   // For `on_round`. Only a scan shows which senders have gone.
   bool has_just_scanned() const { return rounds_ == 0; }
   void scan_now() { hurried_ = true; }
+  void scan_next() { scan_next_ = true; }  // after the usual rest
 
  private:
   void list_replicas();
@@ -42,6 +43,7 @@ class SenderWatch {
   std::string cursor_;
   unsigned rounds_ = 0;  // since the last scan
   bool hurried_ = false;
+  bool scan_next_ = false;
   Senders senders_;
 };
 

@@ -71,6 +71,20 @@ class Exported(Keeping):
         self.assertNotIn("spare", done.stdout)
 
 
+class ExportedLevel(Keeping):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace("spare = true, video = false", 'spare = true, video = false, audio2 = "sound"')
+
+    def test_so_is_one_that_plays_its_second_sound(self) -> None:
+        routes = [{"destination": "speaker", "audio": "spare1:audio2"}]
+        self.plant.post({"id": "second", "force": True, "routes": routes})
+        wait_until(lambda: self.plant.wanted()["speaker"]["audio"] == "spare1:audio2", "it is wanted")
+        done = self.plant.fabric("export")
+        self.assertIn("speaker is left out", done.stderr)
+        self.assertNotIn("spare", done.stdout)
+
+
 class RestingSpare(Keeping):
     def leave_it(self) -> str:
         """Takes the speaker away from its spare, and waits until that has been closed."""

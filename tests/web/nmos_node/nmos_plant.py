@@ -233,27 +233,35 @@ class PlantTest(unittest.TestCase):
         status, reply = request(
             "POST", self.plant.url + "/x-nmos/registration/v1.3/resource", {"type": kind, "data": data}
         )
-        self.assertEqual(status, 201, reply)
+        self.assertEqual(status, 200 if "id" in fields else 201, reply)
         return str(data["id"])
 
-    def add_box(self, url: str, *labels: str, group: str = "") -> str:
+    def add_device(self, url: str) -> tuple[str, str]:
+        """Its node's id, and its own."""
         api = {"versions": ["v1.3"], "endpoints": []}
         node = self.register("node", href=url, caps={}, api=api, services=[], clocks=[], interfaces=[])
-        owner = self.register(
+        return node, self.register(
             "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
         )
+
+    def add_sender(self, owner: str, url: str, label: str, group: str, **more: Any) -> str:
+        return self.register(
+            "sender",
+            label=label,
+            tags={"urn:x-nmos:tag:grouphint/v1.0": [f"{group}:Audio 1"]} if group else {},
+            device_id=owner,
+            flow_id=None,
+            manifest_href=f"{url}/{label}",
+            transport="urn:x-nmos:transport:rtp",
+            interface_bindings=[],
+            subscription={"receiver_id": None, "active": True},
+            **more,
+        )
+
+    def add_box(self, url: str, *labels: str, group: str = "") -> str:
+        node, owner = self.add_device(url)
         for label in labels:
-            self.register(
-                "sender",
-                label=label,
-                tags={"urn:x-nmos:tag:grouphint/v1.0": [f"{group}:Audio 1"]} if group else {},
-                device_id=owner,
-                flow_id=None,
-                manifest_href=f"{url}/{label}",
-                transport="urn:x-nmos:transport:rtp",
-                interface_bindings=[],
-                subscription={"receiver_id": None, "active": True},
-            )
+            self.add_sender(owner, url, label, group)
         return node
 
     def labels(self) -> dict[str, str]:

@@ -1,0 +1,53 @@
+"""A source follows the registered senders that it has taken, as their device changes them."""
+import time
+import unittest
+
+from nmos_plant import Device, PlantTest, audio_sdp, free_port, request
+from running_plant import wait_until
+
+
+class Following(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace('name = "guest"', 'name = "guest{1..2}"')
+
+    def setUp(self) -> None:
+        legs = {f"/{label}": ("127.0.0.1", free_port()) for label in "ABC"}
+        self.box = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path])))).url
+        self.node, self.owner = self.add_device(self.box)
+        self.addCleanup(self.call, "DELETE", f"resource/nodes/{self.node}")
+
+    def call(self, method: str, path: str) -> None:
+        self.assertLess(request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")[0], 300)
+
+    def wait_for(self, source: str, label: str) -> None:
+        def has_it() -> bool:
+            self.call("POST", f"health/nodes/{self.node}")
+            return self.labels().get(source) == label
+
+        wait_until(has_it, f"{source} has {label}")
+
+    def test_a_successor_is_taken_at_once_whichever_is_told_first(self) -> None:
+        first = self.add_sender(self.owner, self.box, "A", "Booth")
+        self.wait_for("booth", "A")
+        began = time.monotonic()
+        self.call("DELETE", f"resource/senders/{first}")
+        second = self.add_sender(self.owner, self.box, "B", "Booth")
+        self.wait_for("booth", "B")
+        self.add_sender(self.owner, self.box, "C", "Booth")
+        time.sleep(3)
+        self.assertEqual(self.labels()["booth"], "B")
+        self.call("DELETE", f"resource/senders/{second}")
+        self.wait_for("booth", "C")
+        self.assertLess(time.monotonic() - began, 28)  # it scans every 30 s anyway
+
+    def test_a_sender_whose_group_is_renamed_stays_with_its_source(self) -> None:
+        sender = self.add_sender(self.owner, self.box, "A", "Input 1")
+        self.wait_for("guest1", "A")
+        self.add_sender(self.owner, self.box, "B", "Interview", id=sender, version=f"{int(time.time()) + 1}:0")
+        self.wait_for("guest1", "B")
+        self.assertNotIn("guest2", self.labels())
+
+
+if __name__ == "__main__":
+    unittest.main()
