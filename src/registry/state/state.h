@@ -30,7 +30,9 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a node is told when a closing take is settled;
 // - a salvo that is cancelled while it waits pushes only others like it out of the history;
 // - a salvo that a lock lets pass does not keep that lock's id.
-inline constexpr std::uint32_t kRules = 3;
+// From 4:
+// - a saved salvo that passed a lock by restating a take is stopped whole if that take is cancelled or fails.
+inline constexpr std::uint32_t kRules = 4;
 
 // The processes that are out of service for maintenance.
 struct Drains {

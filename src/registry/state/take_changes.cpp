@@ -31,6 +31,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.renamed_size() != entry.frames_size()) throw FormatError();
   if (entry.has_set_back())
     settings_.set_back(decode_time(entry.set_back().from()), decode_time(entry.set_back().to()), revision_);
+  takes_away_ = true;
   for (const pb::TakeReport& report : entry.confirmed())
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());

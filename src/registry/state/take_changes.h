@@ -56,7 +56,7 @@ class TakeChanges {
   void set_closing(const Record& record, RouteResult& route, bool closing);
   void stop_false_restatements();
   void stop_false_restatements(DestinationId destination);
-  void spoil(Record& record, RouteResult& route);
+  void spoil(Record& record, RouteResult& route, bool by_lock);
   void set_barred(DestinationId destination, std::size_t take, bool barred);
   void name_spoilt(SalvoResult& cause);
   void name_spoilt_in_locks(const Record& withdrawn);
@@ -92,6 +92,7 @@ class TakeChanges {
   PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;
   bool follows_lock_ = false;  // so a salvo that is spoilt goes whole
+  bool takes_away_ = false;    // a cancel or amendment, which puts no new source on any destination
 };
 
 }  // namespace fabric::registry

@@ -1,9 +1,20 @@
 // A saved salvo's take passes a lock because it would change nothing. What comes before it may end that.
+#include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
 namespace fabric::registry {
+namespace {
+
+// Whether it passed the lock only by a take that had yet to cut, and no override has spoilt it by cutting.
+bool rested_on_a_take(const Timeline& timeline, const Take& take, const SalvoResult& salvo) {
+  const bool overridden =
+      take.barred && timeline.cut > std::max(salvo.asked, decode_time(timeline.lock->since()));
+  return !overridden && !changes_nothing(timeline.base, take.flows);
+}
+
+}  // namespace
 
 Changed TakeChanges::follow_takes(std::span<const DestinationId> locked, SalvoResult& added) {
   changed_.assign(locked.begin(), locked.end());
@@ -65,18 +76,21 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     } else if (rules_ > 1 && may_change && !take.closing) {
       set_barred(destination, at, true);
     } else {
-      spoil(*drafts_.record(take.key), *route);
+      Record& record = *drafts_.record(take.key);
+      const bool let_down =
+          rules_ > 3 && takes_away_ && rested_on_a_take(schedule_[destination], take, record.result);
+      spoil(record, *route, follows_lock_ || let_down);
     }
   }
 }
 
-void TakeChanges::spoil(Record& record, RouteResult& route) {
+void TakeChanges::spoil(Record& record, RouteResult& route, bool by_lock) {
   SalvoResult& salvo = record.result;
   const std::string cause = describe(*schedule_[route.destination].lock) +
-                            (rules_ > 1 && follows_lock_ ? "" : ", and it has other sources now");
+                            (rules_ > 1 && by_lock ? "" : ", and it has other sources now");
   withdraw(record, route, cause);
   if (rules_ < 2) return;
-  const bool whole = follows_lock_ && salvo.require_all && !has_partly_aired(salvo);
+  const bool whole = by_lock && salvo.require_all && !has_partly_aired(salvo);
   const auto note = [&](const RouteResult& stopped) {
     const auto place = static_cast<std::uint32_t>(&stopped - salvo.routes.data());
     spoilt_.push_back({stopped.destination, {0, salvo.id, salvo.who, place, whole}});

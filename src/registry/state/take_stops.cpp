@@ -72,6 +72,7 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
   leader_started_ = decode_time(entry.leader_started());
+  takes_away_ = true;
   if (!entry.settings().empty()) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();

@@ -263,7 +263,7 @@ TEST_F(SavedSalvo, SetsADestinationThatWasLockedForAWhileSinceItWasScheduled) {
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
-TEST_F(SavedSalvo, KnownIssueIsNotSplitIfTheOverrideThatItRestatesIsCancelled) {
+TEST_F(SavedSalvo, IsNotSplitIfTheOverrideThatItRestatesIsCancelled) {
   submit(lock("bob", "mon1"));
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
   override.frame = frame_in(1s);
@@ -273,6 +273,82 @@ TEST_F(SavedSalvo, KnownIssueIsNotSplitIfTheOverrideThatItRestatesIsCancelled) {
   run(3s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+class RestatedOverride : public SavedSalvo {
+ protected:
+  void SetUp() override {
+    SavedSalvo::SetUp();
+    submit(lock("bob", "mon1"));
+  }
+
+  std::string override_in(Nanos time, const std::string& source) {
+    SalvoRequest request = overriding(by("bob", {route("mon1", source)}));
+    request.frame = frame_in(time);
+    EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
+    return request.id;
+  }
+  std::string fire_in(Nanos time, const std::string& source, bool require_all = true) {
+    SalvoRequest request = fire(source);
+    request.frame = frame_in(time);
+    request.require_all = require_all;
+    EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
+    return request.id;
+  }
+  void expect_stopped_whole(const std::string& id) {
+    run(6s);
+    EXPECT_EQ(playing("mon1"), "cam1 cam1");
+    EXPECT_EQ(playing("mon2"), "cam1 cam1");
+    const Answer salvo = lookup(id);
+    EXPECT_EQ(std::ranges::count(salvo->routes, cancelled, &RouteResult::state), 2);
+    EXPECT_THAT(salvo->routes.at(0).reason, testing::Not(HasSubstr("other sources")));
+    EXPECT_THAT(salvo->routes.at(1).reason, HasSubstr("locked by bob"));
+  }
+};
+
+TEST_F(RestatedOverride, ThatIsCancelledAfterItMissedStopsTheSalvoWhole) {
+  const std::string override = override_in(500ms, "cam4");
+  const std::string salvo = fire_in(3s, "cam4");
+  lose("cam4", 1200ms);
+  run(600ms);
+  cancel(override);
+  expect_stopped_whole(salvo);
+}
+
+TEST_F(RestatedOverride, ThatFailsStopsTheSalvoWhole) {
+  override_in(500ms, "cam4");
+  const std::string salvo = fire_in(5s, "cam4");
+  lose("cam4", 3s);
+  expect_stopped_whole(salvo);
+}
+
+TEST_F(RestatedOverride, ThatIsCancelledWithALaterOneStopsTheSalvoWhole) {
+  const std::string first = override_in(1s, "cam4");
+  const std::string salvo = fire_in(3s, "cam4");
+  const std::string second = override_in(2s, "cam3");
+  cancel(first);
+  cancel(second);
+  expect_stopped_whole(salvo);
+}
+
+TEST_F(RestatedOverride, ThatHasCutLeavesTheRestThoughALaterOneIsCancelled) {
+  fire_in(3s, "cam1");
+  override_in(500ms, "cam4");
+  const std::string second = override_in(2s, "cam3");
+  run(1200ms);
+  cancel(second);
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+}
+
+TEST_F(RestatedOverride, ThatIsCancelledLeavesTheRestOfASalvoThatRequiresAny) {
+  const std::string override = override_in(1s, "cam4");
+  fire_in(2s, "cam4", false);
+  cancel(override);
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
 TEST_F(SavedSalvo, DoesNotCutThroughALockIfTheOverrideThatItRestatesIsCancelled) {
