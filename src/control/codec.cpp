@@ -1,5 +1,7 @@
 #include "control/codec.h"
 
+#include "control/digest.h"
+
 namespace fabric {
 namespace {
 
@@ -243,8 +245,8 @@ SalvoResult decode(const pb::Result& result) {
     if (note.route() < out.routes.size()) decode(note, out.routes[note.route()]);
   }
   for (const pb::Stoppage& each : result.stopped())
-    out.stopped.push_back({each.route(), each.salvo(), each.who(), each.place(), each.whole(),
-                           decode_enum(each.state(), kLastTakeState)});
+    out.stopped.push_back({each.route(), each.salvo(), digest(each.salvo()), each.who(), each.place(),
+                           each.whole(), decode_enum(each.state(), kLastTakeState)});
   out.former.assign(result.former().begin(), result.former().end());
   for (const auto& each : result.called_off()) out.called_off.push_back({each.key(), each.reason()});
   return out;

@@ -143,6 +143,7 @@ struct RouteResult {
 struct Stoppage {
   std::uint32_t route = 0;  // of the lock
   std::string salvo;
+  std::uint64_t key = 0;  // the digest of that id, which is not stored
   std::string who;
   std::uint32_t place = 0;  // among that salvo's routes
   bool whole = false;       // it required all its routes, so they all go

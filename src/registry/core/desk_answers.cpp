@@ -95,11 +95,11 @@ bool Desk::awaits_nodes(const Stopping& stopping) const {
   // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
   if (stopping.waiting.errand.cancel)
     return std::ranges::any_of(record->result.routes, std::bind_front(&Desk::is_unheard, this));
-  std::set<std::string_view> wholes;
+  std::set<SalvoKey> wholes;
   return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
     if (each.state == TakeState::cancelled) return false;
-    if (each.whole && !wholes.insert(each.salvo).second) return false;
-    const auto salvo = context_.state.history().record(digest(each.salvo));
+    if (each.whole && !wholes.insert(each.key).second) return false;
+    const auto salvo = context_.state.history().record(each.key);
     if (!salvo || each.place >= salvo->result.routes.size()) return false;
     return each.whole ? awaits_any(salvo->result) : awaits_node(salvo->result.routes[each.place]);
   });

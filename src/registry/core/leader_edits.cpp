@@ -22,7 +22,7 @@ std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const st
 
 // A saved salvo often restates routes that it does not mean to change, and a lock on those is no obstacle.
 void spare_saved_salvos(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
-  std::map<SalvoKey, bool> harmless;
+  boost::unordered_flat_map<SalvoKey, bool> harmless;
   for (const DestinationId id : locked) {
     if (id == kNoDestination) continue;  // no saved salvo has a third party
     const Timeline& timeline = context.state.timeline(id);
@@ -39,9 +39,10 @@ void spare_saved_salvos(const Context& context, std::span<const DestinationId> l
     }
   }
   for (const auto& [key, spared] : harmless) {
-    const auto salvo = context.state.history().record(key);
-    if (spared && salvo && salvo->result.verb == Verb::fire) lock.add_spared(key);
+    const auto salvo = spared ? context.state.history().record(key) : nullptr;
+    if (salvo && salvo->result.verb == Verb::fire) lock.add_spared(key);
   }
+  std::ranges::sort(*lock.mutable_spared());
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 // fired, and whether those that were cancelled were stopped.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "registry/core/hearsay.h"
 #include "registry/core/leader.h"
 
@@ -52,7 +54,7 @@ class Mender {
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
   bool is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped);
   bool may_be_recalled(SalvoKey key) const;
-  std::set<SalvoKey> find_met_by_locks() const;
+  boost::unordered_flat_set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();
   void repair();
   void adopt_returned();
@@ -71,7 +73,7 @@ class Mender {
   Courier& courier_;
   Leader& leader_;
   Hearsay hearsay_{context_};
-  mutable std::optional<std::set<SalvoKey>> met_by_locks_;  // worked out once in a poll
+  mutable std::optional<boost::unordered_flat_set<SalvoKey>> met_by_locks_;  // worked out once in a poll
   bool news_ = false;
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes

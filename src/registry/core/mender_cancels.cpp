@@ -104,8 +104,8 @@ bool Mender::may_be_recalled(SalvoKey key) const {
 }
 
 // The salvos that have a take for a destination whose lock is on its way.
-std::set<SalvoKey> Mender::find_met_by_locks() const {
-  std::set<SalvoKey> keys;
+boost::unordered_flat_set<SalvoKey> Mender::find_met_by_locks() const {
+  boost::unordered_flat_set<SalvoKey> keys;
   for (const auto& [destination, entries] : under_way_.locking()) {
     if (destination >= context_.state.destinations()) continue;
     for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);

@@ -106,4 +106,16 @@ std::vector<SettingPtr> Settings::all() const {
   return all;
 }
 
+Settings::BySalvo Settings::by_salvo() const {
+  BySalvo found;
+  for (const SettingPtr& setting : all()) {
+    const auto& values = setting->values();
+    for (auto value = values.begin(); value != values.end(); ++value) {
+      if (std::ranges::count(values.begin(), value, value->salvo(), &pb::Setting::Value::salvo) == 0)
+        found.emplace(value->salvo(), setting);
+    }
+  }
+  return found;
+}
+
 }  // namespace fabric::registry

@@ -26,6 +26,9 @@ class Settings {
   const OfNode& of(const std::string& node) const;
   std::vector<SettingPtr> all() const;
 
+  using BySalvo = std::multimap<SalvoKey, SettingPtr>;
+  BySalvo by_salvo() const;  // those that hold a value from it, each once
+
  private:
   std::map<std::string, OfNode> nodes_;
 };

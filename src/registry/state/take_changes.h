@@ -42,14 +42,24 @@ class TakeChanges {
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
   static constexpr Revision kGap = 0;
 
-  using Waiting = std::map<SalvoKey, std::map<std::pair<DestinationId, std::string>, std::uint32_t>>;
+  // A take that waits for one of a lock's destinations.
+  struct Waiting {
+    SalvoKey key = 0;
+    DestinationId destination = kNoDestination;
+    std::string_view name;  // of a third party
+    std::uint32_t lock_route = 0;
+    std::uint32_t likely_place = 0;  // among its salvo's routes
+
+    auto which() const { return std::tuple(key, destination, name); }
+  };
 
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
   void abandon_withdrawals(DestinationId destination);
   Changed commit();
 
-  Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
+  std::vector<Waiting> find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;  // sorted
+  std::ptrdiff_t expect(std::span<const Waiting> waiting) const;
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
@@ -88,6 +98,7 @@ class TakeChanges {
   std::uint32_t rules_;
   Drafts drafts_{history_};
   Changed changed_;
+  std::optional<Settings::BySalvo> settings_by_salvo_;      // made when it is first needed
   std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
   PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;

@@ -33,7 +33,7 @@ void TakeChanges::name_spoilt(SalvoResult& cause) {
     const auto place = places.find(destination);
     if (place == places.end()) continue;
     stoppage.route = place->second;
-    auto& locks = drafts_.record(digest(stoppage.salvo))->locks;
+    auto& locks = drafts_.record(stoppage.key)->locks;
     if (std::ranges::count(locks, digest(cause.id)) == 0) locks.push_back(digest(cause.id));
     cause.stopped.push_back(std::move(stoppage));
   }
@@ -93,7 +93,7 @@ void TakeChanges::spoil(Record& record, RouteResult& route, bool by_lock) {
   const bool whole = by_lock && salvo.require_all && !has_partly_aired(salvo);
   const auto note = [&](const RouteResult& stopped) {
     const auto place = static_cast<std::uint32_t>(&stopped - salvo.routes.data());
-    spoilt_.push_back({stopped.destination, {0, salvo.id, salvo.who, place, whole}});
+    spoilt_.push_back({stopped.destination, {0, salvo.id, record.key, salvo.who, place, whole}});
   };
   note(route);
   if (!whole) return;

@@ -23,9 +23,12 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
 // What a lock says of the salvos that it met, as they now stand.
 class Following {
  public:
-  void add(const SalvoResult& salvo) {
-    salvos_[salvo.id] = {&salvo, worst_doubt(salvo), has_partly_aired(salvo),
-                         std::ranges::any_of(salvo.routes, stands, &RouteResult::state)};
+  explicit Following(std::size_t salvos) { salvos_.reserve(salvos); }
+
+  void add(const Record& record) {
+    const SalvoResult& salvo = record.result;
+    salvos_[record.key] = {&salvo, worst_doubt(salvo), has_partly_aired(salvo),
+                           std::ranges::any_of(salvo.routes, stands, &RouteResult::state)};
   }
 
   // A take that ended by itself is no news.
@@ -57,12 +60,12 @@ class Following {
   };
 
   const Salvo* find(const Stoppage& stoppage) const {
-    const auto found = salvos_.find(stoppage.salvo);
+    const auto found = salvos_.find(stoppage.key);
     return found != salvos_.end() && stoppage.place < found->second.result->routes.size() ? &found->second
                                                                                           : nullptr;
   }
 
-  boost::unordered_flat_map<std::string_view, Salvo> salvos_;  // by id
+  boost::unordered_flat_map<SalvoKey, Salvo> salvos_;
 };
 
 }  // namespace
@@ -107,14 +110,14 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     drop_setting(record, find_setting(settings_.of(named.node()).by_key, named.key()), cause);
 }
 
-// For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.
-TakeChanges::Waiting TakeChanges::find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const {
-  Waiting waiting;
+std::vector<TakeChanges::Waiting> TakeChanges::find_waiting(const pb::SalvoEntry& entry,
+                                                            const SalvoResult& lock) const {
+  std::vector<Waiting> waiting;
   for (std::uint32_t i = 0; i < lock.routes.size(); ++i) {
     const RouteResult& route = lock.routes[i];
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     for (const Take& take : schedule_[route.destination].takes) {
-      if (!take.repair) waiting[take.key][{route.destination, ""}] = i;
+      if (!take.repair) waiting.push_back({take.key, route.destination, "", i, take.route});
     }
   }
   for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
@@ -122,10 +125,21 @@ TakeChanges::Waiting TakeChanges::find_waiting(const pb::SalvoEntry& entry, cons
     for (int i = 0; i < target.salvos_size(); ++i) {
       const auto record = history_.record(target.salvos(i));
       if (record && record->result.time >= lock.asked)
-        waiting[record->key][{kNoDestination, target.names(i)}] = target.route();
+        waiting.push_back({record->key, kNoDestination, target.names(i), target.route()});
     }
   }
+  std::ranges::stable_sort(waiting, {}, &Waiting::which);
   return waiting;
+}
+
+// The records of the first few will soon be edited. Returns how many.
+std::ptrdiff_t TakeChanges::expect(std::span<const Waiting> waiting) const {
+  constexpr std::size_t kFetchedTogether = 64;
+  std::vector<std::pair<SalvoKey, std::uint32_t>> routes;
+  for (const Waiting& each : waiting.first(std::min(waiting.size(), kFetchedTogether)))
+    routes.emplace_back(each.key, each.likely_place);
+  history_.expect(routes);
+  return std::ssize(routes);
 }
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
@@ -135,8 +149,16 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
   follows_lock_ = true;
   leader_started_ = decode_time(entry.leader_started());
-  Following following;
-  for (const auto& [key, locked] : find_waiting(entry, result)) {
+  const std::vector<Waiting> waiting = find_waiting(entry, result);
+  const std::string locked_by = describe(lock);
+  const SalvoKey lock_key = digest(result.id);
+  Following following(waiting.size());
+  result.stopped.reserve(waiting.size());
+  for (auto next = waiting.begin(), expected = next; next != waiting.end();) {
+    if (next >= expected) expected = next + expect(std::span(next, waiting.end()));
+    const SalvoKey key = next->key;
+    const auto first = next;
+    next = std::find_if(first, waiting.end(), [&](const Waiting& each) { return each.key != key; });
     Record* record = drafts_.record(key);
     if (record == nullptr) continue;
     SalvoResult& salvo = record->result;
@@ -157,34 +179,35 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
     const std::size_t met_before = result.stopped.size();
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
       RouteResult& route = salvo.routes[place];
-      const auto by = locked.find({route.destination, route.name});
-      if (by == locked.end() || !stands(route.state)) continue;
+      const auto which = Waiting{key, route.destination, route.name}.which();
+      const auto after = std::ranges::upper_bound(first, next, which, {}, &Waiting::which);
+      if (after == first || std::prev(after)->which() != which || !stands(route.state)) continue;
       if (rules_ > 0 && spared && route.state == TakeState::accepted && !is_near(route)) {
         change_take(route, record->entry, [](Timeline&, auto take) { take->restates = true; });
         continue;
       }
-      result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
+      result.stopped.push_back({std::prev(after)->lock_route, salvo.id, key, salvo.who, place, whole});
       if (!whole || under_way) {
-        stop(*record, route, describe(lock), under_way || is_near(route));
+        stop(*record, route, locked_by, under_way || is_near(route));
       } else if (first_stopped == nullptr && (route.state != TakeState::relayed || !is_near(route))) {
         first_stopped = &route;
       }
     }
     if (first_stopped != nullptr) {
-      const std::string cause = cause_for_all(*first_stopped, describe(lock));
+      const std::string cause = cause_for_all(*first_stopped, locked_by);
       for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route));
     }
     record->closes_whole = record->closes_whole || under_way;
-    if (rules_ < 3 || result.stopped.size() > met_before) record->locks.push_back(digest(result.id));
-    following.add(salvo);
+    if (rules_ < 3 || result.stopped.size() > met_before) record->locks.push_back(lock_key);
+    following.add(*record);
     drop_settings_if_void(*record);
   }
   if (rules_ > 1) {
     stop_false_restatements();
     name_spoilt(result);
-    std::set<std::string_view> spoilt;
+    std::set<SalvoKey> spoilt;
     for (const auto& [destination, each] : spoilt_) {
-      if (spoilt.insert(each.salvo).second) following.add(drafts_.record(digest(each.salvo))->result);
+      if (spoilt.insert(each.key).second) following.add(*drafts_.record(each.key));
     }
   }
   following.update(result);
@@ -264,7 +287,10 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
 
 void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause) {
   if (std::ranges::any_of(record.result.routes, stands, &RouteResult::state)) return;
-  for (const SettingPtr& setting : settings_.all()) drop_setting(record, setting, cause);
+  if (!settings_by_salvo_) settings_by_salvo_ = settings_.by_salvo();
+  const auto [first, last] = settings_by_salvo_->equal_range(record.key);
+  for (auto was = first; was != last; ++was)
+    drop_setting(record, find_setting(settings_.of(was->second->node()).by_key, was->second->key()), cause);
 }
 
 void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const std::string& cause) {
@@ -273,15 +299,15 @@ void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const 
 }
 
 void TakeChanges::update_locks(std::span<Record* const> salvos) {
-  Following following;
   std::set<SalvoKey> locks;
+  for (const Record* salvo : salvos) locks.insert(salvo->locks.begin(), salvo->locks.end());
+  std::erase_if(locks, [&](SalvoKey key) { return !history_.record(key); });  // as the entry in hand is not
+  if (locks.empty()) return;
+  Following following(salvos.size());
   for (const Record* salvo : salvos) {
-    if (!salvo->locks.empty()) following.add(salvo->result);
-    locks.insert(salvo->locks.begin(), salvo->locks.end());
+    if (!salvo->locks.empty()) following.add(*salvo);
   }
-  for (const SalvoKey key : locks) {
-    if (Record* lock = history_.edit(key)) following.update(lock->result);
-  }
+  for (const SalvoKey key : locks) following.update(history_.edit(key)->result);
 }
 
 }  // namespace fabric::registry

@@ -65,6 +65,22 @@ TEST_F(LongSchedule, ALockOfItIsConfirmedInAFewEntries) {
   EXPECT_TRUE(held(kCued - 1).withdrawn.empty());
 }
 
+// Every replica applies an entry in one go, and no take moves meanwhile.
+TEST_F(LongSchedule, KnownIssueALockWithdrawsNoMoreInOneEntryThanOneConfirms) {
+  schedule(200);
+  tap_pushes([](std::string_view) { return false; });
+  SalvoRequest lock = to_all("lock", "cam1");
+  for (RouteRequest& each : lock.routes) each.flows.clear();
+  lock.intent = ask::Lock{};
+  ASSERT_EQ(submit(lock)->outcome, Outcome::accepted);
+  const auto now = status(leader());
+  std::map<Revision, int> by_entry;
+  for (DestinationId id = 0; id < kCued; ++id) {
+    for (const Withdrawal& each : now->contents().timelines[id]->withdrawn) ++by_entry[each.entry];
+  }
+  for (const auto& [entry, withdrawn] : by_entry) EXPECT_LE(withdrawn, 4096);
+}
+
 TEST_F(LongSchedule, ANodeThatLosesPushesCatchesUp) {
   schedule(20);
   tap_pushes([](std::string_view) { return false; });

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/digest.h"
@@ -148,6 +150,35 @@ TEST_F(Scheduled, SalvosThatWaitPushOutNothingThatHasPlayed) {
   play("i");
   EXPECT_FALSE(has("cue0"));
   EXPECT_TRUE(has("f"));
+}
+
+// By processor time, and the best of three.
+TEST_F(Scheduled, ALockDoesNotReadEverySettingForEachSalvoThatItStops) {
+  constexpr int kMany = 2000;
+  const auto time_to_lock = [&](const std::string& id) {
+    pb::Entry entry;
+    SalvoResult lock{.id = id, .outcome = Outcome::accepted, .who = "bob", .verb = Verb::lock};
+    for (DestinationId each = 1; each < 8; ++each) lock.routes.push_back({.destination = each});
+    encode(lock, *entry.mutable_salvo()->mutable_result());
+    encode(ask::Lock{}, *entry.mutable_salvo()->mutable_intent());
+    for (int i = 0; i < kMany; ++i) add(fmt::format("{}-{}", id, i), 1 + i % 7);
+    const std::clock_t start = std::clock();
+    apply_by_rules(entry);
+    const std::clock_t took = std::clock() - start;
+    EXPECT_EQ(state.history().record(digest(id))->result.stopped.size(), kMany);
+    return took;
+  };
+  const std::clock_t with_none = std::min({time_to_lock("a"), time_to_lock("b"), time_to_lock("c")});
+  Settings settings;
+  for (int i = 0; i < 2 * kMany; ++i) {
+    pb::SettingChange change;
+    change.set_node("out1");
+    change.set_key(fmt::format("sender{}", i));
+    settings.change(change, i, {}, 1);
+  }
+  state.set_settings(std::move(settings), {});
+  ASSERT_EQ(state.settings().all().size(), 2 * kMany);
+  EXPECT_LT(std::min({time_to_lock("d"), time_to_lock("e"), time_to_lock("f")}), 10 * with_none);
 }
 
 TEST_F(Scheduled, NorDoTheyOnceTheyAreCancelled) {
