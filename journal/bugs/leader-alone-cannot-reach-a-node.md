@@ -10,10 +10,17 @@ Found by a model that tested the core and had written none of the code.
 that hears fewer.
 
 **What is left.** Takes are rejected for the first 5 s. If no replica hears every node, some node's takes are rejected until one does
-(`registry.PartlyCutOff.KnownIssue*`). That would need the leader to reschedule and settle takes on another replica's word, which was not tried.
+(`registry.PartlyCutOff.KnownIssue*`). Accepting them on another replica's word would be easy, since every replica pushes. But the leader hears
+of misses and confirms withdrawals only at first hand, so such a take that missed would be acknowledged and never cut, and could not be cancelled with certainty.
+The refusal is the lesser harm. A cure needs followers to pass on whole reports, with proof of their age, and that was not built.
 
 **Tests.** `registry.PartlyCutOff.*`.
 
 **What a second model found.** It tested this fix, and had written none of it. The lead was offered for ever to a follower with a slow disk. Each is
-now tried in turn, every 10 s at most. And a leader whose contact is 0.5 to 1 s late each way rejects takes and keeps the lead. That is open: replicas
-report a node only after 2 s of silence, and with two measures the lead would go round for a node that is late to all.
+now tried in turn, every 10 s at most. And a leader whose contact is 0.5 to 1 s late each way rejected takes and kept the lead, since replicas
+reported a node only after 2 s of silence.
+
+**The second fix.** Replicas also report the nodes whose last proof of contact is over 0.75 s old. A leader that has been out of contact (1 s) with a node for 2 s
+hands over to one that does not report it, and hears the rest as well. The gap between the two measures keeps the lead from going round for a node that is late to all.
+A leader with a slow disk does not hand over to one that hears a node late, or the lead would come back. Contact that comes and goes, as at 0.3 to 0.5 s each way,
+moves no lead, and a take that meets a gap in it is rejected.

@@ -14,4 +14,5 @@ cancelled that take, and the rest cut.
 **What a second model found.** It tested this fix, and had written none of it. The change also kept a cancel from stopping such a take. It now holds
 for locks alone (`registry.Lead.ACancelJustAfter*`).
 
-A third model's one run of that script still showed the take cut. The cancel's rule is as it was before the fix, when 8 of 20 cut. It was not looked into.
+A third model's one run of that script still showed the take cut. The cancel's rule is as it was before the fix, when 8 of 20 cut.
+[That has its own page](cancel-behind-a-slow-nodes-take.md).

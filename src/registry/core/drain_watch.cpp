@@ -4,10 +4,10 @@
 
 namespace fabric::registry {
 
-std::vector<ProcessId> silent_nodes(const Context& context) {
+std::vector<ProcessId> silent_nodes(const Context& context, Nanos age) {
   std::vector<ProcessId> nodes = present(context.plant.processes);
   std::erase_if(nodes, [&](ProcessId id) {
-    return context.plant.processes[id].role != Role::node || context.evidence.age(id) <= timing::kEvidenceAge;
+    return context.plant.processes[id].role != Role::node || context.evidence.age(id) <= age;
   });
   return nodes;
 }

@@ -2,11 +2,12 @@
 // once an answer is overdue, so a drained replica is needed until the others have stored and talked afresh.
 #pragma once
 
+#include "control/timing.h"
 #include "registry/planning/context.h"
 
 namespace fabric::registry {
 
-std::vector<ProcessId> silent_nodes(const Context& context);
+std::vector<ProcessId> silent_nodes(const Context& context, Nanos age = timing::kEvidenceAge);
 
 class DrainWatch {
  public:

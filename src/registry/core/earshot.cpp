@@ -9,28 +9,42 @@ namespace {
 constexpr Nanos kLookPeriod = 250ms;
 constexpr Nanos kRetryAfter = 8s;
 constexpr Nanos kSureAfter = 2 * timing::kHeartbeatPeriod;
+constexpr Nanos kFaintAfter = timing::kContact * 3 / 4;
+
+bool is_fewer(const std::vector<ProcessId>& some, const std::vector<ProcessId>& all) {
+  return some.size() < all.size() && std::ranges::includes(all, some);
+}
 
 }  // namespace
 
-bool hears_as_many(const Context& context, ProcessId replica) {
-  return std::ranges::includes(silent_nodes(context), context.evidence.of(replica).silent);
+std::vector<ProcessId> faint_nodes(const Context& context) { return silent_nodes(context, kFaintAfter); }
+
+bool hears_as_well(const Context& context, ProcessId replica) {
+  const Testimony& said = context.evidence.of(replica);
+  return std::ranges::includes(silent_nodes(context), said.silent) &&
+         std::ranges::includes(faint_nodes(context), said.faint);
 }
 
 std::optional<ProcessId> Earshot::keener(const Context& context) {
   const SteadyTime now = context.steady();
   if (now - looked_ < kLookPeriod) return std::nullopt;
   if (now - std::exchange(looked_, now) > kSureAfter) keener_since_.clear();
-  const std::size_t silent = silent_nodes(context).size();
+  const std::vector<ProcessId> silent = silent_nodes(context);
+  const std::vector<ProcessId> out_of_contact = silent_nodes(context, timing::kContact);
+  const auto hears_more = [&](const Testimony& said) {
+    return is_fewer(said.silent, silent) || (said.silent == silent && is_fewer(said.faint, out_of_contact));
+  };
+  const auto lacks = [&](ProcessId replica) {
+    return std::pair(context.evidence.of(replica).silent.size(), context.evidence.of(replica).faint.size());
+  };
   std::optional<ProcessId> best;
   for (const ProcessId replica : context.plant.replicas) {
     const Testimony& said = context.evidence.of(replica);
     if (replica == context.self || context.evidence.age(replica) > timing::kEvidenceAge ||
-        said.edition != context.plant.edition.number() || said.silent.size() >= silent ||
-        !hears_as_many(context, replica)) {
+        said.edition != context.plant.edition.number() || !hears_more(said)) {
       keener_since_.erase(replica);
     } else if (now - keener_since_.try_emplace(replica, now).first->second > kSureAfter && said.locked &&
-               !context.is_drained(replica) &&
-               (!best || said.silent.size() < context.evidence.of(*best).silent.size())) {
+               !context.is_drained(replica) && (!best || lacks(replica) < lacks(*best))) {
       best = replica;
     }
   }

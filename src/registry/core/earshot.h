@@ -1,13 +1,17 @@
 // Takes need the leader's own contact with their nodes. So the lead goes to a replica that hears every node
-// that the leader does, and more.
+// that the leader does, and more, or in good time some that the leader hears too late.
 #pragma once
 
 #include "registry/planning/context.h"
 
 namespace fabric::registry {
 
-// Whether that replica says that it hears every node that this one hears.
-bool hears_as_many(const Context& context, ProcessId replica);
+// Those that are out of contact, or nearly. The gap keeps the lead from going round for one that is late to
+// all.
+std::vector<ProcessId> faint_nodes(const Context& context);
+
+// Whether that replica says that it hears every node that this one hears, and as promptly.
+bool hears_as_well(const Context& context, ProcessId replica);
 
 class Earshot {
  public:

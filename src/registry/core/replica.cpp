@@ -303,7 +303,7 @@ void Replica::hand_over_if_unfit() {
     spdlog::warn("this replica cannot reach a node that \"{}\" can, so it hands the lead to that one",
                  context.plant.processes[*keener].name);
   } else if (const auto swifter = context.log->swifter();
-             swifter && hears_as_many(context, *swifter) && hand_over(*swifter)) {
+             swifter && hears_as_well(context, *swifter) && hand_over(*swifter)) {
     spdlog::warn("this replica's host or disk keeps holding it up, so it hands the lead to \"{}\"",
                  context.plant.processes[*swifter].name);
   }

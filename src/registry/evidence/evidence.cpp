@@ -88,6 +88,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   testimony.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   testimony.unheard.assign(report.unheard().begin(), report.unheard().end());
   testimony.silent.assign(report.silent().begin(), report.silent().end());
+  testimony.faint.assign(report.faint().begin(), report.faint().end());
   if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);

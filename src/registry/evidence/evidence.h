@@ -33,6 +33,7 @@ struct Testimony {
   // From a replica, while one is drained: the replicas and nodes that have not answered it since that drain.
   std::vector<ProcessId> unheard;  // sorted
   std::vector<ProcessId> silent;   // likewise, and at any time: the nodes that it does not hear
+  std::vector<ProcessId> faint;    // and with those, the ones that it hears late
 
   struct Lag {  // of a node that runs an earlier edition than this replica
     SteadyTime since;

@@ -108,6 +108,31 @@ TEST_F(Lead, ACancelJustAfterItStopsIt) {
   EXPECT_GT(stopped, 0);
 }
 
+// The take has the first frame that its entry can reach, and the cancel goes the same way 50 ms behind.
+class SlowNodeCancel : public Lead {
+ protected:
+  Answer cancel_too_late() {
+    hold_up("out2", 300ms);
+    run(2500ms);
+    submit(leader(), {.id = "salvo", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
+    run(50ms);
+    Answer answer = cancel("salvo");
+    run(2s);
+    return answer;
+  }
+};
+
+TEST_F(SlowNodeCancel, KnownIssueStopsATakeThatIsAsFarOffAsItsNodeIsLate) {
+  EXPECT_EQ(cancel_too_late()->routes.at(1).state, TakeState::cancelled);
+}
+
+TEST_F(SlowNodeCancel, ThatIsTooLateSaysSoAndLeavesTheTakeOnAir) {
+  const Answer answer = cancel_too_late();
+  EXPECT_EQ(answer->refusal, Refusal::too_late);
+  EXPECT_EQ(lookup("salvo")->routes.at(1).state, TakeState::cut);
+  EXPECT_EQ(playing("far1"), "cam2 cam2");
+}
+
 TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {
   hold_up("out2", 90ms);
   run(1500ms);
@@ -231,7 +256,7 @@ TEST_F(PartlyCutOff, ItTriesTheNextIfTheFirstHasASlowDisk) {
   EXPECT_EQ(submit(leader(), by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
 }
 
-TEST_F(PartlyCutOff, KnownIssueALeaderWhoseContactWithANodeIsLateHandsOver) {
+TEST_F(PartlyCutOff, ALeaderWhoseContactWithANodeIsLateHandsOver) {
   tap = [this, pair = std::pair<ProcessId, ProcessId>(std::minmax({leader(), process("out1")}))](
             ProcessId from, ProcessId to, std::string_view bytes) {
     if (std::minmax({from, to}) != pair) return true;
@@ -240,6 +265,19 @@ TEST_F(PartlyCutOff, KnownIssueALeaderWhoseContactWithANodeIsLateHandsOver) {
   };
   run(10s);
   EXPECT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
+}
+
+TEST_F(PartlyCutOff, ANodeThatIsLateToEveryReplicaMovesNoLead) {
+  const ProcessId first = leader();
+  for (Nanos late = 150ms; late < 800ms; late += 50ms) {
+    tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+      if (from != process("out1") && to != process("out1")) return true;
+      const Nanos more = from == first || to == first ? 30ms : 0ms;
+      sim.at(sim.now() + late + more, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+      return false;
+    };
+    for (int i = 0; i < 6; ++i, run(1s)) ASSERT_EQ(leader(), first) << late.count();
+  }
 }
 
 TEST_F(PartlyCutOff, KnownIssueEveryNodeIsSwitchedThoughNoReplicaReachesThemAll) {
