@@ -4,7 +4,6 @@ Found on real processes by a model that tested the last fixes and had written no
 
 | How it showed | Cause |
 |---|---|
-| An `input` beside an SDP file drops its source filter, and a stranger plays as `live`. | `read_levels.cpp` does not copy `senders`. |
 | A desk plays sound B, then sound A, which has a picture elsewhere. With no spare free, A stays muted there. | `pairing.cpp` moves only later levels to the first level's leader. |
 | The same activation, sent again, takes a second spare if a speaker shares the sound. A fix made this. | `plays_only_apart` skips the destination that asks. |
 | One unicast stream, with and without its filter, needs two spares. A fix made this. | Addresses with other `senders` are unequal. |

@@ -102,9 +102,18 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
   }
 }
 
+// A source filter is for one address. `own` is what the SDP says of this leg, and `other` of the other.
+Hosts filter_for(const std::string& address, const std::optional<EdgeAddress>& own,
+                 const std::optional<EdgeAddress>& other) {
+  if (own && (own->address == address || (address == "0.0.0.0" && !is_multicast(own->address))))
+    return own->senders;
+  return other && other->address == address ? other->senders : Hosts{};
+}
+
 void read_legs(std::string_view key, LevelSpec& level) try {
   const std::vector<std::string> legs = level.fields.names(key);
   if (legs.size() > 2) level.fields.fail(key, "give one address, or two: red's and then blue's");
+  const std::array in_sdp{level.edge, level.second_edge};
   const EdgeAddress first =
       level.edge.value_or(EdgeAddress{.payload_type = usual_payload_type(level.format.essence)});
   const EdgeAddress second = std::exchange(level.second_edge, {}).value_or(first);
@@ -113,6 +122,7 @@ void read_legs(std::string_view key, LevelSpec& level) try {
     const EdgeAddress& described = leg == 0 ? first : second;
     given.payload_type = described.payload_type;
     given.epoch_timestamp = described.epoch_timestamp;
+    given.senders = filter_for(given.address, in_sdp[leg], in_sdp[1 - leg]);
   }
 } catch (const std::invalid_argument& error) {
   level.fields.fail(key, error.what());

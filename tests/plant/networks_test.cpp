@@ -32,6 +32,30 @@ TEST(Networks, APlaneWithoutAnAddressUsesTheProcesss) {
   EXPECT_EQ(interface_in(plant.processes[0], Plane::red), (Interface{"127.0.0.1", ""}));
 }
 
+TEST(Networks, AnInputKeepsTheSourceFilterOfItsAddress) {
+  const auto section = [](const std::string& to, const std::string& from, const std::string& mid) {
+    return "m=audio 5000 RTP/AVP 97\nc=IN IP4 " + to + "\na=rtpmap:97 L24/48000/2\na=mid:" + mid +
+           "\na=source-filter: incl IN IP4 " + to + " " + from + "\n";
+  };
+  const std::vector<std::string> from{"192.0.2.7", "203.0.113.7"};
+  const std::string one = "v=0\n" + section("192.0.2.1", from[0], "a");
+  const std::string two =
+      "v=0\na=group:DUP a b\n" + section("239.1.1.1", from[0], "a") + section("239.1.1.2", from[1], "b");
+  const auto filters = [](const std::string& sdp, const std::string& input) {
+    const Flow flow = plant_with(kTwoNetworks, "sdp = 'mic.sdp', input = " + input, sdp).flows[0];
+    return std::pair(flow.input.value_or(EdgeAddress{}).senders,
+                     flow.second_input.value_or(EdgeAddress{}).senders);
+  };
+  const Hosts red = hosts_of({from.data(), 1});
+  const Hosts blue = hosts_of({&from[1], 1});
+  EXPECT_EQ(filters(one, "'192.0.2.1:6000'"), std::pair(red, Hosts{}));
+  EXPECT_EQ(filters(one, "['0.0.0.0:6000', '0.0.0.0:6002']"), std::pair(red, Hosts{}));
+  EXPECT_EQ(filters(one, "['192.0.2.1:5000', '203.0.113.1:5000']"), std::pair(red, Hosts{}));
+  EXPECT_EQ(filters(two, "['239.1.1.1:5000', '239.1.1.2:5000']"), std::pair(red, blue));
+  EXPECT_EQ(filters(two, "['239.1.1.2:5000', '239.1.1.1:5000']"), std::pair(blue, red));
+  EXPECT_EQ(filters(two, "['0.0.0.0:6000', '239.1.1.3:5000']"), std::pair(Hosts{}, Hosts{}));
+}
+
 TEST(Networks, AnInputHasOneLegOrTwo) {
   EXPECT_FALSE(plant_with(kTwoNetworks, "input = 5000").flows[0].second_input);
   const Plant plant =
