@@ -104,6 +104,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   current_ = update.current;
   locked_ = update.locked;
   lent_ = update.lent;
+  leaders_ = update.leaders;
   std::set<End*> touched;
   for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);
   for (const DestinationView& view : update.destinations) {
@@ -275,8 +276,10 @@ bool Mirror::plays(FlowId flow) const {
       views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
 }
 
-// Whether, of the destinations `but` that one, some play the flow and none plays it with the other.
+// Whether the two are not kept in step, and of the destinations `but` that one, some play the flow and none
+// plays it with the other.
 bool Mirror::plays_only_apart(FlowId flow, FlowId other, DestinationId but) const {
+  if (leader_of(leaders_, flow) == leader_of(leaders_, other)) return false;
   bool apart = std::ranges::count(lent_, flow) != 0;
   for (const auto& [id, view] : views_) {
     if (id == but || std::ranges::count(view.active, flow) == 0) continue;

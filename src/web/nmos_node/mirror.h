@@ -112,6 +112,7 @@ class Mirror {
   std::map<FlowId, pb::Connection> inputs_;
   mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
   std::vector<FlowId> lent_;
+  Leaders leaders_;
   Agent::Groups others_groups_;
   KeptGroups kept_groups_;
   std::unordered_map<std::string, FlowId> senders_;

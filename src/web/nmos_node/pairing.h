@@ -12,6 +12,8 @@ namespace fabric::nmos_node {
 
 using Leaders = std::map<FlowId, FlowId>;  // by each spare that follows one, which itself follows none
 
+FlowId leader_of(const Leaders& leaders, FlowId flow);  // or itself
+
 // Each of `routes` lists the spares that are played together, its picture first. A spare keeps the leader
 // that it had for as long as some route has both, and otherwise takes that of its first route. Those that
 // follow no picture go together to the first that any of them is played with.

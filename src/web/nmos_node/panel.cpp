@@ -5,7 +5,6 @@
 #include "control/codec.h"
 #include "plant/networks.h"
 #include "web/nmos_node/keys.h"
-#include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -212,9 +211,10 @@ void Panel::keep_spares_in_step(PlantTime now) {
   std::ranges::move(coming, std::back_inserter(routes));
   const auto is_picture = [&](FlowId flow) { return plant_->flows[flow].format.essence == Essence::video; };
   const Leaders leaders = pair_spares(routes, edges_.inputs().leaders(), is_picture);
+  if (std::exchange(leaders_, leaders) != leaders) publish_due_ = true;
   for (const auto& [flow, binding] : spares_) {
     if (!is_open(flow)) continue;
-    const FlowId leader = leaders.contains(flow) ? leaders.at(flow) : flow;
+    const FlowId leader = leader_of(leaders, flow);
     const std::span on_air = std::span(routes).first(playing);
     edges_.inputs().pair(flow, leader, plays_without(on_air, flow, leader),
                          plays_without(on_air, leader, flow));
@@ -252,6 +252,7 @@ void Panel::publish(PlantTime now) {
   update.locked = locked_;
   update.lent = agent_.lent();
   update.others_groups = agent_.others_groups();
+  update.leaders = leaders_;
   update.plant = keep_alive(*plant_);
   publish_(std::move(update));
 }

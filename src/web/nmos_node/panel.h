@@ -9,6 +9,7 @@
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
 #include "web/nmos_node/delay_copy.h"
+#include "web/nmos_node/pairing.h"
 
 namespace fabric::nmos_node {
 
@@ -35,6 +36,7 @@ struct Update {
   SettingsByKey settings;              // null where one is gone
   std::vector<FlowId> lent;            // always all of them
   Agent::Groups others_groups;         // likewise
+  Leaders leaders;                     // likewise
   std::shared_ptr<const Plant> plant;  // as keep_alive gives it
   bool locked = false;                 // the node has the time; this stays true
 };
@@ -101,6 +103,7 @@ class Panel final : private AgentWatcher {
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
   std::map<FlowId, edge::Binding> spares_;
+  Leaders leaders_;
   PlantTime next_binding_ = PlantTime::max();
   std::uint64_t binds_failed_ = 0;
 

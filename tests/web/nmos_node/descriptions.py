@@ -69,6 +69,25 @@ class SourceFilters(Described):
         self.patch(self.receiver("speaker audio"), patch)
         self.expect_only(BACKUP, port, 0x33)
 
+    def connect_with_and_without_a_filter(self, port: tuple[str, int]) -> None:
+        sdp = audio_sdp(port, source=SENDER)
+        self.patch(self.receiver("mon1 audio"), with_file(sdp, activation=NOW))
+        self.addCleanup(self.patch, self.receiver("mon1 audio"), self.to(None))
+        unfiltered = with_file(sdp, transport_params=[{"source_ip": None}, {}], activation=NOW)
+        self.patch(self.receiver("speaker audio"), unfiltered)
+
+    def test_a_receiver_with_no_filter_hears_a_sender_that_another_shuts_out(self) -> None:
+        port = ("127.0.0.1", free_port())
+        self.connect_with_and_without_a_filter(port)
+        with tone(0x44, port, source=BACKUP):
+            self.hear(0x44)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_stream_with_and_without_its_filter_needs_two_spares(self) -> None:
+        self.connect_with_and_without_a_filter(("127.0.0.1", free_port()))
+        wait_until(lambda: "spare" in str(self.plant.wanted()["speaker"]["audio"]), "the replica shows it")
+        self.assertEqual(self.plant.wanted()["speaker"]["audio"], self.plant.wanted()["mon1"]["audio"])
+
 
 class Claims(Described):
     def test_a_flow_and_its_sender_state_the_colour_that_came_in(self) -> None:

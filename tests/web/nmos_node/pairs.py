@@ -106,6 +106,30 @@ class Pairs(PlantTest):
             self.connect("show audio", audio_sdp(second))
             wait_until(self.is_in_step, "they are in step")
 
+    def test_sound_plays_beside_other_sound_that_has_a_picture_elsewhere(self) -> None:
+        port, first, second = free_port(), ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
+        with pictures(port, 2), counting(first), counting(second):
+            self.connect("show video", VIDEO_SDP.format(port))
+            self.connect("show audio", audio_sdp(second))
+            wait_until(self.is_in_step, "they are in step")
+            for label, leg in (("desk audio", first), ("desk audio2", second)):
+                self.connect(label, audio_sdp(leg))
+                self.addCleanup(self.patch, self.receiver(label), self.to(None))
+            list(itertools.islice(packets(self.outputs["audio"]), 3000))
+            wait_until(lambda: self.plant.get("/api/v1/destinations/desk")["status"] == "live", "both play")
+            wait_until(self.is_in_step, "they are still in step")
+
+    def test_an_activation_that_is_repeated_keeps_its_spare(self) -> None:
+        port, leg, other = free_port(), ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
+        with pictures(port, 2), counting(leg):
+            self.connect("show video", VIDEO_SDP.format(port))
+            self.connect("show audio", audio_sdp(leg))
+            self.connect("single audio", audio_sdp(leg))
+            self.addCleanup(self.patch, self.receiver("single audio"), self.to(None))
+            self.connect("show audio", audio_sdp(leg))
+            self.connect("mon1 audio", audio_sdp(other))  # which needs the last spare
+            wait_until(self.is_in_step, "they are in step")
+
     def test_a_late_picture_mutes_no_other_destinations_sound(self) -> None:
         port, other, leg = free_port(), free_port(), ("127.0.0.1", free_port())
         with pictures(port, 15), pictures(other, 15), tone(0x44, leg):
