@@ -14,8 +14,17 @@ struct Cohort {
   std::uint8_t family = 0;  // or none
   std::uint8_t rank = 0;
 
+  // Some numbers are kept for streams whose family has no rank left, or no number. They do not say which
+  // family that is, so they are taken to be of all. The last is given to any number of streams.
+  static constexpr std::uint8_t kFirstOverflow = 16;
+  static constexpr std::uint8_t kLastOverflow = 23;
+  static constexpr Cohort last_resort() { return {kLastOverflow, (1 << kRankBits) - 1}; }
+  bool is_overflow() const { return family >= kFirstOverflow && family <= kLastOverflow; }
+
   bool is_out_of_step_with(Cohort other) const {
-    return family != 0 && family == other.family && rank != other.rank;
+    if (family == 0 || other.family == 0) return false;
+    if (*this == other) return other == last_resort();
+    return family == other.family || is_overflow() || other.is_overflow();
   }
 
   unsigned packed() const { return unsigned{family} << kRankBits | rank; }

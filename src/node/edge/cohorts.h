@@ -10,6 +10,7 @@ struct Spare {
   ForeignStream* stream = nullptr;
   const ForeignStream* leader = nullptr;  // against which it is placed, or itself
   Cohort cohort{};
+  std::size_t head = 0;  // of its family, while they are sorted
 };
 
 // Gives each its cohort. One that has not moved keeps what it had, if it can.

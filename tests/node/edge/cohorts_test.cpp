@@ -116,28 +116,95 @@ TEST(DelayedSound, ThatIsOutOfStepStaysMarkedAfterItsStreamHasStopped) {
   EXPECT_TRUE(delay.cohort(captured + 510ms).is_out_of_step_with(studio.cohort_of(3)));
 }
 
-TEST(SharedSound, KnownIssueIsNotMarkedBesideAPictureThatOtherEvidenceRelatesItTo) {
-  Spares studio({Essence::video});
+// Its reports relate the sound to the first picture, and its timestamps to the second.
+void send_sound_and_two_unrelated_pictures(Spares& studio, const Stretch& second) {
   studio.edges.inputs().pair(1, 0, false);
   const Stretch reported{.offset = 1'234'567'890};
   studio.video(reported);
   studio.audio({});
-  studio.video({.delay = 50ms, .phase = 12ms, .socket = Spares::socket_of(3)});
+  studio.video(second);
   for (Nanos at = 0s; at < 4s; at += 500ms) {
     studio.report(Essence::video, reported, at);
     studio.report(Essence::audio, {}, at);
   }
   studio.play(3s);
-  EXPECT_TRUE(studio.are_kept_apart(1, 3));
 }
 
-TEST(SharedSound, KnownIssueIsNotMarkedOnceSixteenRanksAreUsed) {
+TEST(SharedSound, IsMarkedBesideAPictureThatOtherEvidenceRelatesItTo) {
+  Spares studio({Essence::video});
+  send_sound_and_two_unrelated_pictures(studio,
+                                        {.delay = 50ms, .phase = 12ms, .socket = Spares::socket_of(3)});
+  EXPECT_TRUE(studio.are_kept_apart(1, 3));
+  EXPECT_FALSE(studio.are_kept_apart(1, 0));
+}
+
+TEST(SharedSound, PlaysWithTwoUnrelatedPicturesThatItIsInStepWith) {
+  Spares studio({Essence::video});
+  send_sound_and_two_unrelated_pictures(studio, {.socket = Spares::socket_of(3)});
+  EXPECT_FALSE(studio.are_kept_apart(1, 3));
+  EXPECT_FALSE(studio.are_kept_apart(1, 0));
+}
+
+TEST(SharedSound, IsMarkedOnceSixteenRanksAreUsed) {
   Spares studio(std::vector(17, Essence::audio));
   studio.video({.until = 2s});
   for (FlowId flow = 3; flow < 20; ++flow)
     studio.audio({.until = 2s, .delay = flow * 1ms, .socket = Spares::socket_of(flow)});
   studio.play(1500ms);
   for (FlowId flow = 3; flow < 20; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0));
+}
+
+TEST(SharedSound, IsMarkedHoweverManyTimingsThereAre) {
+  constexpr FlowId kEnd = 160;
+  Spares studio(std::vector(kEnd - 3, Essence::audio));
+  for (FlowId flow = 3; flow < kEnd; ++flow)
+    studio.audio({.until = 1s, .delay = flow * 100us, .socket = Spares::socket_of(flow)});
+  studio.play(900ms);
+  for (FlowId flow = 3; flow < kEnd; ++flow) {
+    for (FlowId other = 3; other < flow; ++other) ASSERT_TRUE(studio.are_kept_apart(flow, other));
+  }
+}
+
+TEST(SharedSound, IsMarkedHoweverManyClocksThereAre) {
+  constexpr FlowId kEnd = 3 + 2 * 40;
+  Spares studio(std::vector(kEnd - 3, Essence::audio));
+  for (FlowId flow = 3; flow < kEnd; ++flow) {
+    studio.audio({.until = 1s,
+                  .clock = (flow + 1) / 2 * 100s,
+                  .delay = flow * 100us,
+                  .socket = Spares::socket_of(flow)});
+  }
+  studio.play(900ms);
+  for (FlowId flow = 3; flow < kEnd; flow += 2) EXPECT_TRUE(studio.are_kept_apart(flow, flow + 1)) << flow;
+  EXPECT_FALSE(studio.are_kept_apart(3, 5));
+}
+
+TEST(SharedSound, ThatFoundNoRankIsMarkedThoughItIsPlacedByArrival) {
+  Spares studio(std::vector(18, Essence::audio));
+  studio.both({.until = 4s, .clock = 100s});
+  for (FlowId flow = 3; flow < 21; ++flow)
+    studio.audio({.until = 4s, .delay = flow * 1ms, .socket = Spares::socket_of(flow)});
+  studio.edges.inputs().pair(1, 0, false);
+  studio.edges.inputs().pair(20, 0, false);
+  studio.play(1s);
+  for (Nanos time = 1s; time < 3s; time += 40ms) {
+    EXPECT_EQ(marked(studio.play(time)), 0);
+    ASSERT_FALSE(studio.are_kept_apart(20, 0));
+    ASSERT_TRUE(studio.are_kept_apart(20, 3));
+  }
+}
+
+TEST(SharedSound, PlaysWithItsOwnPictureOnceSixteenRanksAreUsed) {
+  Spares studio(std::vector(20, Essence::audio));
+  studio.edges.inputs().pair(1, 0, false);
+  for (FlowId flow = 3; flow < 23; ++flow)
+    studio.audio({.until = 4s, .delay = flow * 1ms, .socket = Spares::socket_of(flow)});
+  studio.both({.from = 1s, .until = 4s});
+  studio.play(1500ms);
+  const std::vector<Played> frames = studio.play(3500ms);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+  for (FlowId flow = 3; flow < 23; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0));
 }
 
 }  // namespace
