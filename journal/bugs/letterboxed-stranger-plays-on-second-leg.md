@@ -8,5 +8,7 @@ Found by a model that tested the fixes and had written none of them.
 
 **Fix.** A kept packet of one colour gives way to the first in its picture that is not. See `Legs.AnotherSenderOfBurstsNeverPlays*` in `edge_test`.
 
-**Still open.** Pictures that begin with the same pattern still pass for one. Comparing another row in each picture was weighed and not built: it would miss legs that differ only at the top, which are found today,
-and a slow leg's first comparison could fall in the bottom bar. Keeping several packets of each picture should close it. `Legs.KnownIssueAnotherSenderOfBursts*` is expected to fail.
+**What that missed.** Pictures that began with the same pattern still passed for one. Comparing another row in each picture would have missed legs that differ only at the top.
+So a packet is now kept from each eighth of the picture as well. These only add doubt, once for each picture, so bands that are alike hide nothing. See `Legs.AnotherSenderOfBurstsNeverPlaysThoughBothBeginWithOnePattern`.
+
+**Cost.** A stream with two legs copies and compares eight more packets of each picture that comes in a burst, and twice as many of one that is paced. It is still a sample: legs that differ only between those packets pass for one.

@@ -15,6 +15,7 @@ constexpr int kSureToDiffer = 3 * kDifference;
 constexpr int kMostDoubt = 8 * kDifference;
 
 constexpr Nanos kBetweenLooks = 900us;
+constexpr std::size_t kBands = 8;
 
 bool is_flat(const Format& format, Bytes payload) {
   if (format.essence != Essence::video) return false;
@@ -24,57 +25,80 @@ bool is_flat(const Format& format, Bytes payload) {
 
 }  // namespace
 
+struct Likeness::Part {
+  PlantTime now;
+  Nanos patience;
+  std::size_t leg;
+  const Format& format;
+  Bytes bytes;
+  std::int64_t first;  // byte
+  std::int64_t picture = 0;
+};
+
 void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format,
                        std::int64_t ticks, Bytes payload) {
   if (format.essence == Essence::data) return;  // whose packets may rightly be cut in other ways
-  std::int64_t picture = 0;
-  auto first = static_cast<std::int64_t>(ticks * format.instant_bytes());
+  Part part{now, patience, leg, format, payload, static_cast<std::int64_t>(ticks * format.instant_bytes())};
+  Watch* band = nullptr;
   if (format.essence == Essence::video) {
     const std::size_t headers = wire::row_headers_end(payload);
     if (headers == 0) return;
     const wire::RowHeader row(&payload[wire::kSequenceBytes]);
-    picture = 2 * ticks + (row.second_field ? 1 : 0);
-    first = static_cast<std::int64_t>(row.row * format.row_bytes() + row.pixel / 2 * format.group_bytes());
-    payload = payload.subspan(headers, std::min<std::size_t>(row.length, payload.size() - headers));
+    part.picture = 2 * ticks + (row.second_field ? 1 : 0);
+    part.first =
+        static_cast<std::int64_t>(row.row * format.row_bytes() + row.pixel / 2 * format.group_bytes());
+    part.bytes = payload.subspan(headers, std::min<std::size_t>(row.length, payload.size() - headers));
+    bands_.resize(kBands);
+    band = &bands_[std::min(row.row * kBands * (format.interlaced ? 2 : 1) / format.height, kBands - 1)];
   }
+  reached_[leg] = {part.picture, part.first + std::ssize(part.bytes)};
 
-  Kept& other = kept_[1 - leg];
+  // The bands only add doubt, once for each picture, so those that are alike hide nothing.
+  Verdict verdict = look(whole_, part);
+  if (band != nullptr && look(*band, part) == Verdict::different && blamed_ != part.picture)
+    verdict = Verdict::different;
+  if (verdict == Verdict::none) return;
+  if (verdict == Verdict::different) {
+    doubt_ = std::min(doubt_ + kDifference, kMostDoubt);
+    blamed_ = part.picture;
+  }
+  if (verdict == Verdict::same && doubt_ > 0) --doubt_;
+  weighed_ = true;
+  differ_ = doubt_ >= (differ_ ? 1 : kSureToDiffer);
+}
+
+Likeness::Verdict Likeness::look(Watch& watch, const Part& part) const {
+  const auto& [now, patience, leg, format, bytes, first, picture] = part;
+  Verdict verdict = Verdict::none;
+  Kept& other = watch[1 - leg];
   const std::int64_t from = std::max(first, other.first);
-  const std::int64_t size =
-      std::min(first + std::ssize(payload), other.first + std::ssize(other.bytes)) - from;
+  const std::int64_t size = std::min(first + std::ssize(bytes), other.first + std::ssize(other.bytes)) - from;
   if (size > 0 && picture == other.picture && abs(now - other.at) <= patience) {
-    weigh(payload.subspan(from - first, size), Bytes(other.bytes).subspan(from - other.first, size));
+    const Bytes shared = bytes.subspan(from - first, size);
+    // Silence is alike from any two senders, and so clears nothing.
+    verdict = std::ranges::all_of(shared, std::logical_not()) ? Verdict::silent : Verdict::same;
+    if (!std::ranges::equal(shared, Bytes(other.bytes).subspan(from - other.first, size)))
+      verdict = Verdict::different;
     other.bytes.clear();
   }
 
   // What the other leg has passed, as when the two are read in turns, would wait in vain.
-  reached_[leg] = {picture, first + std::ssize(payload)};
-  if (reached_[leg] <= reached_[1 - leg]) return;
-  Kept& own = kept_[leg];
+  if (reached_[leg] <= reached_[1 - leg]) return verdict;
+  Kept& own = watch[leg];
   const bool waits = !own.bytes.empty() && reached_[1 - leg] <= std::pair(own.picture, own.first);
-  const bool says_more = own.flat && own.picture == picture && !is_flat(format, payload);
-  if (!says_more && abs(now - own.at) < (waits ? patience : kBetweenLooks)) return;
-  own.flat = is_flat(format, payload);
+  const bool says_more = own.flat && own.picture == picture && !is_flat(format, bytes);
+  if (!says_more && abs(now - own.at) < (waits ? patience : kBetweenLooks)) return verdict;
+  own.flat = is_flat(format, bytes);
   own.at = now;
   own.picture = picture;
   own.first = first;
-  own.bytes.assign(payload.begin(), payload.end());
+  own.bytes.assign(bytes.begin(), bytes.end());
+  return verdict;
 }
 
 void Likeness::take_as_differing() {
   doubt_ = std::max(doubt_, kSureToDiffer);
   differ_ = true;
-}
-
-// Silence is alike from any two senders, and so clears nothing.
-void Likeness::weigh(Bytes one, Bytes other) {
-  if (!std::ranges::equal(one, other)) {
-    doubt_ = std::min(doubt_ + kDifference, kMostDoubt);
-  } else if (doubt_ > 0 && !std::ranges::all_of(one, std::logical_not())) {
-    --doubt_;
-  }
-  weighed_ = true;
-  differ_ = doubt_ >= (differ_ ? 1 : kSureToDiffer);
 }
 
 }  // namespace fabric::edge

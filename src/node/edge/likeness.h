@@ -34,9 +34,17 @@ class Likeness {
     bool flat = false;  // one colour, as in the bars of any letterbox
   };
 
-  void weigh(Bytes one, Bytes other);
+  using Watch = std::array<Kept, 2>;  // by leg
 
-  std::array<Kept, 2> kept_;
+  struct Part;  // of a packet
+
+  // Whether the other leg had the same here, if it had anything.
+  enum class Verdict : std::uint8_t { none, silent, same, different };
+  Verdict look(Watch& watch, const Part& part) const;
+
+  Watch whole_;
+  std::vector<Watch> bands_;  // of rows, since `whole_` sees only the top of a picture that comes in a burst
+  std::optional<std::int64_t> blamed_;  // the last picture that differed
   std::array<std::optional<std::pair<std::int64_t, std::int64_t>>, 2> reached_;  // picture and byte
   int doubt_ = 0;
   bool differ_ = false;

@@ -387,8 +387,8 @@ TEST(Legs, AnotherSenderOfBurstsNeverPlaysThoughBothAreLetterboxed) {
   for (const Nanos clock : {0ms, -400ms}) EXPECT_FALSE(plays_another_sender_of_bursts({0}, clock));
 }
 
-TEST(Legs, KnownIssueAnotherSenderOfBurstsPlaysIfBothBeginWithOnePattern) {
-  EXPECT_FALSE(plays_another_sender_of_bursts({1, 2, 3}, 0ms));
+TEST(Legs, AnotherSenderOfBurstsNeverPlaysThoughBothBeginWithOnePattern) {
+  for (const Nanos clock : {0ms, -400ms}) EXPECT_FALSE(plays_another_sender_of_bursts({1, 2, 3}, clock));
 }
 
 TEST(Rows, ThatAreNumberedPastThePictureCountAsMalformed) {
