@@ -10,11 +10,14 @@
 #include "app/cli/files.h"
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "web/http/server.h"
 
 namespace fabric::cli {
 namespace {
 
 namespace json = boost::json;
+
+constexpr std::size_t kMostBackupBytes = http::Limits{}.admin_body_bytes;
 
 struct Surveyed {
   ClientOptions client;  // for this replica alone
@@ -139,7 +142,7 @@ struct Restore : NewEpoch {
     NewEpoch::declare(app);
   }
 
-  Exit run() const { return run_as("restore", read_file(file), override_locks); }
+  Exit run() const { return run_as("restore", read_file(file, kMostBackupBytes), override_locks); }
 
   std::string file;
   bool override_locks = false;
@@ -153,7 +156,13 @@ struct Backup {
 
   Exit run() const {
     const json::value backup = Replicas(client).ask("GET", "/api/v1/admin/backup").body;
-    replace_file(file, serialize(backup) + '\n');
+    const std::string text = serialize(backup) + '\n';
+    if (text.size() > kMostBackupBytes) {
+      throw Failure(Exit::error, fmt::format("the backup is over {} MiB, which could not be restored, so it "
+                                             "was not saved; `fabric export` saves the routes",
+                                             kMostBackupBytes >> 20));
+    }
+    replace_file(file, text);
     const std::size_t routes = backup.at("routes").as_array().size();
     if (client.json) {
       print_json(json::object{{"file", file}, {"routes", routes}});

@@ -85,7 +85,10 @@ Backup read_backup(std::string_view body, const Names& names) {
       backup.skipped.push_back(names.plant().destinations[route.destination].name + ": " + cause);
     }
   }
-  if (backup.routes.empty()) throw BadRequest("no route of this backup fits this plant");
+  const bool feeds_only_others =
+      backup.skipped.empty() && std::ranges::all_of(names.plant().destinations, &Destination::removed);
+  if (backup.routes.empty() && !feeds_only_others)
+    throw BadRequest("no route of this backup fits this plant");
   if (const auto* locks = object->if_contains("locks"))
     read_locks(*locks, names, backup.rest, backup.skipped);
   if (const auto* saved = object->if_contains("saved")) backup.rest.library = read_library(*saved);

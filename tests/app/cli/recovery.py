@@ -77,6 +77,12 @@ class Recovery(unittest.TestCase):
         wait_until(known, "there is a preview")
         return plans[-1]
 
+    def test_a_backup_may_be_as_large_as_a_large_plants_settings_make_it(self) -> None:
+        self.run_fabric(0, "backup", self.backup)
+        with open(self.backup, "a") as file:
+            file.write(" " * (40 << 20))
+        self.run_fabric(0, "restore", self.backup, says="Nothing has changed")
+
     def test_a_dead_replica_is_replaced_by_an_empty_one(self) -> None:
         self.wait_for_all()
         self.kill("reg3", wipe=True)

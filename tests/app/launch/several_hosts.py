@@ -686,6 +686,13 @@ class Supervising(Hosts):
 
 
 class Commands(Hosts):
+    def test_a_plant_with_no_destinations_restores_its_own_backup(self) -> None:
+        self.file.write_text(PLANT[: PLANT.index("destination =")])
+        self.up("main")
+        backup = str(self.folder / "backup.json")
+        self.must("backup", backup)
+        self.must("restore", backup, "--confirm")
+
     def test_a_change_is_accepted_only_once_a_folder_has_kept_it(self) -> None:
         self.start(PLANT, "main")
         self.listed()
