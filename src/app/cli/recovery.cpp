@@ -128,7 +128,7 @@ struct NewEpoch {
   }
 
   bool confirm = false;
-  ClientOptions client;
+  ClientOptions client{.even_if_starting = true};
 };
 
 struct Recover : NewEpoch {

@@ -84,8 +84,9 @@ std::string environment(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-std::vector<std::string> urls_in(const std::filesystem::path& dir) {
-  const std::filesystem::path file = dir / "plant.json";
+std::vector<std::string> urls_in(const std::filesystem::path& dir, bool even_if_starting) {
+  std::filesystem::path file = dir / "plant.json";
+  if (even_if_starting && !exists(file) && exists(dir / "starting.json")) file = dir / "starting.json";
   if (!std::filesystem::exists(file)) {
     throw Failure(Exit::unreachable,
                   file.string() + " does not exist; `fabric up` writes it once the plant plays");
@@ -105,12 +106,13 @@ std::vector<std::string> urls_in(const std::filesystem::path& dir) {
 
 std::vector<std::string> find_urls(const ClientOptions& options) {
   if (!options.urls.empty()) return options.urls;
-  if (!options.dir.empty()) return urls_in(options.dir);
+  if (!options.dir.empty()) return urls_in(options.dir, options.even_if_starting);
   if (const std::string list = environment("FABRIC_URL"); !list.empty()) {
     const auto urls = split(list, ',');
     return {urls.begin(), urls.end()};
   }
-  if (const std::string dir = environment("FABRIC_DIR"); !dir.empty()) return urls_in(dir);
+  if (const std::string dir = environment("FABRIC_DIR"); !dir.empty())
+    return urls_in(dir, options.even_if_starting);
   throw Failure(Exit::usage,
                 "say where the plant is, with --dir DIR or --url URL, or in FABRIC_DIR or FABRIC_URL");
 }

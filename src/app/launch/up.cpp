@@ -38,6 +38,7 @@ constexpr auto kTimeToSucceed = 1s;
 constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 
 fs::path listing_path(const PlantOptions& options) { return options.dir / "plant.json"; }
+fs::path early_listing_path(const PlantOptions& options) { return options.dir / "starting.json"; }
 
 // The options that every process gets, in a form that works from any folder and at any later time.
 PlantOptions pinned(PlantOptions options) {
@@ -108,6 +109,7 @@ class Supervisor {
     free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
     for (const ProcessId id : here_) start(id);
+    write_whole(early_listing_path(options_), json::object{{"processes", listing_}});
     unheard_ = here_;
     if (plant_->edition.number() > 0) tell_edition();
   }
@@ -143,6 +145,7 @@ class Supervisor {
     announced_ = true;
     if (!spans_hosts_) forget_former_edition(options_.dir);
     write_listing();
+    fs::remove(early_listing_path(options_));
     const std::string logs = options_.dir / "logs";
     const std::string console = url_of(plant_->replicas[0]) + '/';
     herald_.news(
@@ -393,6 +396,7 @@ class Supervisor {
     runtime::remove_shared(runtime::cue_board_path(options_.dir));
     runtime::remove_shared(runtime::load_board_path(options_.dir));
     fs::remove(listing_path(options_), already_gone);
+    fs::remove(early_listing_path(options_), already_gone);
   }
 
   const sigset_t stop_signals_ = block_stop_signals();

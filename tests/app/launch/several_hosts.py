@@ -686,6 +686,13 @@ class Supervising(Hosts):
 
 
 class Commands(Hosts):
+    def test_recover_finds_the_replicas_of_a_plant_that_cannot_start_without_it(self) -> None:
+        self.start(on_host("away", "r2", "r3"), "main", "away")
+        self.stop("main", "away")
+        self.up("main")
+        self.must("recover", "--confirm", "--dir", str(self.folder / "main"))
+        self.await_live("mon1", "cam1")
+
     def test_a_plant_with_no_destinations_restores_its_own_backup(self) -> None:
         self.file.write_text(PLANT[: PLANT.index("destination =")])
         self.up("main")
