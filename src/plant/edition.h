@@ -49,7 +49,7 @@ struct Edition {
   PlantText text;
   std::uint64_t seed = 0;
   std::vector<std::uint64_t> digests;  // of what each edition's file says, up to this one
-  std::uint64_t verbatim_digest = 0;   // of this file with its SDP files' line ends, as format 2 stored it
+  std::uint64_t verbatim_digest = 0;   // of this file with its SDP files' own bytes, as format 2 stored it
   std::map<std::string, std::uint64_t> settings;  // a digest of each top-level key that holds a plain value
 
   std::optional<std::uint64_t> started_with;  // the digest of the file that this one was resumed for

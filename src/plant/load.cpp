@@ -67,8 +67,8 @@ std::string with_plain_lines(std::string_view text) {
   return plain;
 }
 
-std::string read_decoded(const std::filesystem::path& file) {
-  std::optional<std::string> text = decode_text(read_text_file(file));
+std::string decoded(std::string_view bytes, const std::filesystem::path& file) {
+  std::optional<std::string> text = decode_text(bytes);
   if (!text) throw PlantError(fmt::format("{}: it is not text; save it as UTF-8", file.string()));
   return *std::move(text);
 }
@@ -109,7 +109,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   }
   read_processes(root, {seed, inherited.processes}, plant);
   read_links(root, {~seed, inherited.links}, plant);
-  read_endpoints(root, {folder, text.files}, plant);
+  std::map<std::string, std::string> as_saved = text.files;
+  read_endpoints(root, {folder, text.files, as_saved}, plant);
   read_first_routes(root, seed, plant);
   plant.tick = root.has("tick") ? root.duration("tick", 100us, kLongestBeat, 0ns) : choose_tick(plant);
   set_slot_phases(plant);
@@ -118,7 +119,7 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   std::uint64_t verbatim = digest;
   for (const auto& [name, content] : text.files) {
     digest = add_to_digest(digest, with_plain_lines(content));
-    verbatim = add_to_digest(verbatim, content);
+    verbatim = add_to_digest(verbatim, as_saved.at(name));
   }
   plant.edition = {.text = std::move(text), .seed = seed, .digests = {digest}, .verbatim_digest = verbatim};
   for (const auto& [key, value] : table) {
@@ -133,7 +134,9 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
 const std::string& plant_file::Attachments::read(const std::string& name) const {
   if (const auto found = files.find(name); found != files.end()) return found->second;
   if (!folder) throw PlantError(fmt::format("{}: it did not come with the plant file", name));
-  std::string content = read_decoded(*folder / name);
+  std::string bytes = read_text_file(*folder / name);
+  std::string content = decoded(bytes, *folder / name);
+  as_saved[name] = std::move(bytes);
   return files[name] = std::move(content);
 }
 
@@ -147,7 +150,12 @@ Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& 
 }
 
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed, const std::string& name) {
-  return parse({file.string(), read_decoded(file)}, file.parent_path(), seed, {name});
+  const std::string bytes = read_text_file(file);
+  if (mixes_encodings(bytes)) {
+    throw PlantError(fmt::format(
+        "{}: only part of it is UTF-8, so its names could be misread; save it all as UTF-8", file.string()));
+  }
+  return parse({file.string(), decoded(bytes, file)}, file.parent_path(), seed, {name});
 }
 
 // It is opened once and read to its end, since another process may be putting a new file in its place.

@@ -18,6 +18,7 @@ struct Attachments {
 
   std::optional<std::filesystem::path> folder;
   std::map<std::string, std::string>& files;
+  std::map<std::string, std::string>& as_saved;  // the same, before they were decoded
 };
 
 // Each thing's values are drawn by its id, so that they stay when the file around it is edited.

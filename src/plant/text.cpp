@@ -38,6 +38,14 @@ std::optional<std::string> decode_text(std::string_view bytes) {
   return text;
 }
 
+bool mixes_encodings(std::string_view bytes) {
+  if (std::string_view(encoding_of(bytes)) != "CP1252") return false;
+  for (utf8proc_int32_t character = 0; !bytes.empty(); bytes.remove_prefix(1)) {
+    if (utf8proc_iterate(unsigned_bytes(bytes), std::ssize(bytes), &character) > 1) return true;
+  }
+  return false;
+}
+
 std::string fold_name(std::string_view name) {
   std::uint8_t* folded = nullptr;
   const auto size = utf8proc_map(unsigned_bytes(name), std::ssize(name), &folded,

@@ -11,6 +11,9 @@ namespace fabric {
 // text.
 std::optional<std::string> decode_text(std::string_view bytes);
 
+// Whether it has characters in UTF-8 and also bytes that are not, so that either reading would garble some.
+bool mixes_encodings(std::string_view bytes);
+
 // What a name has in common with its spellings in other letter cases, or with its accents stored apart.
 std::string fold_name(std::string_view name);
 

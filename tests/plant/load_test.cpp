@@ -140,6 +140,13 @@ TEST(Load, ReadsAFileThatNotepadSavedAsAnsi) {
   std::filesystem::remove(file);
 }
 
+TEST(Load, RefusesAFileThatIsOnlyPartlyUtf8) {
+  const std::filesystem::path file = testing::TempDir() + std::to_string(getpid()) + "-mixed.toml";
+  std::ofstream(file) << "name = 'Régie'\nregistry = [{ name = 'reg' }]\n# v\351rifi\351\n";
+  EXPECT_THROW(load_plant(file), PlantError);
+  std::filesystem::remove(file);
+}
+
 TEST(Load, AnSdpFileIsTheSameHoweverItWasSaved) {
   const std::string stem = testing::TempDir() + std::to_string(getpid()) + "-saved";
   std::ofstream(stem + ".toml") << "registry = [{ name = 'reg' }]\nnode = [{ name = 'in' }]\n"
@@ -155,6 +162,11 @@ TEST(Load, AnSdpFileIsTheSameHoweverItWasSaved) {
   EXPECT_EQ(edition_with("", "Régie", "\r\n").digests, plain.digests);
   EXPECT_EQ(edition_with("\xEF\xBB\xBF", "Régie", " \r\n").digests, plain.digests);
   EXPECT_EQ(edition_with("", "R\351gie", "\n").text.files, plain.text.files);
+  PlantText as_stored = plain.text;  // by 0.5.0, which decoded none
+  std::string& sdp = as_stored.files.begin()->second;
+  sdp.replace(sdp.find("é"), 2, "\351");
+  EXPECT_EQ(edition_with("", "R\351gie", "\n").verbatim_digest,
+            parse_plant(as_stored, 0, {}).edition.verbatim_digest);
   EXPECT_NE(edition_with("", "Studio", "\n").digests, plain.digests);
   for (const char* ending : {".toml", ".sdp"}) std::filesystem::remove(stem + ending);
 }
