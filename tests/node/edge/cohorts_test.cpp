@@ -194,6 +194,29 @@ TEST(SharedSound, ThatFoundNoRankIsMarkedThoughItIsPlacedByArrival) {
   }
 }
 
+TEST(SharedSound, OfThirtyCamerasKeepsItsCohortAndPlaysWithItsOwnAlone) {
+  constexpr FlowId kEnd = 3 + 2 * 30;
+  std::vector<Essence> cameras;
+  while (3 + cameras.size() < kEnd) cameras.insert(cameras.end(), {Essence::video, Essence::audio});
+  Spares studio(cameras);
+  for (FlowId flow = 3; flow < kEnd; flow += 2) {
+    studio.edges.inputs().pair(flow + 1, flow, false);
+    const Nanos from = flow * 7 % 31 * 20ms;
+    studio.video({.from = from, .until = 4s, .phase = flow * 500us, .socket = Spares::socket_of(flow)});
+    studio.audio({.from = 620ms - from, .until = 4s, .socket = Spares::socket_of(flow + 1)});
+  }
+  studio.play(1500ms);
+  std::map<FlowId, Cohort> first;
+  for (Nanos time = 1500ms; time < 3500ms; time += 40ms) {
+    studio.play(time);
+    for (FlowId sound = 4; sound < kEnd; sound += 2) {
+      ASSERT_EQ(first.emplace(sound, studio.cohort_of(sound)).first->second, studio.cohort_of(sound));
+      for (FlowId picture = 3; picture < kEnd; picture += 2)
+        ASSERT_EQ(studio.are_kept_apart(sound, picture), sound != picture + 1) << sound << ", " << picture;
+    }
+  }
+}
+
 TEST(SharedSound, PlaysWithItsOwnPictureOnceSixteenRanksAreUsed) {
   Spares studio(std::vector(20, Essence::audio));
   studio.edges.inputs().pair(1, 0, false);
