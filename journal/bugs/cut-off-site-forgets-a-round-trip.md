@@ -19,4 +19,7 @@ A figure that was measured under 1.5 s before the new one can still be replaced,
 
 The figure is also lost if the neighbours that keep it restart within about 0.1 s of both ends, before they can hand it back.
 
-**Tests.** `drills.site-restarts-in-a-cut`. `drills.KnownIssue.keeper-restarts-with-both-ends` is expected to fail.
+In both cases every message that the two ends get is what they would get if the link had been that asymmetric from the start, so no measurement can tell. Only a copy on disk, or at clocks further off, could.
+Neither was built. Routers keep no figures on disk, and one that did would leave no way to have a recabled link measured afresh by restarting. Further copies do nothing for a site that is cut off.
+
+**Tests.** `drills.site-restarts-in-a-cut`. `drills.KnownIssue.keeper-restarts-with-both-ends` and `site-restarts-cut-off` are expected to fail.

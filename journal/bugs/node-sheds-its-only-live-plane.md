@@ -1,6 +1,6 @@
 # A node gave up its only live plane
 
-Found by a model that tested protection and had written none of it. Part of it is **open**.
+Found by a model that tested protection and had written none of it.
 
 **How it showed.** Blue was 4 ms slower than planned, but in time, on a link offset of 18 ms. Status showed `both`. Red was cut, and three to six frames were lost.
 
@@ -8,10 +8,16 @@ Found by a model that tested protection and had written none of it. Part of it i
 
 **Fix.** In that choice, a plane that is over 10 ms behind the other counts as silent. That does not apply behind overloaded routers, where all nodes must choose alike.
 
-**Open.** The node still takes the change for a queue, since packets from the middle of a frame look too late though they are not needed yet. After a second on blue it tries red alone, and for some seconds it is quick
-to give up a plane again. Another cut of red in that time can cost up to six frames. On real processes, 2 of 10 cuts in quick succession did, each after a reading of `both`, where 10 of 16 had.
-The cure is probably to judge a packet by when its frame is due.
-
 **What failed.** To prefer whichever plane is ahead at all. It changed nothing in 16 simulated runs of six cuts.
 
-**Tests.** `drills.quicker-plane-is-cut`. `drills.KnownIssue.quicker-plane-is-cut-twice` is expected to fail.
+**What that left.** The node still took the change for a queue, and for some seconds was quick to give up a plane again. At another cut of red it gave up blue within 17 ms, before either plane was behind, and lost up to six frames after a reading of `both`.
+
+**Cause.** A packet's lateness counted from when it was ready. One from the middle of a frame then waits up to 10 ms for its source's slot, which costs the frame nothing, but made it look too late to be of use.
+
+**Fix.** That wait no longer counts toward finding a queue. Of 90 drawn runs with five cuts each, 81 lost frames before, and none does now.
+
+**Cost.** A real queue must be up to a slot longer before a plane is first given up for it.
+
+**What failed.** To count all lateness from the slot. A queue then seemed to have gone too soon, and `narrow-uplink` lost four times as many frames.
+
+**Tests.** `drills.quicker-plane-is-cut` and `quicker-plane-is-cut-twice`.

@@ -14,8 +14,24 @@ Found by drawing steps of a site in simulation, each beside two other faults.
 **What failed.** To count a silent uplink as blind too. Noise silences a brisk one for a moment, so 60 steps of single routers muted 84 frames where they had muted none.
 Calling an uplink blind for one late message muted 15 by itself. That is now done only while every slip may itself be noise.
 
-**Left.** Of 1,500 drawn runs, five still play a frame misaligned. In three, the blip falls while all of the site's uplinks are out. In two, a router is paused and both uplinks are cut one way, on a link offset of 25 ms, and no
-testimony comes in time. Both are outside [the assumptions](../../docs/clocks.md#what-the-bound-assumes).
-
 **Tests.** `drills.venue-blips-unheard`, `room-blips-as-a-router-dies`, `room-blips-as-a-router-stalls` and `venue-blips-with-blind-links`.
-One run of each kind that is left is expected to fail: `drills.KnownIssue.venue-blips-cut-off` and `room-blips-with-no-witness`.
+
+## What that left
+
+Five of 1,500 drawn runs still played a frame misaligned. We traced one, and drew 600 more runs with three blips each, all close to a cut, a reroute, or a one-way cut and a pause.
+
+| How it showed | Cause | Fix | Test, after `drills.` |
+|---|---|---|---|
+| A venue blipped while its uplinks were cut both ways, and its sound was repaired. | Nobody saw the blip, and thin word plays. | Each Sync says whether its sender has missed messages. If Syncs before it were lost too, the link's word is void until those frames have played. | `venue-blips-cut-off` |
+| The same with a cut outward, while the other plane's core was paused. | One late message is not yet a step. | A message that was plainly late counts as missed. | `venue-blips-in-a-short-cut` |
+| A room blipped in a cut of 20 ms. | That is too short to be called silence, and a silence that is over counts for nothing. | A loss both ways is testified afterwards, and counts for the frames that it touched. | `room-blips-in-a-short-cut` |
+| A room blipped while its uplinks were cut outward. | Late messages were testified only if the latest outward one was on time. The last before the cut was 13 us late, by noise. | It need only be unlike them. | `room-blips-with-no-witness` |
+| A paused router resumed just before the frame was written. | Its sources no longer called it silent, and it gave its own uplink 26 ms more, in case the far end had stalled too. | It does not wait if another link is already called silent. | `room-blips-before-a-router-resumes` |
+
+**Guessed wrongly.** That in the fourth no testimony could come in time. None was sent.
+
+**Cost.** A cut both ways in every plane mutes two-clock audio for a link offset and two frames after it ends. A pair of late messages is a little more often [taken for a step](tight-long-link-holds-word-back.md): one of 4,000 fresh seeds (2300002901) fails so, and passed before.
+
+**Open.** 79 of the 600 runs played a frame misaligned before. Five still do, all with blips of 9 ms. They were not traced. In four, the blip meets a cut's edge or a paused router, and we take it that too few messages show it, or that the other plane's link
+is not yet called blind. Calling it so sooner is what failed above. The fifth is [in a reroute](blip-in-a-reroute.md).
+`drills.KnownIssue.room-blips-behind-a-paused-core` is expected to fail.

@@ -116,6 +116,10 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     if (const auto early = neighbour.take_early(); early && judges_lateness(neighbour))
       note_slip(now, port, *early);
   }
+  if (const auto waver = neighbour.take_waver(); waver && judges_lateness(neighbour)) {
+    note_slip(now, port, *waver);
+    witness_.allow_no_excuse(port);
+  }
 }
 
 // The rest waits for the next update.
@@ -188,7 +192,9 @@ void Clock::note_slip(LocalTime now, PortId port, Nanos size, bool plain) {
 void Clock::testify(LocalTime now) {
   if (asker_.duty() == Duty::listener) return;
   if (locked() && !gates_nothing()) {
-    for (const Testimony& silence : lookout_.review(now, dial_, neighbours_, gap_))
+    // If other links are silent already, its own stall is no reason to wait.
+    const auto gap = rifts_.hears_of_silence() ? decltype(gap_){} : gap_;
+    for (const Testimony& silence : lookout_.review(now, dial_, neighbours_, gap))
       rifts_.hear(now, plant_time(now), silence, std::nullopt);
   }
   if (rifts_.empty() && !witness_.busy()) return;

@@ -103,7 +103,7 @@ class Clock {
 
   // Whether both are in this node's site, and no link could have shown that it stepped whole in that frame.
   bool unguarded(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return beside_[a] && beside_[b] && rifts_.fell_silent_around(a, start - assumed_.root_timeout(), end);
+    return beside_[a] && beside_[b] && rifts_.fell_silent_around(a, start, end, assumed_.root_timeout());
   }
 
   // Whether word has come, since that frame began, that a link on the way from either had slipped by its end.

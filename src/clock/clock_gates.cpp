@@ -52,6 +52,7 @@ unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   const Vigil& vigil = neighbour.vigil();
   if (vigil.blunt()) return ClockStamp::thin;
   if (vigil.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
+  if (vigil.was_out(now)) return ClockStamp::void_;
   if (vigil.broken(now, neighbour.link())) return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
   return vigil.thin(now) ? ClockStamp::thin : 0;
 }

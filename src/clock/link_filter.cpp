@@ -176,6 +176,12 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
   }
   // Exchanges straddle the change for a round trip, or for as long as a step back makes readings repeat.
   const bool straddles = out.here < disagreeing_since_ && in.here >= disagreeing_since_;
+  const bool alike = std::abs(excess_in - excess_out) < tolerance_;
+  // A step that has come back says nothing of the path that is left.
+  const bool level = alike && std::abs(excess_in - last_excess_in_) < tolerance_;
+  if (level && settled_ > 0 &&
+      std::min(least_excess_.in.transit, least_excess_.out.transit) < excess_in - 2 * tolerance_)
+    settled_ = opposed_ = 0;
   if (!straddles && disagreement_ > kJumpCount / 2) {
     double& least_in = least_excess_.in.transit;
     double& least_out = least_excess_.out.transit;
@@ -184,7 +190,6 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     ++settled_;
   }
   last_excess_in_ = excess_in;
-  const bool alike = std::abs(excess_in - excess_out) < tolerance_;
   // On a path that has just grown, a step makes neither way early.
   const double skew = (excess_in - excess_out) / 2;
   const bool steady = std::abs(skew - std::exchange(last_skew_, skew)) < tolerance_ / 2;

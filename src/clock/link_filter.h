@@ -52,6 +52,7 @@ class LinkFilter {
 
   // Likewise, whether they agreed or not: a step before this would have shown as a slip.
   LocalTime checked() const { return checked_; }
+  bool disagrees() const { return disagreement_ > 0; }
   LocalTime disagreeing_since() const { return disagreeing_since_; }
 
   // An exchange has slipped, and none has agreed since. The size is that of the latest.

@@ -24,22 +24,31 @@ std::uint64_t Lookout::ports() const {
   return ports;
 }
 
+Testimony Lookout::silence(const Post& post, PlantTime from) {
+  return {.witness = self_,
+          .episode = static_cast<std::uint32_t>(io_.random()),
+          .silent = true,
+          .from = from,
+          .blind = std::uint64_t{1} << post.port};
+}
+
 std::vector<Testimony> Lookout::review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
                                        std::pair<LocalTime, LocalTime> gap) {
   std::vector<Testimony> due;
   for (Post& post : posts_) {
     const Vigil& vigil = neighbours[post.port].vigil();
+    if (const auto [from, until] = vigil.outage(); std::exchange(post.told_until, until) != until) {
+      Testimony& outage = due.emplace_back(silence(post, dial.plant_time(from)));
+      outage.open = false;
+      outage.lasted = std::min<std::int64_t>(abs(until - from) / kLastedUnit + 1, UINT8_MAX);
+    }
     const LocalTime heard = vigil.on_time_at();
     // The far end may have stalled too, and word is held back after a gap anyway.
     const bool stalled = !post.testimony && heard < gap.second && gap.first - heard <= post.patience;
     const bool silent = !vigil.blunt() && abs(now - (stalled ? gap.second : heard)) > post.patience;
     if (!post.testimony) {
       if (!silent) continue;
-      post.testimony = {.witness = self_,
-                        .episode = static_cast<std::uint32_t>(io_.random()),
-                        .silent = true,
-                        .from = heard == LocalTime{} ? PlantTime{} : dial.plant_time(heard),
-                        .blind = std::uint64_t{1} << post.port};
+      post.testimony = silence(post, heard == LocalTime{} ? PlantTime{} : dial.plant_time(heard));
       post.repeats.begin(now);
     } else if (silent) {
       if (!post.repeats.is_due(now)) continue;

@@ -29,7 +29,10 @@ class Lookout {
     Nanos patience;
     std::optional<Testimony> testimony;  // as last sent, while it is open
     Repeats repeats;
+    LocalTime told_until;  // the end of the latest outage that it has told of
   };
+
+  Testimony silence(const Post& post, PlantTime from);
 
   Io& io_;
   ProcessId self_;

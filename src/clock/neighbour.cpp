@@ -94,12 +94,15 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
   next_sync_.received_before = std::exchange(next_sync_.received, {{message.sequence, arrived - correction}});
   arrivals_.put(*next_sync_.received);
+  const bool follows_loss = follows_lost_syncs(next_sync_);
+  if (follows_loss) deaf_until_ = arrived;
   if (answers_) send_sync(now);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   peer_watches_ = sync.watches;
   // Media from that time may yet be repaired, and word would then pass over the gap.
-  if (sync.objects && follows_lost_syncs(next_sync_)) vigil_.on_objection(now);
+  if (sync.objects && follows_loss) vigil_.on_objection(now);
+  if (sync.deaf && follows_loss) vigil_.on_outage({next_sync_.received_before->time, now});
   for (const SentBaseline& sent : sync.own) {
     entrusted_.keep(now, sent);
     if (sent.port + 1 == message.port) link_.hear_baseline(sent.arrived(now));
@@ -172,6 +175,8 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   const bool follow_up = haste == Haste::follow_up;
   next_sync_.awaits = haste == Haste::prompt_answer;
   next_sync_.objects = vigil_.saw_a_step(now);
+  next_sync_.deaf = abs(now - heard_) > kShortestBlip || deaf_until_ - out_.here > kShortestBlip ||
+                    vigil_.has_plain_doubt();
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;

@@ -98,6 +98,8 @@ class Neighbour {
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
 
+  std::optional<Nanos> take_waver() { return vigil_.take_waver(); }
+
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
 
@@ -192,6 +194,7 @@ class Neighbour {
 
   LocalTime asked_;
   LocalTime heard_;
+  LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip
   Advert advert_;
   double kept_doubt_ = 0;  // from its last advert with the time
   LocalTime advert_arrived_;

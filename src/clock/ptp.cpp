@@ -289,7 +289,7 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   codec.stamped(sync.received);
   codec.stamped(sync.received_before);
   codec.flags(sync.watches, sync.objects);
-  codec.template number<1>(sync.awaits);
+  codec.flags(sync.awaits, sync.deaf);
   if (!codec.present(sync.advert)) {
     batch_layout(codec, sync.own);
     batch_layout(codec, sync.returned);

@@ -26,6 +26,7 @@ struct Sync {
   bool watches = false;                    // the sender asks as often as a link that joins sources needs
   bool objects = false;  // the receiver's messages have lately come as a step would make them
   bool awaits = false;   // it wants the answer followed up
+  bool deaf = false;     // the receiver's messages were lost or late, since the last of these that it had
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
   std::optional<Advert> advert;

@@ -97,6 +97,12 @@ void Rifts::expire(LocalTime now, PlantTime time) {
   asked_.reset();
 }
 
+bool Rifts::hears_of_silence() const {
+  return std::ranges::any_of(records_, [](const Record& record) {
+    return record.testimony.silent && record.port && record.until == PlantTime::max();
+  });
+}
+
 template <class Counts>
 std::optional<Nanos> Rifts::least_slip(Counts counts) const {
   std::optional<Nanos> least;
@@ -161,13 +167,14 @@ bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) c
   return false;
 }
 
-bool Rifts::fell_silent_around(ProcessId clock, PlantTime since, PlantTime end) const {
-  const auto is_silent = [end](const Record& record) {
-    return record.testimony.silent && record.until == PlantTime::max() &&
-           record.testimony.from <= end + kTooSoonToShow;
+bool Rifts::fell_silent_around(ProcessId clock, PlantTime start, PlantTime end, Nanos lately) const {
+  // Once any other silence is over, the messages one way or the other have told what happened in it.
+  const auto is_silent = [&](const Record& record) {
+    const bool counts = record.until == PlantTime::max() || record.testimony.lasted != 0;
+    return record.testimony.silent && counts && record.covers(start, end + kTooSoonToShow);
   };
   const auto is_recent = [&](const Record& record) {
-    return is_silent(record) && record.testimony.from > since;
+    return is_silent(record) && record.testimony.from > start - lately;
   };
   if (std::ranges::none_of(records_, is_recent)) return false;
 

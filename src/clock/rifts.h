@@ -37,6 +37,9 @@ class Rifts {
 
   bool empty() const { return records_.empty(); }
 
+  // Whether another clock says that one of its links is silent.
+  bool hears_of_silence() const;
+
   // The smallest slip whose testimony is open, or only just closed.
   std::optional<Nanos> least_open(LocalTime now) const;
 
@@ -47,9 +50,9 @@ class Rifts {
   // plant's clocks.
   bool has_stepped(ProcessId clock, PlantTime since, PlantTime time) const;
 
-  // Whether silent links cut that clock off from the plant's middle, and the last of them fell silent between
-  // those times. Not if the loss of one router or link would do that.
-  bool fell_silent_around(ProcessId clock, PlantTime since, PlantTime end) const;
+  // Whether silent links cut that clock off from the plant's middle in that frame, and the last of them fell
+  // silent no more than `lately` before it. Not if the loss of one router or link would do that.
+  bool fell_silent_around(ProcessId clock, PlantTime start, PlantTime end, Nanos lately) const;
 
   // Whether a slip from before `end` was first heard of after `since`.
   bool heard_lately(LocalTime since, PlantTime end) const;

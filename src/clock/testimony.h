@@ -18,7 +18,7 @@ struct Testimony {
   bool stepped = false;       // a slip has lasted, with one way longer by what the other lost
   bool silent = false;        // it only says that the `blind` link has had no message on time since `from`
   PlantTime from;             // nothing had slipped before this
-  std::uint8_t lasted = 0;    // in kLastedUnit from then, if it is over and may have been noise
+  std::uint8_t lasted = 0;    // in kLastedUnit from then, if it is over: an outage, or perhaps noise
   Nanos age{0};               // of the newest slip that noise could not have caused
   Nanos size{0};              // the largest slip, by which media may be dated too late
 

@@ -41,8 +41,10 @@ void Vigil::on_comparison(LocalTime now, bool accord) {
   if (!accord) break_off(now, 0);
 }
 
+bool Vigil::has_plain_doubt() const { return most_late() > kCommonNoise; }
+
 void Vigil::review_doubts(LocalTime now, const LinkFilter& link) {
-  if (!link.ready() || most_late() <= kCommonNoise) return;
+  if (!link.ready() || !has_plain_doubt()) return;
   const Nanos overdue = to_nanos(2 * link.one_way()) + kUnanswered;
   // A doubt lasts as long as the cut, but speaks only of its own frames.
   if (abs(now - ways_[outward].here) <= overdue || abs(now - doubts_.latest()) > overdue + kUnanswered)
@@ -72,7 +74,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   const LocalTime at = latest.at;
   const double excess = latest.excess;
   Way& way = ways_[direction];
-  const Way before = std::exchange(way, {at, latest.here, excess, way.level});
+  const Way before = std::exchange(way, {at, latest.here, excess, way.level, way.moved});
   const auto& [in, out] = ways_;
   const bool on_time = std::abs(excess) <= tolerance;
   const bool alike = this->alike(link);
@@ -87,8 +89,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
       std::abs(excess) <= 2 * tolerance || alike ? 0 : unexplained_ + (way.is_held_up_by(before) ? 0 : 1);
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
   const bool as_before = std::abs(excess - before.excess) < tolerance;
-  // Messages that pass together may share one stall, which shows no level.
-  if (as_before && to_double(abs(way.here - before.here)) > tolerance) way.level = excess;
+  follow_level(now, link, way, before);
   if (direction == inward) as_before_ = as_before ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
@@ -103,12 +104,29 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 
+// A reroute moves each direction once. Noise cannot then make a message earlier than that.
+void Vigil::follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before) {
+  const double least = std::max(to_double(kCommonNoise), 2 * link.blind_spot());
+  // Messages that pass together may share one stall, which shows no level.
+  const bool level = std::abs(way.excess - before.excess) < link.tolerance() &&
+                     to_double(abs(way.here - before.here)) > link.tolerance();
+  way.moved = way.moved && link.disagrees() && std::abs(way.excess) > link.tolerance();
+  const double change = way.excess - way.level;
+  if (way.moved && (change < -least || (level && change > least))) {
+    waver_ = to_nanos(std::abs(change));
+    break_off(now, 0);
+  }
+  if (!level) return;
+  way.level = way.excess;
+  way.moved = std::abs(way.level) > least;
+}
+
 std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) const {
   const double excess = ways_[inward].excess;
   const bool plain = late_ && as_before_ > (dense && excess < to_double(kCommonNoise) ? 1 : 0) &&
                      excess > 4 * link.blind_spot();
-  return plain && std::abs(ways_[outward].excess) <= link.tolerance() ? std::optional(to_nanos(excess))
-                                                                      : std::nullopt;
+  // The latest outward one may be noise from before a cut.
+  return plain && !alike(link) ? std::optional(to_nanos(excess)) : std::nullopt;
 }
 
 std::optional<Nanos> Vigil::early(const LinkFilter& link) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "clock/doubts.h"
 #include "clock/link_filter.h"
@@ -32,6 +33,15 @@ class Vigil {
 
   // The far end says so, and its messages from then were lost.
   void on_objection(LocalTime now) { break_off(now, 0); }
+
+  // Messages were lost both ways at once, so that neither end could have seen a blip.
+  struct Outage {
+    LocalTime from;
+    LocalTime until;
+  };
+  void on_outage(Outage outage) { outage_ = outage; }
+  const Outage& outage() const { return outage_; }  // the latest
+  bool was_out(LocalTime now) const { return abs(now - outage_.until) < assumed_.frame_life; }
 
   // On a link that is crossed every few ms. One late message is taken for noise only while outward ones
   // arrive, which would show a blip.
@@ -72,8 +82,13 @@ class Vigil {
     return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
   }
 
+  // How far one direction has moved again, on a path that had only just changed. A step shows in no other way
+  // until the new path is measured. Each is given out once.
+  std::optional<Nanos> take_waver() { return std::exchange(waver_, std::nullopt); }
+
   // See doubts.h.
   Nanos most_late() const { return to_nanos(doubts_.most_late()); }
+  bool has_plain_doubt() const;
   bool long_late() const { return doubts_.since_barring_noise().has_value(); }
   LocalTime surely_through(Nanos negligible) const {
     return std::min(through_, doubts_.since(negligible).value_or(through_));
@@ -92,7 +107,8 @@ class Vigil {
     LocalTime at;  // when the latest passed the far end
     LocalTime here;
     double excess = 0;
-    double level = 0;  // the latest excess that two in a row have had
+    double level = 0;    // the latest excess that two in a row have had
+    bool moved = false;  // to that level, and none has been on time since
 
     // It caught up with that one in a short queue, which no step can do.
     bool is_held_up_by(const Way& before) const {
@@ -105,6 +121,7 @@ class Vigil {
   void doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
                         bool steady);
   void watch_for_step(LocalTime now, const LinkFilter& link, const Way& before);
+  void follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before);
   bool can_judge(LocalTime now, const LinkFilter& link);
   bool shows_opposite_changes(const LinkFilter& link) const;
   void break_off(LocalTime now, double early_by);
@@ -117,6 +134,8 @@ class Vigil {
   LocalTime steady_out_;  // when the latest outward message left that was on time
   LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
   LocalTime saw_a_step_at_;
+  Outage outage_;
+  std::optional<Nanos> waver_;
   Doubts doubts_;
   bool compared_ = false;
   bool blunt_ = false;

@@ -34,6 +34,11 @@ void Witness::on_step(PortId port) {
     slip->stepped = true;
 }
 
+void Witness::allow_no_excuse(PortId port) {
+  if (const auto slip = std::ranges::find(slips_, port, &Slip::port); slip != slips_.end())
+    slip->least = -kLargestSlip;
+}
+
 void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
   std::erase_if(slips_, [&](const Slip& slip) {
     const bool explained = whatever_its_size || (link.shifted_by(slip.least) && link.shifted_by(slip.size));

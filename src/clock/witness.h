@@ -21,6 +21,9 @@ class Witness {
   // That link's slip has proved to be a step.
   void on_step(PortId port);
 
+  // No change of path explains that link's slip, even one of its size.
+  void allow_no_excuse(PortId port);
+
   // It was the path that changed, and no clock. A measurement clears no slip from before it began, and none
   // of another size than the shift.
   void excuse(PortId port, const LinkFilter& link, bool whatever_its_size);

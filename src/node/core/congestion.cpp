@@ -29,7 +29,7 @@ void Congestion::Usual::review(PlantTime now, bool queued) {
 }
 
 // A queue grows, which tells it from a longer path. Once found, it is caught again before it costs frames.
-void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
+void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack, Nanos waited) {
   if (late <= slack / 2) return;
   Watched& one = flows_[flow];
   one.usual.worst = std::max(one.usual.worst, late);
@@ -41,7 +41,7 @@ void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
     return;
   }
   if (abs(now - std::exchange(one.seen_at, now)) > 2 * kOneArrival) one.worst = 0ns;
-  one.useless = late > slack;
+  one.useless = late - waited > slack;
   // The first flows to give up a plane may only stop the queue from growing.
   if (late <= one.worst && !(any_lately_ && one.useless)) return;
   one.worst = late + kLeastGrowth;

@@ -13,8 +13,8 @@ namespace fabric {
 class Congestion {
  public:
   // Media of `flow` has just come, `late` after it should have by the slower plane. Past `slack` it is of
-  // no use.
-  void note(PlantTime now, FlowId flow, Nanos late, Nanos slack);
+  // no use, unless that is only by what it `waited` for its source's slot, which is no sign of a queue.
+  void note(PlantTime now, FlowId flow, Nanos late, Nanos slack, Nanos waited = 0ns);
 
   // Returns whether has() has changed for any.
   bool review(PlantTime now);

@@ -31,10 +31,12 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   Held& held = held_[index];
   const PacketNumber latest = std::ranges::max(lines_[index].delivered);
   if (std::exchange(held.looked_at, latest) >= latest || is_local(held.flow)) return;
-  const Nanos age = now - held.cadence.send_time(latest + 1);
+  const PlantTime ready = held.cadence.send_time(latest + 1);
+  const Nanos age = now - ready;
   const Nanos planned = std::min(held.transit, held.link_offset);
   held.lag.note(now, age - held.transit);
-  congestion_.note(now, held.flow, age - planned, held.link_offset - planned);
+  congestion_.note(now, held.flow, age - planned, held.link_offset - planned,
+                   sends_.next_after(ready - 1ns) - ready);
   if (!held.shed && congestion_.has(held.flow) && congestion_.is_late(now, held.flow)) {
     review_shedding(index, now);  // it took the plane back too soon
     measure_paths(index);
