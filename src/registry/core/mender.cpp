@@ -193,7 +193,10 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
     const Nanos starved{report->starved()};
     const Destination& spec = context_.plant.destinations[destination];
     const bool present = is_present(report->miss().flow());
-    if (starved >= (present ? timing::starvation_if_present(spec.link_offset) : timing::kStarvation)) {
+    const Take& take = *context_.state.timeline(destination).find(salvo.entry);
+    // A forced take that has waited behind another cuts on its new frame.
+    if (!take.force &&
+        starved >= (present ? timing::starvation_if_present(spec.link_offset) : timing::kStarvation)) {
       amend.add_failed(destination);
       if (present) amend.add_unreached(destination);
       spdlog::warn("the take to \"{}\" failed: its source is {}", spec.name,
@@ -201,7 +204,7 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
       continue;
     }
     // More notice helps an entry that came too late, but would only put off the verdict on an absent source.
-    const int renames = context_.state.timeline(destination).find(salvo.entry)->renames;
+    const int renames = take.renames;
     growths = std::max(growths, std::min(renames, starved > 0ns ? 2 : timing::kMostDoublings));
     renamed.push_back(destination);
     const auto [cause, is_new] =

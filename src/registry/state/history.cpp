@@ -154,6 +154,7 @@ void History::trim(const Waits& waits, bool set_aside) {
     count(kept);
     ++spared;
   }
+  is_behind_ = load_.exceeds(limits_, 2);
 }
 
 void History::trim_cancelled(std::uint64_t before) {

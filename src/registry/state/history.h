@@ -81,7 +81,7 @@ class History {
                     std::uint32_t rules);  // for those that wait only for their time
 
   // Whether so much waits that no more should be scheduled.
-  bool crowded() const { return aside_load_.exceeds(limits_, 2) || load_.exceeds(limits_, 2); }
+  bool crowded() const { return aside_load_.exceeds(limits_, 2) || is_behind_; }
 
   std::set<SalvoKey> last_of_each_user() const;
 
@@ -128,6 +128,7 @@ class History {
   std::uint64_t last_turn_ = 0;
   std::set<SalvoKey> aside_;
   Load load_;
+  bool is_behind_ = false;  // the last trim met too many that wait to set them all aside
   Load aside_load_;
   Load cancelled_load_;
   std::map<std::string, std::pair<Revision, SalvoKey>, std::less<>> last_by_user_;

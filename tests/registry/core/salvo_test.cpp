@@ -307,6 +307,17 @@ TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) 
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
 }
 
+TEST_F(Salvo, AForcedTakeStillCutsIfOneBehindItFails) {
+  const FrameNumber frame = frame_in(3s);
+  submit({.id = "a", .frame = frame, .force = true, .routes = {route("mon1", "cam2")}});
+  submit({.id = "b", .frame = frame + 20, .routes = {route("mon1", "cam3")}});
+  sim.kill(process("in"), false);
+  run(7s);
+  EXPECT_EQ(lookup("b")->routes[0].state, TakeState::failed);
+  EXPECT_EQ(lookup("a")->routes[0].state, TakeState::cut);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
 TEST(ForcedSalvo, WaitsForAPathOnlyIfThatCouldMeetTheLinkOffset) {
   std::string hall(kHall.substr(0, kHall.find("node = [")));
   hall += R"(node = [{ name = "{in,near,far,out1}" }]
