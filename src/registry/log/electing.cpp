@@ -71,10 +71,9 @@ LocalTime Raft::poll_election() {
   }
   if (role_ == Role::candidate && !canvassed_) {
     canvass();
-  } else if (leader_ && now_ > deadline_ + timing_.heartbeat && !std::exchange(graced_, true)) {
-    // This process was stalled, so the leader's may have been too.
-    deadline_ = now_ + timing_.retry;
-  } else if (now_ >= deadline_ && awaits_slow_voter()) {
+  } else if ((leader_ && now_ > deadline_ + timing_.heartbeat && !std::exchange(graced_, true)) ||
+             (now_ >= deadline_ && awaits_slow_voter())) {
+    // In the first case this process was stalled, so the leader's may have been too.
     deadline_ = now_ + timing_.retry;
   } else if (now_ >= deadline_) {
     // Pre-votes for the rounds just before count too, or a round trip that has grown would outlast them all.
