@@ -17,6 +17,7 @@ const std::uint8_t* unsigned_bytes(std::string_view text) {
 // A rule, because the libraries that guess misread short UTF-8 sheets (journal/sheet-text.md).
 const char* encoding_of(std::string_view bytes) {
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) return "UTF-16";
+  if (bytes.size() >= 2 && (bytes[0] == 0) != (bytes[1] == 0)) return bytes[0] == 0 ? "UTF-16BE" : "UTF-16LE";
   return utf8proc_decompose(unsigned_bytes(bytes), std::ssize(bytes), nullptr, 0, {}) >= 0 ? "UTF-8"
                                                                                            : "CP1252";
 }

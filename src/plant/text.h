@@ -7,8 +7,8 @@
 
 namespace fabric {
 
-// A file in UTF-8, in UTF-16 with its byte-order mark, or in Windows-1252, as UTF-8. Nothing if it is not
-// text.
+// A file in UTF-8, UTF-16 or Windows-1252, as UTF-8. Nothing if it is not text. UTF-16 with no byte-order
+// mark must begin with a Latin-1 character.
 std::optional<std::string> decode_text(std::string_view bytes);
 
 // Whether it has characters in UTF-8 and also bytes that are not, so that either reading would garble some.

@@ -43,7 +43,8 @@ TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
   }
   const json::array expected = {{{"destination", "régie"}, {"source", "cam–1"}}};
   for (const std::string& bytes :
-       {little, big, "destination,source\nrégie,cam–1"s, "destination,source\nr\351gie,cam\2261"s})
+       {little, big, little.substr(2), big.substr(2), "destination,source\nrégie,cam–1"s,
+        "destination,source\nr\351gie,cam\2261"s})
     EXPECT_EQ(read_sheet(bytes).routes, expected);
 }
 
