@@ -103,6 +103,8 @@ class Predecessor final : public NodeFront {
   LocalTime briefed_;
   std::optional<FrameNumber> named_;
   std::uint64_t offers_ = 0;
+  Era briefed_era_;
+  Revision briefed_settings_ = 0;  // the latest of them, when it was last sent them all
 };
 
 class Successor final : public NodeFront {

@@ -54,7 +54,7 @@ bool NodeRole::inherit_clock(LocalTime now, const pb::ClockLegacy& old) {
   return in_step;
 }
 
-void NodeRole::bequeath(LocalTime now, pb::Legacy& out) const {
+void NodeRole::bequeath(LocalTime now, pb::Legacy& out, Revision settings_after) const {
   out.set_edition(plant_->edition.digests.back());
   bequeath_clock(now, *out.mutable_clock());
   for (PortId port = 0; port < plant_->processes[self_].ports.size(); ++port)
@@ -66,7 +66,7 @@ void NodeRole::bequeath(LocalTime now, pb::Legacy& out) const {
     sender.set_present(capture_.is_present(flow));
     sender.set_capturing(capture_.capturing(flow));
   }
-  agent_.bequeath(now, out);
+  agent_.bequeath(now, out, settings_after);
   feeds_.bequeath(out);
   edges_.bequeath(clock().plant_time(now), out);
   out.set_write_ahead_used(playout_.write_ahead().used().count());
@@ -101,6 +101,7 @@ std::string NodeRole::inherit(LocalTime now, const pb::Legacy& old) {
   agent_.inherit(now, old);
   edges_.rehearse_sending(old);
   const std::optional<FlowId> misplaced = edges_.inputs().inherit(clock().plant_time(now), old);
+  if (agent_.lacks_settings_of(old)) return "it has yet to take in the node's settings";
   return misplaced ? fmt::format("\"{}\" would slip", plant_->source_of(*misplaced).name) : "";
 }
 

@@ -38,7 +38,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool captures_steadily(LocalTime now) const { return capture_.is_steady(now); }
   void send_what_waits() { flush_live(); }
   void bequeath_clock(LocalTime now, pb::ClockLegacy& out) const;
-  void bequeath(LocalTime now, pb::Legacy& out) const;
+  void bequeath(LocalTime now, pb::Legacy& out, Revision settings_after) const;
   bool inherit_clock(LocalTime now, const pb::ClockLegacy& old);
   bool has_edition_of(const pb::Legacy& old) const;    // which the rest assume
   std::string shortfall(const pb::Legacy& old) const;  // what it does worse than the old process, if anything

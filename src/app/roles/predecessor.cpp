@@ -106,7 +106,16 @@ LocalTime Predecessor::play(LocalTime now) {
 void Predecessor::send_legacy(LocalTime now, Relay::Kind kind) {
   briefed_ = dialled_ = now;
   legacy_.Clear();
-  node_.bequeath(now, legacy_);
+  // Thousands of settings would outlast an offer, and a successor that is ready has had them.
+  const bool has_settings =
+      relay_.successor() == Relay::Successor::ready && briefed_era_ == node_.agent().era();
+  node_.bequeath(now, legacy_, has_settings ? briefed_settings_ : 0);
+  if (!has_settings) {
+    briefed_era_ = node_.agent().era();
+    briefed_settings_ = 0;
+    for (const pb::Setting& each : legacy_.settings())
+      briefed_settings_ = std::max(briefed_settings_, each.revision());
+  }
   legacy_.set_runtime(hooks_.bequeath());
   copy({.kind = kind, .now = now, .number = offers_}, bytes_of_text(legacy_.SerializeAsString()));
 }

@@ -64,6 +64,7 @@ class Agent final : public Switcher {
   const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
 
   bool is_informed() const { return revision_ > 0 || nothing_stored_; }  // of its routes and settings
+  Era era() const { return era_; }
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   using Together = std::vector<std::pair<PlantTime, std::vector<FlowId>>>;  // as in a Grant
@@ -75,7 +76,8 @@ class Agent final : public Switcher {
   // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
   // inherits.
   bool awaits_answers() const { return !activations_.empty(); }
-  void bequeath(LocalTime now, pb::Legacy& out) const;
+  void bequeath(LocalTime now, pb::Legacy& out, Revision settings_after = 0) const;
+  bool lacks_settings_of(const pb::Legacy& old) const;  // even once it has inherited that
   std::optional<DestinationId> plays_worse_than(const pb::Legacy& old) const;
   void inherit(LocalTime now, const pb::Legacy& old);
 

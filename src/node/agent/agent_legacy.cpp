@@ -98,7 +98,7 @@ void Blemishes::inherit(const pb::Legacy& old) {
   for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
 }
 
-void Agent::bequeath(LocalTime now, pb::Legacy& out) const {
+void Agent::bequeath(LocalTime now, pb::Legacy& out, Revision settings_after) const {
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     const Line& line = lines_[slot];
     pb::OutputLegacy& output = *out.add_outputs();
@@ -113,13 +113,23 @@ void Agent::bequeath(LocalTime now, pb::Legacy& out) const {
   encode(era_, *out.mutable_era());
   out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
   out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
-  for (const auto& [key, setting] : settings_) *out.add_settings() = *setting;
+  out.set_settings_after(settings_after);
+  for (const auto& [key, setting] : settings_) {
+    out.set_settings_sum(out.settings_sum() + setting->revision());
+    if (settings_after == 0 || setting->revision() > settings_after) *out.add_settings() = *setting;
+  }
   SteadyClock steady = contacts_.clock();
   steady.advance(now);
   steady.issue(*out.mutable_steady());
   out.set_report_number(report_number_);
   blemishes_.bequeath(out);
   lost_frames_.bequeath(out);
+}
+
+bool Agent::lacks_settings_of(const pb::Legacy& old) const {
+  Revision sum = 0;
+  for (const auto& [key, setting] : settings_) sum += setting->revision();
+  return old.settings_after() != 0 && sum != old.settings_sum();
 }
 
 std::optional<DestinationId> Agent::plays_worse_than(const pb::Legacy& old) const {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/legacy.pb.h"
 #include "registry/state/state.h"
 #include "tests/registry/core/rig.h"
 
@@ -24,6 +25,26 @@ class Settings : public testing::Test, protected Rig {
     return found;
   }
 };
+
+TEST_F(Settings, ThatASuccessorHasHadAreLeftOutOfItsOfferButStillChecked) {
+  const auto legacy_after = [&](Revision after) {
+    pb::Legacy legacy;
+    on(process("in"), [&](LocalTime now) { agent(process("in")).bequeath(now, legacy, after); });
+    run(10ms);
+    return legacy;
+  };
+  submit({.id = "a", .settings = {{"in", "first", "1"}, {"in", "second", "2"}}});
+  run(500ms);
+  const pb::Legacy whole = legacy_after(0);
+  ASSERT_EQ(whole.settings_size(), 2);
+  submit({.id = "b", .settings = {{"in", "third", "3"}}});
+  run(500ms);
+  const pb::Legacy offer = legacy_after(whole.settings(0).revision());
+  ASSERT_EQ(offer.settings_size(), 1);
+  EXPECT_EQ(offer.settings(0).key(), "third");
+  EXPECT_FALSE(agent(process("in")).lacks_settings_of(offer));
+  EXPECT_TRUE(agent(process("out1")).lacks_settings_of(offer));
+}
 
 TEST_F(Settings, ReachANodeWithNoDestinationsAndOutlastItsRestart) {
   const Answer answer = submit(process("in"), {.id = "a", .settings = {{"in", "key", "one"}}});
