@@ -175,8 +175,10 @@ TEST_F(SetBack, ADestinationsVersionGrowsWithEachCut) {
   take("cam2");
   run(1s);
   set_back();
-  const PlantTime before = version();
   expect_a_take_to_cut();
+  const PlantTime before = version();
+  take("cam4");  // its node is told of a settled cut only with the next take
+  run(1s);
   EXPECT_GT(version(), before);
 }
 
