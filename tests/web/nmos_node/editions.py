@@ -279,9 +279,10 @@ class FailingBack(WithTwoRegistries):
         self.wait_until_told()
         file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
         file.write_text(self.plant.plant_file.read_text().replace("cam{1..2}", "cam{1..3}"))
-        self.assertEqual(self.plant.fabric("apply", str(file), "--timeout", "30").returncode, 0)
         own = f"{self.url('out')}{NODE}/self"
-        wait_until(lambda: self.get(own)["version"] != "0:0", "the node has a new version")
+        first = self.get(own)["version"]
+        self.assertEqual(self.plant.fabric("apply", str(file), "--timeout", "30").returncode, 0)
+        wait_until(lambda: self.get(own)["version"] != first, "the node has a new version")
         heard = self.outside[self.working].heard
         wait_until(lambda: self.get(own) in [body["data"] for *_, body in heard if body], "it is told")
 
