@@ -117,7 +117,9 @@ std::vector<const End*> Mirror::apply(const Update& update) {
     if (judge(*end, update.now)) changed.push_back(end);
   }
   if (std::exchange(others_groups_, update.others_groups) != update.others_groups ||
-      std::ranges::any_of(touched, &End::is_sender))
+      std::ranges::any_of(touched, &End::is_sender) ||
+      std::ranges::any_of(update.settings,
+                          [&](const auto& each) { return input_keys_.contains(each.first); }))
     note_kept_groups();
   return changed;
 }
@@ -154,7 +156,7 @@ void Mirror::note_kept_groups() {
   }
   for (End& end : ends_) {
     const auto is_taken = [&](const pb::Connection::Leg& leg) {
-      return kept_groups_.is_anothers(end.flow, leg.address());
+      return kept_groups_.is_anothers(end.flow, leg.address()) || feeds_an_input(leg);
     };
     if (end.is_sender() && end.active.salvo == 0 &&
         std::ranges::any_of(end.active.connection.legs(), is_taken))

@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, request
+from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, request, with_file
 from running_plant import RunningPlant, wait_until
 
 
@@ -155,6 +155,13 @@ class AutoPort(PlantTest):
         self.patch(sender, {"master_enable": True, "activation": NOW})
         legs = self.get(sender + "/active")["transport_params"]
         self.assertEqual([leg["destination_port"] for leg in legs], [5008, 5006])
+
+    def test_an_idle_sender_leaves_a_port_that_a_spare_is_given(self) -> None:
+        active = self.sender("booth audio") + "/active"
+        port = self.get(active)["transport_params"][1]["destination_port"]
+        self.patch(self.receiver("speaker audio"), with_file(audio_sdp(("127.0.0.1", port)), activation=NOW))
+        self.addCleanup(self.patch, self.receiver("speaker audio"), self.to(None))
+        self.assertNotEqual(self.get(active)["transport_params"][1]["destination_port"], port)
 
 
 class WithTwoRegistries(PlantTest):
