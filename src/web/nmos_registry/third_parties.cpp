@@ -94,11 +94,13 @@ void check_receiver(const Plant& plant, const FindRecord& find, const stored::Re
 }
 
 // A device holds one scheduled activation, so a take must follow any that it may be handed before this one is
-// stored. Each is handed over once the one before has cut.
+// stored. Each is handed over once the one before has cut. Takes at once keep their order.
 PlantTime earliest_for(const stored::Routing& routing, PlantTime now) {
   PlantTime free = std::max(now, time_of(routing.delivered()));
   for (const stored::Order& order : routing.waiting()) {
-    if (std::max(free, time_of(order) - timing::kRelayLead) < now + kDeliveryTime)
+    const bool at_once =
+        !order.scheduled() && !is_of_an_earlier_release(order) && time_of(order) < now + timing::kFarAhead;
+    if (at_once || std::max(free, time_of(order) - timing::kRelayLead) < now + kDeliveryTime)
       free = std::max(free, time_of(order));
   }
   return free + kDeliveryTime;

@@ -128,6 +128,11 @@ class Orders : public testing::Test {
   std::uint64_t batches_ = 0;
 };
 
+TEST_F(Orders, ATakeFollowsOneThatWasAskedForAtOnceHoweverFarOffThatIs) {
+  ledger.add_order(order_in(3s));
+  EXPECT_EQ(check().earliest, now + 3s + kDeliveryTime);
+}
+
 TEST_F(Orders, ALargeNodeGoesBitByBitThroughASnapshotAndCannotComeBackMeanwhile) {
   for (int number = 0; number < 25; ++number) add_receiver(std::to_string(number), "in");
   stored::Change back;
@@ -188,7 +193,11 @@ TEST_F(Orders, GoWithTheirReceiverInALogOfAnEarlierRelease) {
 }
 
 TEST_F(Orders, HoldUpATakeOnlyIfTheDeviceMayHaveThem) {
-  for (int second = 1; second <= 12; ++second) ledger.add_order(order_in(second * 1s));
+  for (int second = 1; second <= 12; ++second) {
+    stored::Order cue = order_in(second * 1s);
+    cue.set_scheduled(true);
+    ledger.add_order(cue);
+  }
   EXPECT_EQ(check().earliest, now + 1s + kDeliveryTime);
 }
 
