@@ -235,7 +235,9 @@ FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& 
   const auto frame_from = [&](PlantTime time) { return frame_at(time - 1ns, house) + 1; };
   if (parties.empty()) {
     const bool is_setting = std::ranges::none_of(plan.result.routes, stands, &RouteResult::state);
-    return frame_from(std::max(plan.relayable, is_setting ? earliest_setting() : PlantTime{}));
+    return frame_from(
+        std::max(plan.relayable,
+                 is_setting ? std::max(earliest_setting(), after_earlier_settings(request)) : PlantTime{}));
   }
 
   const PlantTime entry = steps.entry + steps.entry_margin.safe;
@@ -322,6 +324,20 @@ PlantTime FrameNamer::earliest_setting() {
   }
   return entry_arrival(nodes) +
          std::max(context_.lateness.of_salvos(context_.steady(), Step::entry, 1).safe, timing::kNoise);
+}
+
+// The margin may have shrunk since an earlier value was given its frame, and the later instant wins.
+PlantTime FrameNamer::after_earlier_settings(const SalvoRequest& request) const {
+  PlantTime after;
+  for (const SettingChange& change : request.settings) {
+    const SettingPtr known = find_setting(context_.state.settings().of(change.node).by_key, change.key);
+    if (!known || is_input(*known)) continue;
+    for (const pb::Setting::Value& value : known->values()) {
+      const PlantTime time{Nanos{value.time()}};
+      if (value.at_once() && time < context_.time() + timing::kFarAhead) after = std::max(after, time);
+    }
+  }
+  return after;
 }
 
 PlantTime FrameNamer::after_earlier_takes(DestinationId destination) const {

@@ -77,6 +77,7 @@ class FrameNamer {
   std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;
   void name_routes(Plan& plan, const Parties& parties) const;
   PlantTime after_earlier_takes(DestinationId destination) const;
+  PlantTime after_earlier_settings(const SalvoRequest& request) const;
   PlantTime entry_arrival(std::span<const ProcessId> nodes);
 
   Context& context_;

@@ -33,7 +33,7 @@ bool set_back_values(pb::Setting& setting, PlantTime from, PlantTime now) {
 }  // namespace
 
 void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result,
-                      Revision revision, bool dated) {
+                      Revision revision, bool dated, bool at_once) {
   const SettingsByKey& known = of(change.node()).by_key;
   const auto before = known.find(change.key());
   pb::Setting setting = before == known.end() ? pb::Setting{} : *before->second;
@@ -54,6 +54,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
   if (dated) value.set_asked(epoch_ns(result.asked));
+  value.set_at_once(dated && at_once);
   if (version >= value.time()) value.set_version(version + 1);
   for (int i = values.size() - 1; i > 0 && values[i].time() < values[i - 1].time(); --i) {
     values.SwapElements(i, i - 1);

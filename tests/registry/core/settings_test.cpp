@@ -46,6 +46,21 @@ TEST_F(Settings, ThatASuccessorHasHadAreLeftOutOfItsOfferButStillChecked) {
   EXPECT_TRUE(agent(process("out1")).lacks_settings_of(offer));
 }
 
+TEST_F(Settings, OneAtOnceFollowsAnEarlierOneWhoseFrameIsFurtherOff) {
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 2s,
+              .targets = plant.replicas,
+              .amount = 300ms});
+  PlantTime last;
+  for (int round = 0; round < 200; ++round) {
+    const Answer answer = submit({.id = std::to_string(round), .settings = {{"in", "key", "value"}}});
+    ASSERT_EQ(answer->outcome, Outcome::accepted);
+    ASSERT_GE(answer->time, std::exchange(last, answer->time)) << round;
+    run(40ms);
+  }
+}
+
 TEST_F(Settings, ReachANodeWithNoDestinationsAndOutlastItsRestart) {
   const Answer answer = submit(process("in"), {.id = "a", .settings = {{"in", "key", "one"}}});
   ASSERT_EQ(answer->outcome, Outcome::accepted) << answer->reason;
