@@ -152,7 +152,9 @@ class Job : public std::enable_shared_from_this<Job> {
     const Activation& when = items.front()->patched.activation;
     if (when.mode == kAbsolute) salvo.order.at = when.time;
     if (when.mode == kRelative) salvo.order.after = when.time.time_since_epoch();
-    if (when.mode == kImmediate && salvo.lead() > 0ns) salvo.order.after = salvo.lead();
+    const bool reuses = std::ranges::any_of(items, [](const Item* item) { return item->choice.reused; });
+    if ((when.mode == kImmediate || reuses) && salvo.lead() > 0ns)
+      salvo.order.after = std::max(salvo.order.after.value_or(0ns), salvo.lead());
     service_.submit(std::move(salvo.order), [self = shared_from_this(), items,
                                              patience = kPatience + salvo.lead()](const Result& result) {
       for (Item* item : items) fail_with(*result, *item);

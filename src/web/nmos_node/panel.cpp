@@ -269,9 +269,10 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
       request.routes[probe.route].refusal = error.what();
     }
   }
-  if (order.after)
-    order.at =
-        frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate), plant_->house_rate);
+  if (order.after) {
+    const FrameNumber frame = frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate);
+    order.at = std::max(order.at.value_or(PlantTime{}), frame_start(frame, plant_->house_rate));
+  }
   if (!order.at) return agent_.submit(now, request, done);
   request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
 

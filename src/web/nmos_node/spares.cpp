@@ -69,6 +69,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const pb::Connection& input = service.mirror().input(choice.flow);
   choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
                                      input.peer() == connection.peer());
+  choice.reused = input.enabled() && binding_of(input, service.mirror().node()) != choice.binding;
   return choice;
 }
 

@@ -10,6 +10,7 @@ struct Choice {
   std::optional<edge::Binding> binding;  // of a foreign stream
   bool running = false;                  // the spare has that stream already, and will keep it
   bool stored = false;                   // its input names that stream already, though it may not be running
+  bool reused = false;  // the spare had another stream, of which frames may still be on their way
 };
 
 // Names the flow in `connection`. A foreign stream needs a spare input of this node, and one of the source

@@ -111,6 +111,18 @@ class RestingSpare(Keeping):
             self.plant.wait_for("speaker", audio=spare)
             self.hear(0x11)
 
+    def test_a_near_activation_waits_until_its_spares_last_stream_has_passed(self) -> None:
+        speaker = self.receiver("speaker audio")
+        self.connect(("127.0.0.1", free_port()))
+        self.patch(speaker, self.to("cam2 audio"))
+        left = self.plant.get("/api/v1/plant")["frame"]
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "0:1"}
+        staged = self.patch(speaker, with_file(audio_sdp(("127.0.0.1", free_port())), activation=soon), 202)
+        cut = float(staged["activation"]["activation_time"].split(":")[0])
+        cut += int(staged["activation"]["activation_time"].split(":")[1]) / 1e9
+        wait_until(lambda: self.get(speaker + "/staged")["activation"]["mode"] is None, "it has cut")
+        self.assertGreater(cut * 25 - left, 8, "frames: the link offset, and the input buffer")
+
     def test_a_frame_too_soon_to_wake_it_rejects_only_its_route(self) -> None:
         leg = ("127.0.0.1", free_port())
         with tone(0x33, leg):
