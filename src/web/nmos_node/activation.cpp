@@ -58,6 +58,11 @@ void fail_with(const SalvoResult& result, Item& item) {
   if (result.outcome != Outcome::accepted) item.fail(500, result.reason);
 }
 
+std::string id_of(const Record& record) {
+  const std::string& asked = record.connection.salvo();
+  return digest(asked + kResent) == record.salvo ? asked + kResent : asked;
+}
+
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(Service& service, std::string who, std::function<void(const std::vector<PatchOutcome>&)> done)
@@ -83,7 +88,7 @@ class Job : public std::enable_shared_from_this<Job> {
       if (item.activates()) {
         salvos[{activation.mode, activation.scheduled() ? activation.time : PlantTime{}}].push_back(&item);
       } else if (!item.failed() && item.target->pending) {
-        cancels[item.target->pending->connection.salvo()].push_back(&item);
+        cancels[id_of(*item.target->pending)].push_back(&item);
       } else if (!item.failed()) {
         stage(item, 0);
       }

@@ -280,7 +280,7 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
     if (result->refusal != Refusal::too_late) return done(std::move(result));
     kept->frame.reset();
-    kept->id += "-now";
+    kept->id += kResent;
     io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
   });
 }

@@ -41,6 +41,9 @@ struct Update {
   bool locked = false;                 // the node has the time; this stays true
 };
 
+// Ends the id of a salvo that is sent again, for the earliest frame, since its own was too soon.
+inline constexpr const char* kResent = "-now";
+
 // A salvo as the web side asks for it, which knows no time.
 struct Order {
   struct Probe {

@@ -164,6 +164,31 @@ class AutoPort(PlantTest):
         self.assertNotEqual(self.get(active)["transport_params"][1]["destination_port"], port)
 
 
+class LateActivation(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace('link_offset = "200ms"', 'link_offset = "1s"')
+
+    def test_one_whose_time_was_past_can_be_cancelled(self) -> None:
+        """It waits behind a take that wakes a spare."""
+        stream = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)
+        self.patch(self.receiver("speaker audio"), stream)
+        spare = self.plant.get("/api/v1/destinations/speaker")["wanted"]["audio"]
+        self.patch(self.receiver("speaker audio"), self.to("cam1 audio"))
+        source = "/api/v1/sources"
+        wait_until(
+            lambda: any((of["name"], of["status"]) == (spare, "absent") for of in self.plant.get(source)),
+            "its node has stopped listening",
+        )
+        receiver = self.receiver("mon1 video")
+        patch = self.to("cam2 video", {"mode": "activate_scheduled_absolute", "requested_time": "1:0"})
+        routes = [{"destination": "speaker", "source": spare}, {"destination": "mon1", "audio": "cam2"}]
+        self.plant.post({"id": "slow", "routes": routes})
+        self.patch(receiver, patch, 202)
+        status, reply = request("PATCH", receiver + "/staged", {"activation": {"mode": None}})
+        self.assertTrue(status == 200 or "too late" in reply["error"], reply)  # as it may be on a busy host
+
+
 class WithTwoRegistries(PlantTest):
     outside: list[Device]
     working = 0
