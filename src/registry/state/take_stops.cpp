@@ -145,8 +145,9 @@ std::ptrdiff_t TakeChanges::expect(std::span<const Waiting> waiting) const {
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
 Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
   const PlantTime from = decode_time(entry.binds_from());
+  // A device may hold a nearer one already. The lock may have waited since it was asked for.
   const PlantTime relays_from =
-      result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
+      std::max(result.asked + 2 * timing::kRelayLead, rules_ >= 4 ? from + timing::kRelayLead : PlantTime{});
   follows_lock_ = true;
   leader_started_ = decode_time(entry.leader_started());
   const std::vector<Waiting> waiting = find_waiting(entry, result);

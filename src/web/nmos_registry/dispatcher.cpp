@@ -59,6 +59,7 @@ SteadyTime Dispatcher::poll() {
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
   caller_->allow_for(kAllowed);
+  stops_.reset();
   for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
   return next_look_;
 }
@@ -87,9 +88,26 @@ void Dispatcher::consider(const stored::Resource& receiver) {
     return conclude(order, attempt, "the receiver was not known to have the take in time");
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
-  if (obstacle.empty()) return call(receiver, renewed, attempt);
+  if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
   if (now > time_of(order) + kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
+}
+
+// By a cancel or a lock that was in time, and that a slow disk has held up. Nothing would tell the device.
+bool Dispatcher::may_be_stopped(const stored::Order& order) {
+  if (!order.scheduled()) return false;
+  if (!stops_) {
+    stops_ = Stops();
+    for (const auto& bytes : context_.log->unapplied()) {
+      pb::Entry entry;
+      if (!entry.ParseFromString(*bytes)) continue;
+      if (entry.has_cancel() && !entry.cancel().near()) stops_->cancelled.insert(entry.cancel().key());
+      if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::lock))
+        stops_->locked = std::min(stops_->locked, PlantTime{Nanos{entry.salvo().result().asked()}});
+    }
+  }
+  return stops_->cancelled.contains(order.salvo()) ||
+         stops_->locked <= time_of(order) - 2 * timing::kRelayLead;
 }
 
 void Dispatcher::take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {

@@ -36,7 +36,14 @@ class Dispatcher {
     bool on_record = false;  // the salvo's record agrees with the outcome
   };
 
+  // In entries that are not yet applied.
+  struct Stops {
+    std::set<SalvoKey> cancelled;
+    PlantTime locked = PlantTime::max();  // when the first lock was asked for
+  };
+
   void consider(const stored::Resource& receiver);
+  bool may_be_stopped(const stored::Order& order);
   void take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
   void begin(const stored::Resource& receiver, Attempt& attempt) const;
   void call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
@@ -56,7 +63,8 @@ class Dispatcher {
   std::map<std::string, Attempt> attempts_;      // by receiver
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;
-  SalvoKey stopped_ = 0;  // the last one, which its other refusals need not stop again
+  std::optional<Stops> stops_;  // read once a look, if needed
+  SalvoKey stopped_ = 0;        // the last one, which its other refusals need not stop again
   SteadyTime next_look_;
   std::uint64_t delivered_ = 0;
   std::uint64_t failed_ = 0;

@@ -4,8 +4,10 @@ import os
 import signal
 import socket
 import tempfile
+import time
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -382,6 +384,30 @@ class Names(Takes):
         self.add("receiver", devices.receiver("out of reach", far))
         self.assertEqual(self.exported(), {"speaker": None})
         self.assertEqual(self.row("by%20sdp")["active"], {"audio": "(unknown)"})
+
+
+class SlowDisks(Takes):
+    def setUp(self) -> None:
+        text = "allow_faults = true\n" + self.plant_file.read_text()
+        self.plant_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        self.plant_file.write_text(text)
+        super().setUp()
+
+    def test_a_take_that_a_lock_has_cancelled_was_never_handed_over(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(5))
+        wait_until(lambda: self.frame_in(0) > salvo["frame"] - 68, "it is 2.7 s off")
+        for name in ("reg1", "reg2", "reg3"):
+            at = self.frame_in(0) * 40_000_000
+            fault = {"kind": "disk_slow", "target": name, "amount_ms": 950, "start_ns": at, "duration_s": 1.5}
+            self.assertLess(call("POST", self.plant.processes[name]["url"] + "/debug/faults", fault)[0], 300)
+        wait_until(lambda: self.frame_in(0) > salvo["frame"] - 58, "it is 2.3 s off")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.lock, "mon2")  # the next write waits behind this one
+            time.sleep(0.05)
+            self.lock("speaker")
+        self.pass_frame_of(salvo)
+        if self.state_of(salvo) == "cancelled":  # on a busy host the lock may be too late
+            self.assertEqual(self.box.patches(self.speaker), [])
 
 
 class Spares(Takes):
