@@ -183,7 +183,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
       note_override(record.result, record.result.routes[overridden.route()], *lock);
   }
   for (const auto& change : entry.settings())
-    settings_.change(change, record.key, record.result, revision_, rules_ >= 3, entry.immediate());
+    settings_.change(change, record.key, record.result, revision_, rules_ >= 4, entry.immediate());
   return changed;
 }
 

@@ -168,7 +168,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       if (reported || (rules_ > 2 && first.closing)) folded.revision = revision_;
       overlay(folded.base, first.flows);
       const PlantTime due = schedule_.due(destination, first.frame);
-      folded.cut = rules_ >= 3 ? cut_after(folded.cut, due) : std::max(folded.cut, due);
+      folded.cut = rules_ >= 4 ? cut_after(folded.cut, due) : std::max(folded.cut, due);
       folded.takes.erase(folded.takes.begin());
     });
   }
