@@ -10,9 +10,11 @@ the earlier value again, and the newer one undone an hour later. A receiver's ve
 **Fix.** The leader adds an entry that moves into the past each value that had been due: one that was asked for under 10 s ahead, or whose instant the leader saw pass.
 A new value does the same for its own setting first. Versions stay where they were, and grow by a nanosecond a change until the time has caught up.
 
-**Cost.** A value has two more fields, and an amendment one. Until that entry, the earlier value holds. A moved value's `activation_time` is 10 s before the entry.
+An undo or saved salvo also took a spare's new stream for its old one, since that bore an earlier time. A later entry that was asked for earlier now counts as new.
+
+**Cost.** A value has three more fields, and an amendment one. Until that entry, the earlier value holds. A moved value's `activation_time` is 10 s before the entry.
 
 **Limits.** A value that was scheduled far ahead, or stored by 0.5.0, is moved only by a leader that saw the jump. Otherwise it is taken as still to come. A plant change
 that was made by the wrong time can hold versions still until that time.
 
-**Tests.** `SetBack.SettingsThatWereInForceStaySoAndTheirVersionsGrow` and `SetBack.ADestinationsVersionGrowsWithEachCut`.
+**Tests.** `SetBack.SettingsThatWereInForceStaySoAndTheirVersionsGrow`, `SetBack.AnUndoSkipsASpareThatHasSinceBeenGivenAnotherStream` and `SetBack.ADestinationsVersionGrowsWithEachCut`.

@@ -64,7 +64,7 @@ bool sets_level(const State& state, const Record& salvo, const RouteResult& cut,
 
 std::string check_streams(const Context& context, const Record& undone, const Route& flows) {
   for (const FlowId flow : flows) {
-    if (has_new_stream(context, flow, undone.entry, undone.result.time))
+    if (has_new_stream(context, flow, undone.entry, undone.result.asked, undone.result.time))
       return fmt::format("skipped: {} has been given another stream since",
                          describe_flow(context.plant, flow));
   }

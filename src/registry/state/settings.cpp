@@ -53,8 +53,11 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   value.set_salvo(salvo);
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
-  if (dated) value.set_asked(epoch_ns(result.asked));
-  value.set_at_once(dated && at_once);
+  if (dated) {
+    value.set_asked(epoch_ns(result.asked));
+    value.set_at_once(at_once);
+    value.set_entry(revision);
+  }
   if (version >= value.time()) value.set_version(version + 1);
   for (int i = values.size() - 1; i > 0 && values[i].time() < values[i - 1].time(); --i) {
     values.SwapElements(i, i - 1);

@@ -170,6 +170,17 @@ TEST_F(SetBack, SettingsThatWereInForceStaySoAndTheirVersionsGrow) {
   EXPECT_GT(version_of(last("at once")), version);
 }
 
+TEST_F(SetBack, AnUndoSkipsASpareThatHasSinceBeenGivenAnotherStream) {
+  submit({.id = "spare", .force = true, .routes = {route("mon1", "spare")}});
+  run(1s);
+  take("cam2");
+  run(1s);
+  set_back();
+  submit({.id = "other", .settings = {{"out1", setting_key::input("spare", "audio"), ""}}});
+  const Answer undo = submit({.id = "undo", .force = true, .intent = ask::Undo{"cam2"}});
+  EXPECT_THAT(undo->routes.at(0).reason, testing::HasSubstr("another stream"));
+}
+
 TEST_F(SetBack, ADestinationsVersionGrowsWithEachCut) {
   const auto version = [&] { return agent(process("out1")).crosspoint(0).timeline().cut; };
   take("cam2");
