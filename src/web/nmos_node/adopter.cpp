@@ -89,12 +89,13 @@ void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, He
   if (any && own.empty() && is_released_but_routed(source)) return;
   std::map<std::string, Group> groups;
   for (const auto& [id, sender] : senders) {
-    if (any && held.senders.contains(id)) {
-      if (has(source, id)) groups[own].push_back(&sender);  // whatever its group is called by now
-      continue;
+    if (!any && !is_named(sender, source.sender)) continue;
+    if (has(source, id)) {
+      groups[own].push_back(&sender);  // whatever its group is called by now
+    } else if (!any || !held.senders.contains(id)) {
+      const bool open = own.empty() ? !any || !held.groups.contains(sender.group) : sender.group == own;
+      if (open) groups[sender.group].push_back(&sender);
     }
-    const bool open = own.empty() ? !any || !held.groups.contains(sender.group) : sender.group == own;
-    if (open && (any || is_named(sender, source.sender))) groups[sender.group].push_back(&sender);
   }
   for (const auto& [name, group] : groups) {
     if (!take(source, group, order)) continue;

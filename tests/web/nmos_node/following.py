@@ -6,13 +6,20 @@ from nmos_plant import Device, PlantTest, audio_sdp, free_port, request
 from running_plant import wait_until
 
 
+def later() -> str:
+    return f"{int(time.time()) + 1}:0"
+
+
 class Following(PlantTest):
     @classmethod
     def edited(cls, plant: str) -> str:
-        return plant.replace('name = "guest"', 'name = "guest{1..2}"')
+        return plant.replace('name = "guest"', 'name = "guest{1..2}"').replace(
+            "source = [", 'source = [{ name = "desk", sender = "D", video = false },'
+        )
 
     def setUp(self) -> None:
-        legs = {f"/{label}": ("127.0.0.1", free_port()) for label in "ABC"}
+        legs = {f"/{label}": ("127.0.0.1", free_port()) for label in "ABCD"}
+        self.legs = legs
         self.box = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path])))).url
         self.node, self.owner = self.add_device(self.box)
         self.addCleanup(self.call, "DELETE", f"resource/nodes/{self.node}")
@@ -44,9 +51,18 @@ class Following(PlantTest):
     def test_a_sender_whose_group_is_renamed_stays_with_its_source(self) -> None:
         sender = self.add_sender(self.owner, self.box, "A", "Input 1")
         self.wait_for("guest1", "A")
-        self.add_sender(self.owner, self.box, "B", "Interview", id=sender, version=f"{int(time.time()) + 1}:0")
+        self.add_sender(self.owner, self.box, "B", "Interview", id=sender, version=later())
         self.wait_for("guest1", "B")
         self.assertNotIn("guest2", self.labels())
+
+    def test_so_does_one_that_is_named_by_its_label(self) -> None:
+        sender = self.add_sender(self.owner, self.box, "D", "Input 2")
+        self.wait_for("desk", "D")
+        port = free_port()
+        self.legs["/D"] = ("127.0.0.1", port)
+        self.add_sender(self.owner, self.box, "D", "Desk", id=sender, version=later())
+        moved = [f"127.0.0.1:{port}"]
+        wait_until(lambda: moved in [each["legs"] for each in self.plant.get("/api/v1/inputs")], "it follows")
 
 
 if __name__ == "__main__":
