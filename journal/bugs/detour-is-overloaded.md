@@ -6,6 +6,10 @@ Found by a model that read the manual's limits, and shown by another. This is **
 
 **Cause.** Flows follow the fewest hops, and takes are not checked against failures that have yet to come.
 
-**A fix, not yet tried.** Check each take against every single failure, which refuses takes that play well, or route by capacity, which routers do not know.
+**What was tried.** Each take was also checked against the plant with each router dead in turn. That passed this test and the registry's others, and the drills `narrow-uplink`,
+`router-loss` and `maintenance`. But every replica then keeps a copy of its accounts for each router, and rebuilds them all whenever a link changes.
+The simulated `match-day` had reached 1.7 GB against 1.2 GB when both runs were stopped, after 200 s; how long a rebuild holds up takes was not measured.
+It also refuses takes that play well: where two routers share the load, each could be only half full, though the other plane covers the loss of one. So it was not kept.
+The other cure is to route by capacity, which routers do not know.
 
 **Test.** `FullLinks.KnownIssueFlowsThatLeaveADeadRouterFitTheirDetour` is expected to fail.
