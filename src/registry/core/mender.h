@@ -64,6 +64,7 @@ class Mender {
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
   void settle();
+  void withdraw_barred(DestinationId destination);
   void inquire_if_silent(DestinationId destination);
   std::span<const Take> finished_takes(DestinationId destination) const;
 

@@ -34,6 +34,7 @@ void Mender::settle() {
   std::size_t done = 0;
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
     inquire_if_silent(slice[done]);
+    withdraw_barred(slice[done]);
     for (const Take& take : finished_takes(slice[done])) {
       if (const NodeWord word = word_on(slice[done], take); word.report != nullptr) {
         settle.add_reported(settle.entries_size());
@@ -47,6 +48,30 @@ void Mender::settle() {
   if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
   const bool is_needed = settle.entries_size() > 0 || (settling_ == 0 && frames_.wants_commit());
   if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+}
+
+// A barred take waits for those before it to be settled. One of those that did not play whole waits for the
+// take that kept it off air, and if that is behind the barred one, all would wait for ever.
+void Mender::withdraw_barred(DestinationId id) {
+  const Timeline& timeline = context_.state.timeline(id);
+  if (!timeline.lock) return;
+  const auto& takes = timeline.takes;
+  const auto barred = std::ranges::find_if(takes, &Take::barred);
+  if (barred == takes.end() || amending_.contains(barred->key)) return;
+  const auto is_done = [&](const Take& take) {
+    return has_been_due(id, take) && is_over(word_on(id, take).state);
+  };
+  const auto was_kept_off = [&](const Take& take) {
+    const NodeWord word = word_on(id, take);
+    return !has_aired(word.state) || word.report != nullptr;
+  };
+  if (!std::all_of(takes.begin(), barred, is_done) || std::none_of(takes.begin(), barred, was_kept_off) ||
+      std::none_of(barred, takes.end(), is_done) || std::ssize(finished_takes(id)) == barred - takes.begin())
+    return;
+  pb::Entry entry;
+  entry.mutable_amend()->set_key(barred->key);
+  entry.mutable_amend()->add_barred(id);
+  propose_amend(entry);
 }
 
 void Mender::inquire_if_silent(DestinationId id) {

@@ -81,9 +81,14 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   }
   for (const DestinationId destination : entry.stood()) {
     RouteResult* route = drafts_.take(record->key, destination);
-    if (route != nullptr && route->state == TakeState::closing) set_closing(*record, *route, false);
+    if (route == nullptr || route->state != TakeState::closing) continue;
+    set_closing(*record, *route, false);
+    note_cut_through(destination, record->key);
+    if (cut_through_.contains(destination)) changed_.push_back(destination);
   }
+  withdraw_barred(entry, *record);
   withdraw_closing(entry, *record);
+  if (!follows_lock_) name_spoilt_by_cuts();  // or that has named them
   return commit();
 }
 
@@ -135,6 +140,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       unsure.reset();
     }
 
+    note_cut_through(destination, take.key);
     RouteResult unrecorded;
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
@@ -172,6 +178,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       folded.takes.erase(folded.takes.begin());
     });
   }
+  name_spoilt_by_cuts();
   return commit();
 }
 

@@ -67,6 +67,9 @@ class TakeChanges {
   void stop_false_restatements();
   void stop_false_restatements(DestinationId destination);
   void spoil(Record& record, RouteResult& route, bool by_lock);
+  void note_cut_through(DestinationId destination, SalvoKey salvo);
+  void name_spoilt_by_cuts();
+  void withdraw_barred(const pb::AmendEntry& entry, Record& record);
   void set_barred(DestinationId destination, std::size_t take, bool barred);
   void name_spoilt(SalvoResult& cause);
   void name_spoilt_in_locks(const Record& withdrawn);
@@ -100,6 +103,7 @@ class TakeChanges {
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;      // made when it is first needed
   std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
+  std::map<DestinationId, SalvoKey> cut_through_;           // the lock whose closing take has just cut
   PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;
   bool follows_lock_ = false;  // so a salvo that is spoilt goes whole

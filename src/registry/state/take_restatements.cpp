@@ -1,6 +1,9 @@
 // A saved salvo's take passes a lock because it would change nothing. What comes before it may end that.
+#include <bitset>
+
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/timing.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
@@ -13,6 +16,35 @@ bool rested_on_a_take(const Timeline& timeline, const Take& take, const SalvoRes
       take.barred && timeline.cut > std::max(salvo.asked, decode_time(timeline.lock->since()));
   return !overridden && !changes_nothing(timeline.base, take.flows);
 }
+
+// What the takes so far may leave on a destination.
+class Forecast {
+ public:
+  explicit Forecast(const Flows& base) : base_(base), expected_(base), without_closing_(base) {}
+
+  void add(const Take& take) {
+    overlay(expected_, take.flows);
+    if (!take.closing) overlay(without_closing_, take.flows);
+    for (std::size_t level = 0; level < base_.size(); ++level)
+      in_doubt_[level] = in_doubt_[level] || expected_[level] != base_[level];
+  }
+
+  // Each says whether the take would change nothing.
+  bool if_all_cut(const Take& take) const { return changes_nothing(expected_, take.flows); }
+  bool if_closing_miss(const Take& take) const { return changes_nothing(without_closing_, take.flows); }
+  bool whichever_cut(const Take& take) const {
+    for (std::size_t level = 0; level < base_.size(); ++level) {
+      if (in_doubt_[level] && take.flows[level] != kKeepFlow) return false;
+    }
+    return if_all_cut(take);
+  }
+
+ private:
+  Flows base_;
+  Flows expected_;
+  Flows without_closing_;
+  std::bitset<kMaxLevels> in_doubt_;
+};
 
 }  // namespace
 
@@ -61,26 +93,67 @@ void TakeChanges::stop_false_restatements() {
   changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
 }
 
+// A node does not know that one take hangs on another, so it is given none that might change what plays.
 void TakeChanges::stop_false_restatements(DestinationId destination) {
   if (!schedule_[destination].lock) return;
-  Flows flows = schedule_[destination].base;
+  const PlantTime since = decode_time(schedule_[destination].lock->since());
+  const bool by_lock = follows_lock_ || cut_through_.contains(destination);
+  Forecast forecast(schedule_[destination].base);
   bool may_change = false;  // a take so far can yet be cancelled
   for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
     const Take& take = schedule_[destination].takes[at];
-    const bool is_false = (take.restates || take.barred) && !changes_nothing(flows, take.flows);
-    RouteResult* route = is_false ? drafts_.take(take.key, destination, take.route) : nullptr;
+    const bool passes = take.restates || take.barred;
+    RouteResult* route =
+        passes && !forecast.if_all_cut(take) ? drafts_.take(take.key, destination, take.route) : nullptr;
     if (route == nullptr || !is_pending(route->state)) {
-      overlay(flows, take.flows);
-      may_change = may_change || !(take.immediate || take.closing || take.restates || keeps_all(take.flows));
-      set_barred(destination, at, false);
-    } else if (rules_ > 1 && may_change && !take.closing) {
+      const bool hangs = rules_ > 3 && passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
+      if (!hangs) forecast.add(take);
+      may_change =
+          may_change || !(take.immediate || take.closing || take.restates || keeps_all(take.flows) || hangs);
+      set_barred(destination, at, hangs);
+      continue;
+    }
+    Record& record = *drafts_.record(take.key);
+    // A lock can wait for its closing takes only if there is then still time to stop the salvo whole.
+    const bool awaits_closing = rules_ > 3 && forecast.if_closing_miss(take) &&
+                                (!by_lock || record.result.time > since + timing::kRequestLife);
+    if (rules_ > 1 && (may_change || awaits_closing) && !take.closing) {
       set_barred(destination, at, true);
     } else {
-      Record& record = *drafts_.record(take.key);
       const bool let_down =
           rules_ > 3 && takes_away_ && rested_on_a_take(schedule_[destination], take, record.result);
-      spoil(record, *route, follows_lock_ || let_down);
+      spoil(record, *route, by_lock || let_down);
     }
+  }
+}
+
+// A take that its destination's lock met has cut all the same. What that spoils, the lock stops.
+void TakeChanges::note_cut_through(DestinationId destination, SalvoKey salvo) {
+  const auto& lock = schedule_[destination].lock;
+  const auto record = rules_ > 3 && lock ? history_.record(salvo) : nullptr;
+  if (!record) return;
+  for (const SalvoKey key : record->locks) {
+    const auto met = history_.record(key);
+    if (met && met->result.asked == decode_time(lock->since())) cut_through_[destination] = key;
+  }
+}
+
+void TakeChanges::name_spoilt_by_cuts() {
+  if (cut_through_.empty()) return;
+  stop_false_restatements();
+  std::set<SalvoKey> locks;
+  for (const auto& [destination, lock] : cut_through_) locks.insert(lock);
+  for (const SalvoKey lock : locks) {
+    if (!spoilt_.empty()) name_spoilt(history_.edit(lock)->result);
+  }
+}
+
+void TakeChanges::withdraw_barred(const pb::AmendEntry& entry, Record& record) {
+  for (const DestinationId destination : entry.barred()) {
+    RouteResult* route = drafts_.take(record.key, destination);
+    const Take* take =
+        route != nullptr && is_pending(route->state) ? schedule_.find(*route, record.entry) : nullptr;
+    if (take != nullptr && take->barred && schedule_[destination].lock) spoil(record, *route, false);
   }
 }
 
@@ -118,12 +191,15 @@ void TakeChanges::set_barred(DestinationId destination, std::size_t take, bool b
 Changed TakeChanges::unbar(const SalvoResult& unlock) {
   for (const RouteResult& route : unlock.routes) {
     if (route.destination == kNoDestination || schedule_[route.destination].lock) continue;
+    Forecast forecast(schedule_[route.destination].base);
     for (std::size_t at = 0; at < schedule_[route.destination].takes.size(); ++at) {
       const Take& take = schedule_[route.destination].takes[at];
-      const bool is_past = take.barred && schedule_.due(route.destination, take.frame) <= unlock.asked;
+      const bool is_past = take.barred && schedule_.due(route.destination, take.frame) <= unlock.asked &&
+                           !(rules_ > 3 && forecast.if_all_cut(take));
       if (RouteResult* own = is_past ? drafts_.take(take.key, route.destination, take.route) : nullptr) {
         withdraw(*drafts_.record(take.key), *own, "it was locked on its frame, and had other sources");
       } else {
+        forecast.add(take);
         set_barred(route.destination, at, false);
       }
     }

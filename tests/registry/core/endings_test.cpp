@@ -342,6 +342,90 @@ TEST_F(RestatedOverride, ThatHasCutLeavesTheRestThoughALaterOneIsCancelled) {
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
+TEST_F(RestatedOverride, ThatMissesLetsNothingThroughTheLock) {
+  SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
+  override.routes[0].flows[1] = route("mon1", "cam3").flows[1];
+  SalvoRequest salvo = fire("cam4");
+  salvo.routes[0].flows[1] = kKeepFlow;
+  override.frame = frame_in(1s);
+  salvo.frame = *override.frame + 5;
+  submit(override);
+  ASSERT_EQ(submit(salvo)->outcome, Outcome::accepted);
+  lose("cam3", 4s);
+  for (int i = 0; i < 50; ++i, run(100ms)) ASSERT_EQ(playing("mon1"), "cam1 cam1") << i;
+  EXPECT_EQ(state(override.id), failed);
+  EXPECT_EQ(state(salvo.id), cancelled);
+}
+
+TEST_F(RestatedOverride, ThatCutsLetsTheSalvoCutHoweverCloseBehind) {
+  for (const Nanos gap : {0ms, 20ms, 100ms, 1000ms}) {
+    const std::string source = playing("mon1") == "cam4 cam4" ? "cam3" : "cam4";
+    const std::string override = override_in(1s, source);
+    SalvoRequest salvo = fire(source);
+    salvo.frame = lookup(override)->frame + gap / 20ms;
+    submit(salvo);
+    run(3s);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
+    EXPECT_EQ(state(override), cut) << gap.count();
+    EXPECT_EQ(state(salvo.id, 0), cut) << gap.count();
+    EXPECT_EQ(state(salvo.id, 1), cut) << gap.count();
+  }
+}
+
+TEST_F(RestatedOverride, ThatALaterOneReplacesJamsNothing) {
+  for (const bool restates_it : {false, true}) {
+    const std::string before = restates_it ? "" : fire_in(1100ms, "cam1");
+    const std::string first = override_in(1s, "cam4");
+    const std::string salvo = restates_it ? fire_in(1100ms, "cam4") : before;
+    const std::string second = override_in(1300ms, restates_it ? "cam2" : "cam3");
+    lose("cam4", 1800ms);
+    run(4s);
+    EXPECT_EQ(state(first), replaced) << restates_it;
+    EXPECT_EQ(state(salvo), cancelled) << restates_it;
+    EXPECT_EQ(state(second), cut) << restates_it;
+  }
+}
+
+TEST_F(SavedSalvo, OutlastsALockThatStopsAMissingTakeBeforeIt) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  take("cam4", 500ms);
+  lose("cam4", 3s);
+  run(800ms);
+  EXPECT_EQ(submit(lock("bob", "mon1"))->stopped.size(), 1);
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+}
+
+TEST_F(SavedSalvo, FarOffIsStoppedWholeAndNamedIfTheTakeThatALockMetCuts) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  take("cam4");
+  const Answer locked = submit(lock("bob", "mon1"));
+  EXPECT_EQ(std::ranges::count_if(locked->stopped,
+                                  [&](const Stoppage& each) {
+                                    return each.salvo == salvo.id && each.whole && each.state == cancelled;
+                                  }),
+            1);
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(SavedSalvo, KnownIssueKeepsItsTakeIfAnUnscheduledOverrideFails) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  submit(lock("bob", "mon1"));
+  lose("cam4", 3s);
+  submit(overriding(by("bob", {route("mon1", "cam4")})));
+  run(6s);
+  EXPECT_EQ(state(salvo.id), cut);
+}
+
 TEST_F(RestatedOverride, ThatIsCancelledLeavesTheRestOfASalvoThatRequiresAny) {
   const std::string override = override_in(1s, "cam4");
   fire_in(2s, "cam4", false);
