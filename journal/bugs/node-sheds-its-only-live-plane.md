@@ -20,4 +20,7 @@ Found by a model that tested protection and had written none of it.
 
 **What failed.** To count all lateness from the slot. A queue then seemed to have gone too soon, and `narrow-uplink` lost four times as many frames.
 
-**Tests.** `drills.quicker-plane-is-cut` and `quicker-plane-is-cut-twice`.
+**After a real queue** the node is as quick, and 17 of 40 drawn cuts still lost frames. Now a flow with under two slots of slack gives up a plane only once the other has brought something new. That left three, which lost a frame by
+trying the other plane for lateness that was only a slot's wait, so that does not count there either. To wait so on every flow cost `narrow-uplink` up to 70% more frames.
+
+**Tests.** `drills.quicker-plane-is-cut`, `quicker-plane-is-cut-twice` and `quicker-plane-is-cut-after-a-queue`.

@@ -109,8 +109,9 @@ class Feeds {
     std::uint32_t on_one_plane = 0;        // of those holds
     std::optional<Plane> shed;             // it is held, but not joined
     PlantTime restore_at = PlantTime::max();
-    PacketNumber looked_at;  // the latest live packet, when it was last overdue
-    PlantTime lost_since;    // it has been coming too late to play, on its one plane
+    PacketNumber looked_at;                 // the latest live packet, when it was last overdue
+    std::optional<PacketNumber> queued_at;  // the latest, when a queue was found that it has yet to shed for
+    PlantTime lost_since;                   // it has been coming too late to play, on its one plane
     PlantTime lost_at;
     Nanos link_offset{0};  // its holders' longest
     PlantTime joined_at;

@@ -33,15 +33,15 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   if (std::exchange(held.looked_at, latest) >= latest || is_local(held.flow)) return;
   const PlantTime ready = held.cadence.send_time(latest + 1);
   const Nanos age = now - ready;
+  const Nanos waited = sends_.next_after(ready - 1ns) - ready;
   const Nanos planned = std::min(held.transit, held.link_offset);
   held.lag.note(now, age - held.transit);
-  congestion_.note(now, held.flow, age - planned, held.link_offset - planned,
-                   sends_.next_after(ready - 1ns) - ready);
+  congestion_.note(now, held.flow, age - planned, held.link_offset - planned, waited);
   if (!held.shed && congestion_.has(held.flow) && congestion_.is_late(now, held.flow)) {
     review_shedding(index, now);  // it took the plane back too soon
     measure_paths(index);
   }
-  if (!held.shed || age <= held.link_offset || paths_.strain(self_) >= Strain::full) return;
+  if (!held.shed || age - waited <= held.link_offset || paths_.strain(self_) >= Strain::full) return;
   if (abs(now - std::exchange(held.lost_at, now)) > kLull) held.lost_since = now;
   if (now - held.lost_since < kTrial) return;
   held.lost_since = now;
@@ -75,6 +75,7 @@ void Feeds::follow_paths(PlantTime now) {
 void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   Held& held = held_[index];
   const bool congested = congestion_.has(held.flow);
+  if (!congested) held.queued_at.reset();
   const bool staggered = fresh && io_.cpu_share() > kBusyShare;
   if (is_local(held.flow) || (paths_.crowded().empty() && !congested && !staggered && !held.shed)) return;
   if (held.on_one_plane > 0) return restore(held);
@@ -93,7 +94,14 @@ void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
       return std::tuple(trust_.is_losing(now, plant_->flows[held.flow].node, plane), silent,
                         live_transit(*plant_, held.flow, path));
     };
-    shed(index, drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::blue : Plane::red);
+    const Plane kept = drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::red : Plane::blue;
+    // With so little slack, a wait for a slot passes for a queue before a plane that has stopped is behind.
+    // So the one to keep must first bring more.
+    const auto& delivered = lines_[index].delivered;
+    const bool tight = held.link_offset - held.transit < 2 * plant_->tick;
+    const bool by_queue = tight && congested && !fresh && strain < Strain::overloaded;
+    if (by_queue && !held.queued_at) held.queued_at = std::ranges::max(delivered);
+    if (!by_queue || delivered[static_cast<int>(kept)] > *held.queued_at) shed(index, other_than(kept));
   }
   if (lasting) {
     held.restore_at = PlantTime::max();
@@ -106,6 +114,7 @@ void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
 
 void Feeds::shed(std::size_t index, Plane plane) {
   held_[index].shed = plane;
+  held_[index].queued_at.reset();
   joins_.leave(streams_.of(held_[index].flow, plane));
   stop_watching(index, plane);
   ++planes_shed_;
