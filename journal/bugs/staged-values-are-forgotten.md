@@ -7,7 +7,7 @@ Found by a model that read the manual's limits, and shown by another.
 **Cause.** Only activations were stored.
 
 **Fix.** The node writes them to its own disk before it answers, and its next run reads them at its first request. Each notes the activation that it followed, so a later
-one voids it with no write. The log was not used, since a node that is cut off can stage.
+one voids it even before the file is written again. At first it never was, and a model that tested the fix brought an old value back by having a lock stop the activation. The log was not used, since a node that is cut off can stage.
 
 **Cost.** Staging waits for the disk, for 2 s at most. If the disk fails, the PATCH still succeeds, and the node's log says so.
 

@@ -146,6 +146,7 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void stage(Item& item, SalvoKey salvo) {
     only_staged_ = only_staged_ || salvo == 0;
+    was_only_staged_ = was_only_staged_ || (item.target->staged && item.target->staged_salvo == 0);
     item.target->staged_after = item.target->last_salvo();
     item.target->staged = std::move(item.patched.staged);
     item.target->staged_salvo = salvo;
@@ -231,6 +232,7 @@ class Job : public std::enable_shared_from_this<Job> {
     const auto answer = [self = shared_from_this()] {
       self->done_({self->items_.begin(), self->items_.end()});
     };
+    if (was_only_staged_ && !only_staged_) service_.keep_staged([] {});
     only_staged_ ? service_.keep_staged(answer) : answer();
   }
 
@@ -239,7 +241,8 @@ class Job : public std::enable_shared_from_this<Job> {
   std::function<void(const std::vector<PatchOutcome>&)> done_;
   std::vector<Item> items_;
   std::size_t open_ = 0;
-  bool only_staged_ = false;  // of some end, so the log does not have it
+  bool only_staged_ = false;      // of some end, so the log does not have it
+  bool was_only_staged_ = false;  // so the disk has values that are now out of date
 };
 
 }  // namespace

@@ -129,6 +129,16 @@ class Claims(Described):
         active = self.patch(receiver, self.to("cam1 video"))
         self.assertEqual(self.staged_after_a_restart(receiver)["sender_id"], active["sender_id"])
 
+    def test_what_an_activation_replaced_stays_away_though_a_lock_stops_that(self) -> None:
+        receiver = self.receiver("mon2 audio")
+        old = self.patch(receiver, {"sender_id": self.to("cam2 audio")["sender_id"]})["sender_id"]
+        later = {"mode": "activate_scheduled_relative", "requested_time": "3600:0"}
+        self.patch(receiver, self.to("small audio", later), 202)
+        self.assertEqual(self.plant.fabric("lock", "mon2", "--reason", "on air").returncode, 0)
+        self.assertEqual(self.plant.fabric("unlock", "mon2").returncode, 0)
+        wait_until(lambda: old not in (self.plant.dir / "staged/out").read_text(), "it is written")
+        self.assertNotEqual(self.staged_after_a_restart(receiver)["sender_id"], old)
+
     def test_a_node_is_locked_only_once_it_has_the_time(self) -> None:
         def answers() -> bool:
             with contextlib.suppress(OSError):
