@@ -14,6 +14,10 @@ within 2 s of a third party's take.
 
 **Cost.** An amendment and an order have one more field each. A saved salvo requires all by default, so one refusing device now stops it.
 
+**What the first fix missed.** A model that tested it found four faults. A call under way still handed the stopped take over, and a device that cut had no alarm. An earlier
+take on the same frame was dropped before the later was known to stand, and is now kept until 0.4 s before. Taking a take back lost what an undo needs. A lasting 500 was repeated until
+after the cut. Their tests are `test_a_stopped_salvo_*`, `test_a_lasting_500_*` and `Orders.OneThatIsWithdrawn*`.
+
 **What cannot be mended.** IS-05 has no way to commit several devices together. One that is silent until the cut, or will not drop its take, still splits a salvo, and has an alarm.
 
 **Tests.** The three `test_a_refusal_*` and `test_a_device_that_will_not_give_its_take_back_raises_an_alarm` in `nmos_registry.EndToEnd.Waiting`.

@@ -96,12 +96,12 @@ web::Request cancellation() { return patch({{"activation", json::object{{"mode",
 }  // namespace
 
 void Caller::call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
-                  Done done) {
-  boost::asio::post(worker_.context(),
-                    [this, errand = Errand{api, order, earlier, Steady::now() + patience, std::move(done)}] {
-                      if (errand.order.withdrawn()) return take_back(errand);
-                      errand.order.recalls() > 0 ? look_first(errand) : hand_over(errand);
-                    });
+                  Done done, Halt halt) {
+  boost::asio::post(worker_.context(), [this, errand = Errand{api, order, earlier, Steady::now() + patience,
+                                                              std::move(done), std::move(halt)}] {
+    if (errand.order.withdrawn()) return take_back(errand);
+    errand.order.recalls() > 0 ? look_first(errand) : hand_over(errand);
+  });
 }
 
 // Most devices that register again have not restarted, and still hold the take or have cut to it.
@@ -189,6 +189,7 @@ void Caller::activate(const Errand& errand, const std::string& sdp) {
     if (succeeded(result)) return errand.done({});
     Called failed = failure_of("the receiver", result);
     failed.may_have_it = !result.response && result.sent;
+    failed.refused = result.response.has_value();
     if (!result.response || result.response->status != kLocked) return errand.done(failed);
     make_way(errand, staged, failed);
   });
@@ -202,7 +203,8 @@ void Caller::make_way(const Errand& errand, const std::string& staged, const Cal
          if (is_pending(pending, errand.order)) return errand.done({});
          const bool is_earlier = is_pending(pending, errand.earlier.order);
          const bool is_anothers = !is_earlier && pending_time(pending);
-         if (errand.earlier.may_yet_cut && !is_anothers) return errand.done(refused);
+         if (errand.earlier.may_yet_cut && !is_anothers)
+           return errand.done({refused.failure, refused.worth_repeating});
          send(errand, staged, cancellation(), false,
               [done = errand.done, refused, is_earlier](const http::Result& result) {
                 Called called = refused;
@@ -216,8 +218,8 @@ void Caller::send(const Errand& errand, const std::string& href, web::Request re
                   std::function<void(http::Result)> done) {
   http::Access access = own ? own_access_ : http::kStranger;
   if (request.method == "PATCH") {
-    access.may_send = [this, deadline = errand.deadline] {
-      return Steady::now() < std::min(allowed_until_.load(), deadline);
+    access.may_send = [this, deadline = errand.deadline, halt = errand.halt] {
+      return !(halt && *halt) && Steady::now() < std::min(allowed_until_.load(), deadline);
     };
   }
   std::optional<http::Client> client;

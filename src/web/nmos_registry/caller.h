@@ -16,6 +16,7 @@ struct Called {
   bool may_have_it = false;        // the receiver was sent the take, and did not answer
   bool displaced_earlier = false;  // the take before was still pending there, and has been cancelled
   bool taken_back = false;         // the order was withdrawn, and the receiver does not have it
+  bool refused = false;  // the receiver answered with an error, and not for the sake of the take before
 };
 
 // The take that the receiver was given last.
@@ -28,6 +29,7 @@ struct Earlier {
 class Caller {
  public:
   using Done = std::function<void(Called)>;
+  using Halt = std::shared_ptr<std::atomic<bool>>;  // once it is set, no more PATCHes of that call leave
 
   explicit Caller(http::Access own_access) : own_access_(std::move(own_access)) {}
   ~Caller() { worker_.stop(); }
@@ -38,7 +40,7 @@ class Caller {
   // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`. `api` ends in a slash.
   // A withdrawn order is taken back instead, unless the receiver has cut to it.
   void call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
-            Done done);
+            Done done, Halt halt = nullptr);
 
  private:
   using Steady = std::chrono::steady_clock;
@@ -49,6 +51,7 @@ class Caller {
     Earlier earlier;
     Steady::time_point deadline;
     Done done;
+    Halt halt;
   };
 
   void look_first(const Errand& errand);

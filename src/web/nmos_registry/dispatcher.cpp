@@ -14,6 +14,10 @@ constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as afte
 
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
 constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
+constexpr const char* kCutAlone = "its salvo was stopped, but it had cut already";
+constexpr Nanos kLastingRefusal = 500ms;  // a refusal that is worth repeating stops a salvo after this long
+constexpr Nanos kLastWord =
+    400ms;  // before its frame: until then, a take is kept in case its successor is stopped
 constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
 
 // Together they are shorter than an election and a successor's delivery of a newer take.
@@ -72,6 +76,8 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   const bool overtaken = time_of(order) < held;
   if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + kLook)) return;
   Attempt& attempt = attempts_[receiver.id()];
+  if (attempt.busy && attempt.halt && order.withdrawn() && order.salvo() == attempt.salvo)
+    *attempt.halt = true;
   if (attempt.busy) return;
   if (attempt.salvo != order.salvo()) begin(receiver, attempt);
   if (attempt.outcome) return record(order, attempt);
@@ -80,6 +86,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
 
   const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time() &&
                             !routing.waiting(1).withdrawn();
+  if (!attempt.may_have_it && !overtaken && shares_frame && !may_displace(routing.waiting(1))) return;
   if (!attempt.may_have_it && (overtaken || shares_frame))
     return conclude(order, attempt, "it never played, since a later take has its place", true);
   if ((attempt.may_have_it || now > time_of(order) + kGiveUp) && has_cut(order))
@@ -91,6 +98,16 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
   if (now > time_of(order) + kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
+}
+
+// The take that it displaces cannot come back, so its salvo is not stopped from then on.
+bool Dispatcher::may_displace(const stored::Order& later) {
+  const auto salvo = context_.state.history().record(later.salvo());
+  if (!salvo || !salvo->result.require_all) return true;
+  if (context_.time() + kLastWord < time_of(later) || later.salvo() == stopped_) return false;
+  std::erase_if(displacing_, [&](const auto& each) { return each.second < context_.time(); });
+  displacing_[later.salvo()] = time_of(later);
+  return true;
 }
 
 // By a cancel or a lock that was in time, and that a slow disk has held up. Nothing would tell the device.
@@ -141,7 +158,8 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   const stored::Order& last = receiver.routing().delivered();
   const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
   const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
-  caller_->call(api, order, earlier, patience, [this, order, last, servers](Called called) {
+  attempt.halt = order.withdrawn() ? nullptr : std::make_shared<std::atomic<bool>>();
+  const auto done = [this, order, last, servers](Called called) {
     on_machine_([this, order, last, servers, called = std::move(called)] {
       if (called.displaced_earlier)
         context_.log->propose(context_.now,
@@ -151,7 +169,8 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
       if (--calls_to_[servers] == 0) calls_to_.erase(servers);
       on_called(order, called);
     });
-  });
+  };
+  caller_->call(api, order, earlier, patience, done, attempt.halt);
 }
 
 void Dispatcher::on_called(const stored::Order& order, const Called& called) {
@@ -160,7 +179,13 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   attempt.may_have_it = attempt.may_have_it || called.may_have_it;
   if (called.taken_back) return conclude(order, attempt, kSalvoStopped, true);
   if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
-  if (!context_.log->leading() || (called.worth_repeating && context_.time() < time_of(order) + kLastAnswer))
+  if (!called.refused) attempt.refused_since.reset();
+  if (called.refused && !attempt.refused_since) attempt.refused_since = context_.steady();
+  const bool is_final = called.refused &&
+                        context_.steady() - attempt.refused_since.value_or(SteadyTime{}) >= kLastingRefusal &&
+                        stops_all(order, {});
+  if (!context_.log->leading() ||
+      (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
     return;
   conclude(order, attempt, called.failure + (attempt.may_have_it ? kMayHaveCut : ""));
 }
@@ -178,6 +203,7 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
   stored::Delivery& outcome = attempt.outcome.emplace();
   outcome.set_failure(failure);
   outcome.set_needless(needless);
+  if (failure.empty() && order.withdrawn()) outcome.set_alarm(kCutAlone);
   outcome.set_recalls(order.recalls());
   outcome.set_followed(attempt.followed);
   attempt.on_record = failure.empty();
@@ -186,7 +212,9 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
 
 // Whether the take's failure comes in time to stop a salvo that requires all.
 bool Dispatcher::stops_all(const stored::Order& order, const stored::Delivery& outcome) const {
-  if (outcome.needless() || order.withdrawn() || order.salvo() == stopped_) return false;
+  if (outcome.needless() || order.withdrawn() || order.salvo() == stopped_ ||
+      displacing_.contains(order.salvo()))
+    return false;
   const auto salvo = context_.state.history().record(order.salvo());
   return salvo && salvo->result.require_all && !registry::has_partly_aired(salvo->result) &&
          context_.time() + kTimeToStop + 2 * context_.transit.longest_round_trip() < time_of(order);

@@ -34,6 +34,8 @@ class Dispatcher {
     bool may_have_it = false;  // as in Called
     std::optional<stored::Delivery> outcome;
     bool on_record = false;  // the salvo's record agrees with the outcome
+    std::optional<SteadyTime> refused_since;
+    Caller::Halt halt;  // of its last call
   };
 
   // In entries that are not yet applied.
@@ -43,6 +45,7 @@ class Dispatcher {
   };
 
   void consider(const stored::Resource& receiver);
+  bool may_displace(const stored::Order& later);
   bool may_be_stopped(const stored::Order& order);
   void take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
   void begin(const stored::Resource& receiver, Attempt& attempt) const;
@@ -63,8 +66,9 @@ class Dispatcher {
   std::map<std::string, Attempt> attempts_;      // by receiver
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;
-  std::optional<Stops> stops_;  // read once a look, if needed
-  SalvoKey stopped_ = 0;        // the last one, which its other refusals need not stop again
+  std::optional<Stops> stops_;                // read once a look, if needed
+  std::map<SalvoKey, PlantTime> displacing_;  // salvos, until their instants
+  SalvoKey stopped_ = 0;                      // the last one, which its other refusals need not stop again
   SteadyTime next_look_;
   std::uint64_t delivered_ = 0;
   std::uint64_t failed_ = 0;

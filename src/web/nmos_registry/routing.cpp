@@ -52,6 +52,10 @@ void note_delivery(stored::Resource& receiver, const stored::Delivery& delivery)
   waiting.erase(found);
   if (!delivery.needless()) routing.set_alarm(delivery.failure());
   if (!delivery.failure().empty()) return;
+  routing.set_alarm(delivery.alarm());
+  routing.clear_earlier();
+  if (routing.has_before()) *routing.mutable_earlier() = routing.before();
+  routing.set_earlier_followed(routing.followed());
   routing.set_followed(delivery.followed());
   const bool has_word =
       has_spoken_since(receiver, order) ? may_play(receiver, order) : plays(receiver, order);
@@ -88,7 +92,13 @@ bool has_order_of(const stored::Routing& routing, std::uint64_t salvo) {
 
 // It counts as a recall, so that a call which is under way does not settle it.
 void withdraw(stored::Routing& routing, std::uint64_t salvo) {
-  if (routing.delivered().salvo() == salvo) recall(routing);
+  if (routing.delivered().salvo() == salvo) {
+    recall(routing);
+    if (routing.has_earlier()) *routing.mutable_before() = routing.earlier();
+    routing.set_followed(routing.earlier_followed());
+    routing.clear_earlier();
+    routing.clear_earlier_followed();
+  }
   for (stored::Order& order : *routing.mutable_waiting()) {
     if (order.salvo() != salvo) continue;
     order.set_withdrawn(true);

@@ -133,6 +133,24 @@ TEST_F(Orders, ATakeFollowsOneThatWasAskedForAtOnceHoweverFarOffThatIs) {
   EXPECT_EQ(check().earliest, now + 3s + kDeliveryTime);
 }
 
+TEST_F(Orders, OneThatIsWithdrawnLeavesWhatAnUndoNeedsAndRaisesAnAlarmIfItCut) {
+  hand_over(order_in(-9s), "first");
+  hand_over(order_in(-5s), "second");
+  const stored::Order stopped = order_in(1s);
+  hand_over(stopped, "third");
+  ledger.withdraw_orders(stopped.salvo());
+  EXPECT_EQ(ledger.find("speaker")->routing().delivered().source(), "second");
+  EXPECT_EQ(ledger.find("speaker")->routing().before().source(), "first");
+
+  stored::Change change;
+  change.mutable_delivery()->set_receiver("speaker");
+  change.mutable_delivery()->set_salvo(stopped.salvo());
+  change.mutable_delivery()->set_recalls(1);
+  change.mutable_delivery()->set_alarm("it cut");
+  commit(change);
+  EXPECT_EQ(row_in(2s).alarm, "it cut");
+}
+
 TEST_F(Orders, ALargeNodeGoesBitByBitThroughASnapshotAndCannotComeBackMeanwhile) {
   for (int number = 0; number < 25; ++number) add_receiver(std::to_string(number), "in");
   stored::Change back;

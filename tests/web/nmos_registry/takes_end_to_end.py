@@ -118,6 +118,39 @@ class Waiting(Takes):
         self.assertRegex(self.routes_of(salvo)[1]["reason"], "another was refused$")
         self.assertNotIn("alarm", self.row("other"))
 
+    def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.refusals = [500] * 1000
+        salvo = self.take("mic", frame=self.frame_in(3), require="all")
+        self.failure_of(salvo)
+        self.assertIn(self.routes_of(salvo)[1]["state"], ("cancelled", "withdrawn"))
+
+    def test_a_stopped_salvo_leaves_an_earlier_take_on_its_frame(self) -> None:
+        box = self.serve("127.0.0.1")
+        device = self.add("device", devices.device(self.node, box.url))
+        self.add("receiver", devices.receiver("other", device))
+        box.refusals = [400]
+        first = self.take("mic", frame=self.frame_in(4))
+        routes = [{"destination": "other", "source": "mic"}, {"destination": "speaker", "source": None}]
+        self.plant.post({"id": "all", "frame": first["frame"], "require": "all", "routes": routes})
+        self.handed_over(first)
+        self.assertEqual(self.box.patches(self.speaker)[0]["sender_id"], self.mic["id"])
+
+    def test_a_stopped_salvo_is_not_handed_over_by_a_call_that_was_under_way(self) -> None:
+        box, slow = self.serve("127.0.0.1"), self.serve("127.0.0.1")
+        device = self.add("device", devices.device(self.node, box.url))
+        other = self.add("receiver", devices.receiver("other", device))
+        self.add("sender", devices.sender("slow", self.device, self.flow, f"{slow.url}/sdp"))
+        slow.may_answer.clear()
+        self.addCleanup(slow.may_answer.set)
+        self.box.refusals = [400]
+        routes = [{"destination": "speaker", "source": "mic"}, {"destination": "other", "source": "slow"}]
+        body = {"id": "all", "frame": self.frame_in(3), "require": "all", "routes": routes}
+        salvo = self.plant.post(body)[1]
+        self.pass_frame_of(salvo)
+        slow.may_answer.set()
+        wait_until(lambda: self.routes_of(salvo)[1]["state"] == "failed", "the other take ends")
+        self.assertEqual([each for each in box.patches(other) if each["activation"]["mode"]], [])
+
     def test_a_device_that_will_not_give_its_take_back_raises_an_alarm(self) -> None:
         box = self.serve("127.0.0.1")
         box.refusals = [202] + [500] * 1000
