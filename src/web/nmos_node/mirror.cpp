@@ -6,6 +6,7 @@
 #include "plant/networks.h"
 #include "plant/units.h"
 #include "web/api/router.h"
+#include "web/nmos_node/staging.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -197,8 +198,14 @@ bool Mirror::judge(End& end, PlantTime now) {
 
   end.active = latest != nullptr ? *latest : made_up(end);
   if (latest == nullptr) end.active.time = version;
+  const TakeView* last = nullptr;
   for (const TakeView& take : view.takes) {
-    if (take.fired && take.flows[end.receiver.level] != kKeepFlow) end.active.time = take.due;
+    if (take.fired && take.flows[end.receiver.level] != kKeepFlow) last = &take;
+  }
+  if (last != nullptr) end.active.time = last->due;
+  if (last != nullptr && latest != nullptr && last->key != latest->salvo) {  // a salvo has gone back to it
+    end.active.connection.set_mode(std::string(kImmediate));
+    end.active.connection.clear_requested_time();
   }
   if (end.staged_salvo != 0 && end.staged_salvo != end.active.salvo && !end.pending) end.staged.reset();
   return true;

@@ -69,6 +69,18 @@ class Receivers(PlantTest):
         wait_until(lambda: self.get(end + "/active")["sender_id"] == wanted, "it shows")
         self.assertEqual(self.get(end + "/staged")["sender_id"], wanted)
 
+    def test_a_salvo_that_goes_back_to_a_scheduled_activations_source_shows_as_immediate(self) -> None:
+        end = self.receiver("mon1 video")
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "0:500000000"}
+        self.patch(end, self.to("cam2 video", soon), 202)
+        wait_until(lambda: self.activation("mon1 video")["mode"] == soon["mode"], "it has cut")
+        for source in ("cam1", "cam2"):
+            self.plant.post({"id": f"via-{source}", "routes": [{"destination": "mon1", "source": source}]})
+            wanted = self.resource("senders", f"{source} video")["id"]
+            wait_until(lambda: self.get(end + "/active")["sender_id"] == wanted, "it shows")
+        shown = self.activation("mon1 video")
+        self.assertEqual((shown["mode"], shown["requested_time"]), (NOW["mode"], None))
+
     def test_a_bulk_is_one_salvo_and_whole_for_each_destination(self) -> None:
         codes = self.bulk(
             ("mon1 video", self.to("cam2 video")),
