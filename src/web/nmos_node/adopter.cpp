@@ -153,6 +153,7 @@ std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sen
   pb::Connection connection =
       read_transport_file(manifests_[sender.id].sdp.value_or(""), format, &service_.mirror().node());
   connection.set_enabled(true);
+  connection.set_format(format_tag(format));
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);
   connection.set_group(sender.group);

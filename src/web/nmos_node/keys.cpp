@@ -1,11 +1,27 @@
 #include "web/nmos_node/keys.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
 
 #include "plant/describe.h"
 #include "plant/networks.h"
+#include "plant/sdp.h"
 
 namespace fabric::nmos_node {
+namespace {
+
+// All that there is to go by in an input that 0.5.0 stored.
+bool may_offer(const std::string& sdp, const Format& format) try {
+  if (sdp.empty()) return true;
+  const std::vector<SdpMedia> sections = parse_sdp(sdp);
+  const auto first = std::ranges::find(sections, format.essence, essence_of);
+  return first != sections.end() && can_feed(format_of(*first, format.rate), format);
+} catch (const SdpError&) {
+  return true;
+}
+
+}  // namespace
 
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
   const Destination& destination = plant.destinations[receiver.destination];
@@ -35,6 +51,22 @@ std::int64_t delay_of(const pb::Setting::Value& value) {
 pb::Connection latest_connection(const SettingPtr& setting) {
   return setting && setting->values_size() > 0 ? connection_of(*setting->values().rbegin())
                                                : pb::Connection{};
+}
+
+std::string format_tag(const Format& format) {
+  if (format.essence == Essence::audio) return fmt::format("a{}x{}", format.channels, format.sample_bytes);
+  const std::string rate = fmt::format("{}/{}", format.rate.num, format.rate.den);
+  if (format.essence == Essence::data) return 'd' + rate;
+  return fmt::format("v{}x{}x{}{}{}", format.width, format.height, format.depth,
+                     format.interlaced ? 'i' : 'p', rate);
+}
+
+pb::Connection input_of(const SettingPtr& setting, const Format& format) {
+  pb::Connection input = latest_connection(setting);
+  if (input.format().empty() ? may_offer(input.sdp(), format) : input.format() == format_tag(format))
+    return input;
+  for (pb::Connection::Leg& leg : *input.mutable_legs()) leg.set_enabled(false);
+  return input;
 }
 
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now) {

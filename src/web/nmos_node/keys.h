@@ -21,6 +21,13 @@ std::int64_t delay_of(const pb::Setting::Value& value);
 // The newest value, which is the only one that counts for a spare input.
 pb::Connection latest_connection(const SettingPtr& setting);
 
+// Equal for formats that can feed each other. It is stored, so its spelling must stay.
+std::string format_tag(const Format& format);
+
+// The stream of a spare of that format. One that was stored for another format has no leg enabled, since it
+// could play as noise.
+pb::Connection input_of(const SettingPtr& setting, const Format& format);
+
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now);
 
 // The flow that a receiver's activation plays, or kNoFlow.

@@ -127,7 +127,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
 
 void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched) {
   if (const auto spare = input_keys_.find(key); spare != input_keys_.end()) {
-    if (setting) inputs_[spare->second] = latest_connection(setting);
+    if (setting) inputs_[spare->second] = input_of(setting, plant().flows[spare->second].format);
     if (!setting) inputs_.erase(spare->second);
     if (plays(spare->second)) touch_receivers_of(spare->second, touched);
   }

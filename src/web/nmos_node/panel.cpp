@@ -116,7 +116,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use == Use::sender) set_sender(flow, values, now);
     if (use == Use::delay) set_delay(flow, values);
     if (use != Use::input) continue;
-    spares_[flow] = binding_of(latest_connection(found), *node_);
+    spares_[flow] = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow], [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
       const bool own = address == address_of_leg(*node_, 0) || address == address_of_leg(*node_, 1);

@@ -90,7 +90,7 @@ class SettingsApi {
     read(std::move(keys), reply, [&plant = plant_, spares](const auto& found) {
       json::array list;
       for (const FlowId flow : spares)
-        list.push_back(input_json(plant, flow, latest_connection(found[list.size()])));
+        list.push_back(input_json(plant, flow, input_of(found[list.size()], plant.flows[flow].format)));
       return list;
     });
   }

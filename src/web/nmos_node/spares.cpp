@@ -39,6 +39,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const Plant& plant = service.plant();
   const Format& format = receiver.format;
   check_networks(plant, connection);
+  connection.set_format(format_tag(format));
   connection.set_payload_type(usual_payload_type(format.essence));
   if (!connection.sdp().empty()) {
     const pb::Connection offered = read_transport_file(connection.sdp(), format);

@@ -31,8 +31,10 @@ Subscription subscription_of(const Resources& resources, const Switched& switche
       find_setting(switched.settings, nmos_node::receiver_key(plant, {switched.destination, level}));
   if (!own) return shown;
   const Process& node = plant.processes[plant.destinations[switched.destination].node];
-  const pb::Connection input = nmos_node::latest_connection(
-      is_flow(flow) ? find_setting(switched.settings, input_key(plant, flow)) : nullptr);
+  const pb::Connection input =
+      is_flow(flow) ? nmos_node::input_of(find_setting(switched.settings, input_key(plant, flow)),
+                                          plant.flows[flow].format)
+                    : pb::Connection{};
   for (const pb::Setting::Value& value : own->values()) {
     if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0 ||
         version(value.time()) > switched.timeline.cut)

@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, request, with_file
+from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, packets, request, rtp, sending, with_file
 from running_plant import RunningPlant, wait_until
 
 
@@ -142,6 +142,25 @@ class SharedGroup(WithGroups):
 
     def wait_until_it_leaves(self, label: str, group: str) -> None:
         wait_until(lambda: self.activate(label) != group, "its node has heard of the other")
+
+
+class OtherFormat(WithGroups):
+    def test_a_stored_stream_does_not_play_in_another_format_of_the_same_size(self) -> None:
+        port = free_port()
+        legs = [{"destination_port": port}, {"rtp_enabled": False}]
+        patch = {"master_enable": True, "transport_params": legs, "activation": NOW}
+        to = ("127.0.0.1", port)
+        with sending(250, lambda n: [(rtp(97, n, 192 * n, b"\x11" * 1152), to)]):
+            self.patch(self.receiver("speaker audio"), patch)
+            self.hear(0x11)
+            spare = self.plant.wanted()["speaker"]["audio"]
+            self.start_on('channels = 2, encoding = "L24"', 'channels = 3, encoding = "L16"')
+            self.plant.post({"id": "back", "force": True, "routes": [{"destination": "speaker", "source": spare}]})
+            heard = [set(each[12:]) for each in itertools.islice(packets(self.outputs["audio"]), 3000)]
+            self.assertFalse({0x11} in heard, "it plays as three channels")
+            self.assertFalse([each for each in self.plant.get("/api/v1/inputs") if each["legs"]])
+            self.patch(self.receiver("speaker audio"), {**patch, "sender_id": None})
+            self.hear(0x11)
 
 
 class AutoPort(PlantTest):
