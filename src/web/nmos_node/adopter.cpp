@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "plant/networks.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
 #include "web/nmos_node/staging.h"
@@ -15,6 +16,21 @@ constexpr std::size_t kMaxLabelBytes = 256;
 
 bool is_named(const RegisteredSender& sender, const std::string& name) {
   return sender.id == name || sender.label == name || sender.group_name == name;
+}
+
+std::vector<SdpMedia> streams_of(const std::string& sdp) try {
+  return parse_sdp(sdp);
+} catch (const SdpError&) {
+  return {};
+}
+
+bool would_hear(const pb::Connection& connection, int index, const Process& node, const SdpMedia& stream) {
+  const pb::Connection::Leg& leg = connection.legs(index);
+  const auto payload_type = leg.has_payload_type() ? leg.payload_type() : connection.payload_type();
+  return stream.address.port == leg.port() && stream.address.payload_type == payload_type &&
+         stream.address.address == (leg.address().empty() ? address_of_leg(node, index) : leg.address()) &&
+         (leg.source().empty() || stream.senders.empty() ||
+          std::ranges::count(stream.senders, leg.source()) != 0);
 }
 
 }  // namespace
@@ -76,6 +92,10 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
   Order order{{.id = service_.new_salvo_id(), .who = "a registered sender"}};
   for (const Source& source : service_.plant().sources) {
     if (source.node == service_.mirror().self() && !source.sender.empty()) fill(source, senders, held, order);
+  }
+  for (const FlowId flow : service_.mirror().node().flows) {
+    const Source& source = service_.plant().source_of(flow);
+    if (!source.sender.empty()) close_inherited_legs(source, flow, senders, order);
   }
   if (order.request.settings.empty()) return;
   if (!watch_.has_just_scanned()) return watch_.scan_now();  // the sender may have gone since it was seen
@@ -147,6 +167,32 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   return !chosen.empty();
 }
 
+// A sender that has left the registry may still be sending. But once another is registered as sending to the
+// same place, what comes there is no longer its own. It gets its legs back when it returns.
+void Adopter::close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
+                                   Order& order) {
+  const Mirror& mirror = service_.mirror();
+  const pb::Connection& kept = mirror.input(flow);
+  const std::string key = input_key(mirror.plant(), flow);
+  if (senders.contains(kept.peer()) || binding_of(kept, mirror.node()).empty() ||
+      std::ranges::count(order.request.settings, key, &SettingChange::key) != 0)
+    return;
+  pb::Connection connection = kept;
+  for (const auto& [id, sender] : senders) {
+    const bool is_meant =
+        (sender.group == kept.group() && sender.role == kept.role()) ||
+        (source.sender != kAnySender && sender.group != kept.group() && is_named(sender, source.sender));
+    if (is_meant || sdp_of(sender) == nullptr) continue;
+    for (const SdpMedia& stream : manifests_[id].streams) {
+      for (int leg = 0; leg < kept.legs_size(); ++leg) {
+        if (would_hear(kept, leg, mirror.node(), stream)) connection.mutable_legs(leg)->set_enabled(false);
+      }
+    }
+  }
+  if (std::string value = connection.SerializeAsString(); value != kept.SerializeAsString())
+    order.request.settings.push_back({mirror.node().name, key, std::move(value)});
+}
+
 std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sender,
                                                      const Format& format) try {
   // On the port of a stream that goes elsewhere, this node could only hear some other sender.
@@ -182,6 +228,7 @@ const std::string* Adopter::sdp_of(const RegisteredSender& sender) {
                            }
                            manifest.version = sender.version;
                            manifest.sdp = result.response->body.substr(0, kMaxSettingBytes);
+                           manifest.streams = streams_of(*manifest.sdp);
                          });
   }
   return manifest.sdp ? &*manifest.sdp : nullptr;

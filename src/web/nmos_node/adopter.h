@@ -1,6 +1,7 @@
 // Binds the node's sources that name a `sender` to the registered senders that match, and follows their SDP.
 #pragma once
 
+#include "plant/sdp.h"
 #include "web/nmos_node/sender_watch.h"
 
 namespace fabric::nmos_node {
@@ -25,6 +26,7 @@ class Adopter {
   struct Manifest {
     std::string version;
     std::optional<std::string> sdp;  // empty if it could not be fetched
+    std::vector<SdpMedia> streams;   // of that
     bool fetching = false;
     std::string refusal;        // why a level last declined it
     std::string complained_of;  // the version that the log has been told about
@@ -33,6 +35,8 @@ class Adopter {
   void on_round(const SenderWatch::Senders& senders);
   void fill(const Source& source, const SenderWatch::Senders& senders, Held& held, Order& order);
   bool take(const Source& source, Group group, Order& order);
+  void close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
+                            Order& order);
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);
   const std::string* sdp_of(const RegisteredSender& sender);
   void complain(const RegisteredSender& sender, const std::string& cause);

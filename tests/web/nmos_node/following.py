@@ -1,8 +1,9 @@
 """A source follows the registered senders that it has taken, as their device changes them."""
+import itertools
 import time
 import unittest
 
-from nmos_plant import Device, PlantTest, audio_sdp, free_port, request
+from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
 from running_plant import wait_until
 
 
@@ -10,7 +11,7 @@ def later() -> str:
     return f"{int(time.time()) + 1}:0"
 
 
-class Following(PlantTest):
+class WithBox(PlantTest):
     @classmethod
     def edited(cls, plant: str) -> str:
         return plant.replace('name = "guest"', 'name = "guest{1..2}"').replace(
@@ -34,6 +35,8 @@ class Following(PlantTest):
 
         wait_until(has_it, f"{source} has {label}")
 
+
+class Following(WithBox):
     def test_a_successor_is_taken_at_once_whichever_is_told_first(self) -> None:
         first = self.add_sender(self.owner, self.box, "A", "Booth")
         self.wait_for("booth", "A")
@@ -63,6 +66,37 @@ class Following(PlantTest):
         self.add_sender(self.owner, self.box, "D", "Desk", id=sender, version=later())
         moved = [f"127.0.0.1:{port}"]
         wait_until(lambda: moved in [each["legs"] for each in self.plant.get("/api/v1/inputs")], "it follows")
+
+
+class NextDevice(WithBox):
+    """Its devices all send to one port."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.leg = ("127.0.0.1", free_port())
+        self.box = self.enterContext(Device(lambda *_: (200, audio_sdp(self.leg)))).url
+
+    def test_a_source_does_not_play_the_next_device_on_its_senders_port(self) -> None:
+        first = self.add_sender(self.owner, self.box, "A", "First")
+        self.wait_for("guest1", "A")
+        self.plant.post({"id": "on", "force": True, "routes": [{"destination": "speaker", "source": "guest1"}]})
+        self.call("DELETE", f"resource/senders/{first}")
+        with tone(0x11, self.leg):
+            self.hear(0x11)
+        second = self.add_sender(self.owner, self.box, "B", "Second")
+        self.wait_for("guest2", "B")
+        with tone(0x22, self.leg):
+            self.plant.post({"id": "far", "force": True, "routes": [{"destination": "far", "source": "guest2"}]})
+            self.plant.wait_for("far", audio="guest2")
+            self.call("POST", f"health/nodes/{self.node}")
+            heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 1000)}
+        self.assertNotIn(0x22, heard)
+        self.wait_for("guest1", "A")
+
+        self.call("DELETE", f"resource/senders/{second}")
+        self.add_sender(self.owner, self.box, "A", "First")
+        with tone(0x33, self.leg):
+            self.hear(0x33)
 
 
 if __name__ == "__main__":
