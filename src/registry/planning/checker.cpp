@@ -300,6 +300,18 @@ bool Checker::wakes(const SalvoRequest& request, FlowId flow, const RouteRequest
   return true;
 }
 
+// An IS-05 activation that is told that its frame is too soon asks again for the earliest.
+std::string Checker::outwait_last_stream(const SalvoRequest& request, FlowId flow, const RouteRequest& route,
+                                         Plan& plan) const {
+  const PlantTime from = rid_of_last_stream(context_, flow, plant_.destinations[route.destination]);
+  if (from <= context_.time()) return {};
+  if (request.frame && instant_ < from && request.settings.empty())
+    return fmt::format("{} has only just been given its stream; name a later frame",
+                       describe_flow(plant_, flow));
+  plan.relayable = std::max(plan.relayable, from);
+  return {};
+}
+
 // New flows would cost the programme that still plays. But a destination that loses no frames, or loses them
 // for want of its source, may well make the take.
 bool Checker::is_past_taking(DestinationId destination) const {
@@ -334,6 +346,7 @@ std::string Checker::check_evidence(const SalvoRequest& request, const RouteRequ
     return fmt::format("{}; see the log of \"{}\"", kNodeIsBehind, plant_.processes[node].name);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
+    if (std::string cause = outwait_last_stream(request, flow, route, plan); !cause.empty()) return cause;
     const bool forced = plant_.is_open_spare(flow) ? request.force : force;
     if (!forced && wakes(request, flow, route, plan)) continue;
     if (std::string cause = check_source(context_, flow, forced, warning); !cause.empty()) return cause;

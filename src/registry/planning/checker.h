@@ -46,6 +46,8 @@ class Checker {
   bool is_soon_decided(DestinationId id) const;
   bool hangs_on_open_take(const RouteRequest& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
+  std::string outwait_last_stream(const SalvoRequest& request, FlowId flow, const RouteRequest& route,
+                                  Plan& plan) const;
   bool wakes(const SalvoRequest& request, FlowId flow, const RouteRequest& route, Plan& plan) const;
   bool is_past_taking(DestinationId destination) const;
   std::string check_evidence(const SalvoRequest& request, const RouteRequest& route, Plan& plan,

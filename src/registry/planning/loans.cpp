@@ -24,11 +24,17 @@ bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> a
   return false;
 }
 
-// Null if it has never been given a stream. Empty if it was released.
-const std::string* stream_of(const Plant& plant, const State& state, FlowId flow) {
+// Null if it has never been given a stream.
+const pb::Setting::Value* input_of(const Plant& plant, const State& state, FlowId flow) {
   const SettingPtr input = find_setting(
       state.settings().of(plant.processes[plant.flows[flow].node].name).by_key, input_key(plant, flow));
-  return input && input->values_size() > 0 ? &input->values(0).content() : nullptr;
+  return input && input->values_size() > 0 ? &input->values(0) : nullptr;
+}
+
+// Likewise, and empty if it was released.
+const std::string* stream_of(const Plant& plant, const State& state, FlowId flow) {
+  const pb::Setting::Value* input = input_of(plant, state, flow);
+  return input != nullptr ? &input->content() : nullptr;
 }
 
 bool is_released(const Plant& plant, const State& state, const Source& source) {
@@ -118,6 +124,15 @@ bool is_resting(const Context& context, FlowId flow) {
 Nanos time_to_wake(const Flow& spare, const Destination& destination) {
   constexpr Nanos kToJoin = 100ms;
   return timing::kReportPeriod + kToJoin + 3 * frame_period(destination.rate) + spare.input_buffer +
+         destination.link_offset;
+}
+
+PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination) {
+  constexpr Nanos kToBind = 60ms;
+  if (!context.plant.is_open_spare(flow)) return {};
+  const pb::Setting::Value* input = input_of(context.plant, context.state, flow);
+  if (input == nullptr || input->asked() > epoch_ns(context.time())) return {};  // time has gone back
+  return PlantTime{Nanos{input->asked()}} + kToBind + 2 * frame_period(destination.rate) +
          destination.link_offset;
 }
 

@@ -19,6 +19,10 @@ bool is_lent(const Context& context, FlowId spare);
 bool is_resting(const Context& context, FlowId flow);
 Nanos time_to_wake(const Flow& spare, const Destination& destination);
 
+// A destination plays what was captured a link offset ago. Before this time, that may be the stream which
+// an open spare had before its present one.
+PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination);
+
 // Whether an operator's take waits for it, of which its node may not yet have heard.
 bool is_awaited(const Context& context, FlowId spare);
 

@@ -11,19 +11,20 @@ class SpareStreams : public testing::Test, protected Rig {
   SpareStreams()
       : Rig(R"(
     source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
-    destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" }]
+    destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" },
+                   { name = "slow", node = "out1", route = "cam1", link_offset = "1s" }]
   )") {
     start();
     connect("mon1", "one");
   }
 
-  void connect(const std::string& destination, const std::string& stream) {
+  void connect(const std::string& destination, const std::string& stream, Nanos then = 2s) {
     const RouteRequest to = route(destination, "spare");
     submit({.id = stream,
             .force = true,
             .routes = {to},
             .settings = {{"out1", input_key(plant, to.flows[0]), stream, 0}}});
-    run(2s);
+    run(then);
   }
 
   RouteResult try_to(const Intent& intent, std::vector<RouteRequest> routes = {}) {
@@ -51,6 +52,20 @@ TEST_F(SpareStreams, ASavedSalvoIsRefusedOneThatHasAnotherStream) {
   const RouteResult fired = try_to(fire, {route("mon1", "spare")});
   EXPECT_EQ(fired.state, TakeState::rejected);
   EXPECT_THAT(fired.reason, testing::HasSubstr("another stream"));
+}
+
+TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
+  const FrameNumber captured_before = frame_in(1s);
+  connect("mon1", "two", 200ms);
+  const auto soon = submit({.id = "soon",
+                            .frame = frame_in(500ms),
+                            .force = true,
+                            .routes = {route("slow", "spare"), route("mon2", "cam1")}});
+  EXPECT_THAT(soon->routes.at(0).reason, testing::HasSubstr("only just"));
+  EXPECT_NE(soon->routes.at(1).state, TakeState::rejected);
+  const auto taken = submit({.id = "second", .force = true, .routes = {route("slow", "spare")}});
+  EXPECT_EQ(taken->outcome, Outcome::accepted);
+  EXPECT_GT(taken->frame, captured_before);
 }
 
 }  // namespace
