@@ -34,6 +34,7 @@ Called failure_of(std::string_view whom, const http::Result& result) {
   if (!result.response) return {fmt::format("{} did not answer: {}", whom, result.error), true};
   const int status = result.response->status;
   Called called{fmt::format("{} answered {}", whom, status), status >= 500 || status == kLocked};
+  called.refused = true;
   const json::value cause = member(result, "error");
   if (member(result, "code") == status && cause.is_string() && cause.get_string().size() <= kMaxQuotedBytes)
     called.failure.append(": ").append(cause.get_string());
@@ -189,7 +190,6 @@ void Caller::activate(const Errand& errand, const std::string& sdp) {
     if (succeeded(result)) return errand.done({});
     Called failed = failure_of("the receiver", result);
     failed.may_have_it = !result.response && result.sent;
-    failed.refused = result.response.has_value();
     if (!result.response || result.response->status != kLocked) return errand.done(failed);
     make_way(errand, staged, failed);
   });

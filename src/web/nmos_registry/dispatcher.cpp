@@ -35,6 +35,15 @@ std::string server_of(const std::string& href) {
   return url ? std::string(url->encoded_origin()) : "";
 }
 
+// The next take that shares the first one's frame and has not been withdrawn, or null.
+const stored::Order* next_on_its_frame(const stored::Routing& routing) {
+  for (int at = 1; at < routing.waiting_size() && routing.waiting(at).time() == routing.waiting(0).time();
+       ++at) {
+    if (!routing.waiting(at).withdrawn()) return &routing.waiting(at);
+  }
+  return nullptr;
+}
+
 // The entry that puts a take's failure in its salvo's record.
 std::string undelivered(const stored::Order& order, const std::string& reason, bool stops_all = false) {
   pb::Entry entry;
@@ -84,10 +93,9 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   attempt.may_have_it = attempt.may_have_it || order.recalls() > 0;
   if (order.withdrawn()) return take_back(receiver, order, attempt);
 
-  const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time() &&
-                            !routing.waiting(1).withdrawn();
-  if (!attempt.may_have_it && !overtaken && shares_frame && !may_displace(routing.waiting(1))) return;
-  if (!attempt.may_have_it && (overtaken || shares_frame))
+  const stored::Order* rival = next_on_its_frame(routing);
+  if (!attempt.may_have_it && !overtaken && rival != nullptr && !may_displace(*rival)) return;
+  if (!attempt.may_have_it && (overtaken || rival != nullptr))
     return conclude(order, attempt, "it never played, since a later take has its place", true);
   if ((attempt.may_have_it || now > time_of(order) + kGiveUp) && has_cut(order))
     return conclude(order, attempt, "");
@@ -128,6 +136,9 @@ bool Dispatcher::may_be_stopped(const stored::Order& order) {
 }
 
 void Dispatcher::take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
+  // It was never sent, and what a device with a slow clock has pending for that frame is another take.
+  if (time_of(order) <= time_of(receiver.routing().delivered()))
+    return conclude(order, attempt, kSalvoStopped, true);
   if (context_.time() > time_of(order) + kGiveUp)
     return conclude(order, attempt, std::string(kSalvoStopped) + kMayHaveCut);
   if (ledger_.find(receiver.id()) && !connection_api(context_.plant, finder(ledger_), receiver).empty())

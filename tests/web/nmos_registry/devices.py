@@ -93,6 +93,7 @@ class Box(ThreadingHTTPServer):
         self.url = f"http://{address}:{self.server_port}"
         self.requests: list[tuple[str, Any]] = []
         self.refusals: list[int] = []
+        self.status_of_get = 200
         self.may_answer = threading.Event()  # a GET
         self.may_answer.set()
         self.authorizations: set[str] = set()
@@ -116,7 +117,7 @@ class BoxHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.server.requests.append((self.path, None))
         self.server.may_answer.wait()
-        self.answer(200, SDP if self.path == "/sdp" else "not for devices")
+        self.answer(self.server.status_of_get, SDP if self.path == "/sdp" else "not for devices")
 
     def do_PATCH(self) -> None:
         self.server.requests.append(

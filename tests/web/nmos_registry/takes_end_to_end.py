@@ -124,16 +124,35 @@ class Waiting(Takes):
         self.failure_of(salvo)
         self.assertIn(self.routes_of(salvo)[1]["state"], ("cancelled", "withdrawn"))
 
-    def test_a_stopped_salvo_leaves_an_earlier_take_on_its_frame(self) -> None:
+    def test_a_lasting_503_for_the_sdp_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.status_of_get = 503
+        salvo = self.take("mic", frame=self.frame_in(3), require="all")
+        self.failure_of(salvo)
+        self.assertIn(self.routes_of(salvo)[1]["state"], ("cancelled", "withdrawn"))
+
+    def take_and_stopped_salvo(self) -> tuple[Json, Json]:
+        """Both name the speaker, and one frame."""
         box = self.serve("127.0.0.1")
         device = self.add("device", devices.device(self.node, box.url))
         self.add("receiver", devices.receiver("other", device))
         box.refusals = [400]
         first = self.take("mic", frame=self.frame_in(4))
         routes = [{"destination": "other", "source": "mic"}, {"destination": "speaker", "source": None}]
-        self.plant.post({"id": "all", "frame": first["frame"], "require": "all", "routes": routes})
+        body = {"id": str(uuid.uuid4()), "frame": first["frame"], "require": "all", "routes": routes}
+        return first, self.plant.post(body)[1]
+
+    def test_a_stopped_salvo_leaves_an_earlier_take_on_its_frame(self) -> None:
+        first, stopped = self.take_and_stopped_salvo()
         self.handed_over(first)
-        self.assertEqual(self.box.patches(self.speaker)[0]["sender_id"], self.mic["id"])
+        wait_until(lambda: self.routes_of(stopped)[1]["state"] == "failed", "the stopped take ends")
+        self.assertEqual([each.get("sender_id") for each in self.box.patches(self.speaker)], [self.mic["id"]])
+
+    def test_a_stopped_salvo_between_two_takes_on_its_frame_leaves_only_the_later(self) -> None:
+        first, _ = self.take_and_stopped_salvo()
+        second = self.add("sender", devices.sender("second", self.device, self.flow, f"{self.box.url}/sdp"))
+        self.handed_over(self.take("second", frame=first["frame"]))
+        given = {each["sender_id"] for each in self.box.patches(self.speaker) if "sender_id" in each}
+        self.assertEqual(given, {second["id"]})
 
     def test_a_stopped_salvo_is_not_handed_over_by_a_call_that_was_under_way(self) -> None:
         box, slow = self.serve("127.0.0.1"), self.serve("127.0.0.1")
