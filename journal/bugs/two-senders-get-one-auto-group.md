@@ -21,3 +21,7 @@ which another node may be giving out in exchange at that moment.
 **Within 200 ms.** A group that a controller names outright is known to other nodes only that much later, and one could give it out meanwhile. A leg now says that its
 group was the node's choice, and the leader refuses it if it would itself choose another. The controller gets 503, and sends it again. Waiting for a grant before each
 such activation was set aside, since all would be slower. The test is `test_auto_gives_no_group_that_a_sender_on_another_node_has_only_just_been_given` in `SharedGroup`.
+
+**Its own group.** A model that tested the clients gave one sender's own group to a second. `"auto"` on the first then left both there. It now gets a group past those of all the flows, if
+the allowed networks have room. Taking the other's own in exchange was set aside: one bulk that sets both to `"auto"` would put both there. The test is
+`test_auto_takes_a_sender_off_its_own_group_if_that_is_shared`.

@@ -140,6 +140,16 @@ class SharedGroup(WithGroups):
             self.patch(self.sender(guest), {"transport_params": legs, "activation": NOW})
             self.assertNotEqual(self.activate(asker), own)
 
+    def test_auto_takes_a_sender_off_its_own_group_if_that_is_shared(self) -> None:
+        kept = self.activate("cam1 audio")
+        legs = [{"destination_ip": kept, "rtp_enabled": False}, {"rtp_enabled": False}]
+        self.patch(self.sender("cam2 video"), {"transport_params": legs, "activation": NOW})
+        moved = self.activate("cam1 audio")
+        self.assertEqual(moved[:10], "239.192.0.")
+        self.assertNotEqual(moved, kept)
+        self.assertEqual(self.activate("cam1 audio"), moved)
+        self.assertNotEqual(self.activate("cam2 video"), moved)
+
     def wait_until_it_leaves(self, label: str, group: str) -> None:
         wait_until(lambda: self.activate(label) != group, "its node has heard of the other")
 
