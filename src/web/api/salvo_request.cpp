@@ -125,7 +125,12 @@ class Resolver {
     std::string_view name = given.get_string();
     auto source = names_.sources().find(name);
     const std::size_t colon = name.rfind(':');
-    const bool names_level = !source && colon != std::string_view::npos && is_level(name.substr(colon + 1));
+    const auto is_exact = [&](std::string_view text) {
+      return names_.plant().source_ids.contains(std::string(text));
+    };
+    // Status writes a level in this way, so an exact name before it goes before a whole one in another case.
+    const bool names_level = colon != std::string_view::npos && is_level(name.substr(colon + 1)) &&
+                             (!source || (!is_exact(name) && is_exact(name.substr(0, colon))));
     if (names_level) {
       level = name.substr(colon + 1);
       name = name.substr(0, colon);

@@ -121,6 +121,26 @@ TEST(Names, WritesAFlowSoThatItReadsBack) {
             R"("mic")");
 }
 
+TEST(Names, ALevelOfAnExactNameGoesBeforeAWholeNameInAnotherCase) {
+  const Plant plant = parse_plant(R"(
+    formats.mono = { channels = 1 }
+    registry = [{ name = "reg" }]
+    router = [{ name = "hub" }]
+    node = [{ name = "io" }]
+    link = [{ a = "{io,reg}", b = "hub" }]
+    source = [{ name = "{A,a:audio2}", node = "io", audio = "mono", audio2 = "mono" }]
+    destination = [{ name = "desk", node = "io", audio = "mono", link_offset = "40ms" }]
+  )");
+  const Names own(plant);
+  const auto flow_of = [&](const std::string& name) {
+    const std::string route = R"({"destination": "desk", "audio": ")" + name + "\"}";
+    return read_salvo(salvo_of(route), own).routes.at(0).flows.at(0);
+  };
+  EXPECT_EQ(flow_of("A:audio2"), flow_on_level(plant, plant.source_ids.at("A"), "audio2"));
+  for (const std::string name : {"a:audio2", "a:AUDIO2"})
+    EXPECT_EQ(flow_of(name), flow_on_level(plant, plant.source_ids.at("a:audio2"), "audio"));
+}
+
 TEST(Names, SuggestsAsNearANameAsAFullSearchOfALargePlant) {
   const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
   const NameIndex index("destination", plant.destination_ids);
