@@ -45,6 +45,13 @@ bool is_header(const Row& row) {
   return std::ranges::count(keys, "destination") > 0 && std::ranges::any_of(keys, names_source);
 }
 
+bool is_same_header(Row keys, Row others) {
+  const std::size_t width = std::max(keys.size(), others.size());
+  keys.resize(width);
+  others.resize(width);
+  return keys == others;
+}
+
 // A misspelt column that was skipped would leave an essence on its old source, so it is an error.
 Row checked_keys(const Row& headings, std::size_t index) {
   Row keys = keys_of(headings);
@@ -111,8 +118,13 @@ Sheet read_table(const Table& table, std::size_t header, char separator,
   check_for_swallowed_rows(table, separator, is_row);
   Sheet sheet;
   for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
-    if (table.rows[index] == table.rows[header]) continue;
-    json::object route = read_route(keys, table.rows[index], index);
+    const Row& row = table.rows[index];
+    if (row == table.rows[header]) continue;
+    if (is_header(row) && (named_in >= row.size() || !is_destination(row[named_in]))) {
+      if (is_same_header(keys_of(row), keys)) continue;
+      fail(index, "it is a second header, with other columns; give the sheet one header");
+    }
+    json::object route = read_route(keys, row, index);
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
     if (route.size() == 1) {

@@ -30,6 +30,7 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
       ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
       "No.;destination;source;audio\n1;mon1;cam, left\n2;mon2;cam2;(none)\n3;;;\n",
       "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
+      "destination;source;audio\nmon1;cam, left;\nDestination;Source;Audio 1;\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
   for (const std::string& text : sheets) EXPECT_EQ(json::value(read_sheet(text).routes), expected) << text;
 }
@@ -48,6 +49,10 @@ TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
     EXPECT_EQ(read_sheet(bytes).routes, expected);
 }
 
+TEST(Sheet, ARouteMayLookLikeAHeader) {
+  EXPECT_EQ(read_sheet("destination,source,notes\nmon1,video,destination\n").routes.size(), 1);
+}
+
 TEST(Sheet, CountsRowsAsASpreadsheetDoes) {
   EXPECT_THAT(read_sheet("Title\r\n\r\ndestination,source,notes\r\na,b,\"x\r\ny\"\r\n\r\nc,d\r\n").rows,
               testing::ElementsAre(4, 6));
@@ -61,6 +66,8 @@ TEST(Sheet, NamesTheCause) {
       {"\ndestination,source,vidoe\n", R"(row 2: unknown column "vidoe" (did you mean "video"?))"},
       {"destination,source,Source\n", "two columns"},
       {"destination,source\nmon1,cam1,cam2\n", "row 2: column 3 has a value but no heading"},
+      {"destination,video,audio\nmon1,a,b\ndestination,audio,video\nmon2,b,a\n",
+       "row 3: it is a second header"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},

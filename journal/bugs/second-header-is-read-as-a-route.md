@@ -1,0 +1,12 @@
+# A sheet's second header was read as a route
+
+Suspected by a model that read the code for sheets.
+
+**How it showed.** Two sheets were pasted into one, and the second had its `video` and `audio` columns the other way round. Its header became a route to `destination`, which is rejected.
+Under `--require any` the rows below it were still taken, with picture and sound swapped.
+
+**Cause.** Only an exact copy of the first header was known for one.
+
+**Fix.** A row that reads as a header, and names no real destination, is skipped if it has the same columns in any spelling. With other columns it stops the salvo before anything is sent.
+
+**Tests.** `Sheet.NamesTheCause` and `Sheet.ReadsEveryWayOfSavingAlike`.
