@@ -8,7 +8,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, packets, request, rtp, sending, with_file
+from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, packets, request, rtp, sending
+from nmos_plant import with_file
 from running_plant import RunningPlant, wait_until
 
 
@@ -165,7 +166,8 @@ class OtherFormat(WithGroups):
             self.hear(0x11)
             spare = self.plant.wanted()["speaker"]["audio"]
             self.start_on('channels = 2, encoding = "L24"', 'channels = 3, encoding = "L16"')
-            self.plant.post({"id": "back", "force": True, "routes": [{"destination": "speaker", "source": spare}]})
+            routes = [{"destination": "speaker", "source": spare}]
+            self.plant.post({"id": "back", "force": True, "routes": routes})
             heard = [set(each[12:]) for each in itertools.islice(packets(self.outputs["audio"]), 3000)]
             self.assertFalse({0x11} in heard, "it plays as three channels")
             self.assertFalse([each for each in self.plant.get("/api/v1/inputs") if each["legs"]])

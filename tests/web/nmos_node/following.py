@@ -76,17 +76,21 @@ class NextDevice(WithBox):
         self.leg = ("127.0.0.1", free_port())
         self.box = self.enterContext(Device(lambda *_: (200, audio_sdp(self.leg)))).url
 
+    def force(self, destination: str, source: str) -> None:
+        routes = [{"destination": destination, "source": source}]
+        self.plant.post({"id": destination, "force": True, "routes": routes})
+
     def test_a_source_does_not_play_the_next_device_on_its_senders_port(self) -> None:
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
-        self.plant.post({"id": "on", "force": True, "routes": [{"destination": "speaker", "source": "guest1"}]})
+        self.force("speaker", "guest1")
         self.call("DELETE", f"resource/senders/{first}")
         with tone(0x11, self.leg):
             self.hear(0x11)
         second = self.add_sender(self.owner, self.box, "B", "Second")
         self.wait_for("guest2", "B")
         with tone(0x22, self.leg):
-            self.plant.post({"id": "far", "force": True, "routes": [{"destination": "far", "source": "guest2"}]})
+            self.force("far", "guest2")
             self.plant.wait_for("far", audio="guest2")
             self.call("POST", f"health/nodes/{self.node}")
             heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 1000)}
