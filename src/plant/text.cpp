@@ -3,6 +3,7 @@
 #include <iconv.h>
 #include <utf8proc.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
@@ -14,12 +15,16 @@ const std::uint8_t* unsigned_bytes(std::string_view text) {
   return reinterpret_cast<const std::uint8_t*>(text.data());
 }
 
+// Negative if it is not UTF-8.
+std::ptrdiff_t utf8_characters(std::string_view bytes) {
+  return utf8proc_decompose(unsigned_bytes(bytes), std::ssize(bytes), nullptr, 0, {});
+}
+
 // A rule, because the libraries that guess misread short UTF-8 sheets (journal/sheet-text.md).
 const char* encoding_of(std::string_view bytes) {
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) return "UTF-16";
   if (bytes.size() >= 2 && (bytes[0] == 0) != (bytes[1] == 0)) return bytes[0] == 0 ? "UTF-16BE" : "UTF-16LE";
-  return utf8proc_decompose(unsigned_bytes(bytes), std::ssize(bytes), nullptr, 0, {}) >= 0 ? "UTF-8"
-                                                                                           : "CP1252";
+  return utf8_characters(bytes) >= 0 ? "UTF-8" : "CP1252";
 }
 
 }  // namespace
@@ -41,8 +46,10 @@ std::optional<std::string> decode_text(std::string_view bytes) {
 
 bool mixes_encodings(std::string_view bytes) {
   if (std::string_view(encoding_of(bytes)) != "CP1252") return false;
-  for (utf8proc_int32_t character = 0; !bytes.empty(); bytes.remove_prefix(1)) {
-    if (utf8proc_iterate(unsigned_bytes(bytes), std::ssize(bytes), &character) > 1) return true;
+  while (!bytes.empty()) {
+    const std::string_view piece = bytes.substr(0, bytes.find_first_of("\n#\"'"));
+    if (const auto count = utf8_characters(piece); count > 0 && count < std::ssize(piece)) return true;
+    bytes.remove_prefix(std::min(piece.size() + 1, bytes.size()));
   }
   return false;
 }

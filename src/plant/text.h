@@ -11,7 +11,7 @@ namespace fabric {
 // mark must begin with a Latin-1 character.
 std::optional<std::string> decode_text(std::string_view bytes);
 
-// Whether it has characters in UTF-8 and also bytes that are not, so that either reading would garble some.
+// Whether one of its strings or comments is in UTF-8 and another is not, so that either reading garbles some.
 bool mixes_encodings(std::string_view bytes);
 
 // What a name has in common with its spellings in other letter cases, or with its accents stored apart.
