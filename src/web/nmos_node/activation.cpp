@@ -146,8 +146,8 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void stage(Item& item, SalvoKey salvo) {
     only_staged_ = only_staged_ || salvo == 0;
-    was_only_staged_ = was_only_staged_ || (item.target->staged && item.target->staged_salvo == 0);
-    item.target->staged_after = item.target->last_salvo();
+    was_only_staged_ = was_only_staged_ || item.target->is_only_staged();
+    item.target->staged_after = item.target->last_activation();
     item.target->staged = std::move(item.patched.staged);
     item.target->staged_salvo = salvo;
   }

@@ -38,11 +38,13 @@ struct End {
 
   std::optional<boost::json::object> staged;  // once it has been patched
   SalvoKey staged_salvo = 0;                  // which activated it, unless it was patched since
-  SalvoKey staged_after = 0;                  // its last activation when it was patched
+  std::string staged_after;                   // the last activation that those values have outlasted
   bool busy = false;                          // an activation or a cancel is on its way
 
   bool is_sender() const { return kind == nmos::Kind::sender; }
-  SalvoKey last_salvo() const { return records.empty() ? 0 : records.back().salvo; }
+  bool is_only_staged() const { return staged && staged_salvo == 0; }
+  // Its salvo's id, which a restore keeps.
+  std::string last_activation() const { return records.empty() ? "" : records.back().connection.salvo(); }
   bool has_record(SalvoKey salvo) const { return std::ranges::count(records, salvo, &Record::salvo) != 0; }
 };
 

@@ -44,6 +44,7 @@ void Service::on_update(const Update& update) {
   for (const End* end : mirror_->apply(update)) {
     if (listener_) listener_(*end);
   }
+  if (outlast_activations(*mirror_)) keep_staged([] {});
   for (const auto& task : std::exchange(early_, {})) task();
   if (mirror_->current()) {
     for (const auto& task : std::exchange(until_current_, {})) task();

@@ -27,10 +27,20 @@ boost::json::value as_patch(const End& end, boost::json::value staged) {
 std::string write_staged(Mirror& mirror) {
   boost::json::object all;
   for (const End& end : mirror.ends()) {
-    if (!end.removed && end.staged && end.staged_salvo == 0)
-      all[end.id] = {{"after", std::to_string(end.staged_after)}, {"staged", *end.staged}};
+    if (!end.removed && end.is_only_staged())
+      all[end.id] = {{"after", end.staged_after}, {"staged", *end.staged}};
   }
   return boost::json::serialize(all);
+}
+
+bool outlast_activations(Mirror& mirror) {
+  bool changed = false;
+  for (End& end : mirror.ends()) {
+    if (end.busy || !end.is_only_staged() || end.staged_after == end.last_activation()) continue;
+    end.staged_after = end.last_activation();
+    changed = true;
+  }
+  return changed;
 }
 
 void restore_staged(Mirror& mirror, std::string_view text) {
@@ -38,10 +48,10 @@ void restore_staged(Mirror& mirror, std::string_view text) {
   const boost::json::value all = boost::json::parse(text);
   for (End& end : mirror.ends()) {
     const boost::json::value* kept = all.as_object().if_contains(end.id);
-    if (kept == nullptr || kept->at("after").as_string() != std::to_string(end.last_salvo())) continue;
+    if (kept == nullptr || kept->at("after").as_string() != end.last_activation()) continue;
     try {
       end.staged = apply_patch(mirror, end, as_patch(end, kept->at("staged"))).staged;
-      end.staged_after = end.last_salvo();
+      end.staged_after = end.last_activation();
     } catch (const std::exception& error) {
       spdlog::warn("what was staged for {} is dropped: {}", end.key, error.what());
     }

@@ -7,6 +7,9 @@ namespace fabric::nmos_node {
 
 std::string write_staged(Mirror& mirror);
 
+// A restore or an undo can change an end's last activation and leave its staged values. True if one has.
+bool outlast_activations(Mirror& mirror);
+
 // It leaves out what an activation has since replaced, and what the plant no longer takes.
 void restore_staged(Mirror& mirror, std::string_view text);
 

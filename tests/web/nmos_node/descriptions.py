@@ -129,6 +129,19 @@ class Claims(Described):
         active = self.patch(receiver, self.to("cam1 video"))
         self.assertEqual(self.staged_after_a_restart(receiver)["sender_id"], active["sender_id"])
 
+    def test_what_is_staged_outlasts_a_restore_and_then_a_restart(self) -> None:
+        receiver, copy = self.receiver("mon2 audio"), self.plant.dir / "staged/out"
+        first = self.patch(receiver, self.to("cam1 audio"))["sender_id"]
+        backup = str(self.plant.dir / "backup.json")
+        self.assertEqual(self.plant.fabric("backup", backup).returncode, 0)
+        self.patch(receiver, self.to("small audio"))
+        staged = self.patch(receiver, {"sender_id": self.to("cam2 audio")["sender_id"]})
+        before = copy.read_text()
+        self.assertEqual(self.plant.fabric("restore", backup, "--confirm").returncode, 0)
+        wait_until(lambda: self.get(receiver + "/active")["sender_id"] == first, "it is restored")
+        wait_until(lambda: copy.read_text() != before, "it is written")
+        self.assertEqual(self.staged_after_a_restart(receiver), staged)
+
     def test_what_an_activation_replaced_stays_away_though_a_lock_stops_that(self) -> None:
         receiver = self.receiver("mon2 audio")
         old = self.patch(receiver, {"sender_id": self.to("cam2 audio")["sender_id"]})["sender_id"]
