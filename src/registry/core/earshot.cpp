@@ -32,10 +32,11 @@ std::optional<ProcessId> Earshot::keener(const Context& context) {
   const std::vector<ProcessId> silent = silent_nodes(context);
   const std::vector<ProcessId> out_of_contact = silent_nodes(context, timing::kContact);
   const auto hears_more = [&](const Testimony& said) {
-    return is_fewer(said.silent, silent) || (said.silent == silent && is_fewer(said.faint, out_of_contact));
+    return is_fewer(said.faint, out_of_contact) ||
+           (is_fewer(said.silent, silent) && std::ranges::includes(out_of_contact, said.faint));
   };
   const auto lacks = [&](ProcessId replica) {
-    return std::pair(context.evidence.of(replica).silent.size(), context.evidence.of(replica).faint.size());
+    return std::pair(context.evidence.of(replica).faint.size(), context.evidence.of(replica).silent.size());
   };
   std::optional<ProcessId> best;
   for (const ProcessId replica : context.plant.replicas) {

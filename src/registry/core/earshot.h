@@ -1,5 +1,5 @@
-// Takes need the leader's own contact with their nodes. So the lead goes to a replica that hears every node
-// that the leader does, and more, or in good time some that the leader hears too late.
+// Takes need the leader's own contact with their nodes. So the lead goes to a replica that hears in good time
+// every node that the leader does, and more, or that also hears late some that the leader does not hear.
 #pragma once
 
 #include "registry/planning/context.h"

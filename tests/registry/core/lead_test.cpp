@@ -267,6 +267,25 @@ TEST_F(PartlyCutOff, ALeaderWhoseContactWithANodeIsLateHandsOver) {
   EXPECT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
 }
 
+// One replica hears every node, but all of them too late. The others do not hear out2.
+class OneHearsAllLate : public Life, public testing::WithParamInterface<bool> {};
+
+TEST_P(OneHearsAllLate, ItNeitherGetsNorKeepsTheLead) {
+  const ProcessId slow = GetParam() ? leader() : follower();
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+    const auto is_replica = [this](ProcessId id) { return std::ranges::count(plant.replicas, id) != 0; };
+    if (is_replica(from) == is_replica(to)) return true;
+    if (from != slow && to != slow) return from != process("out2") && to != process("out2");
+    sim.at(sim.now() + 700ms, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+    return false;
+  };
+  run(8s);
+  for (int i = 0; i < 20; ++i, run(1s)) ASSERT_NE(leader(), slow) << i;
+  EXPECT_EQ(submit(leader(), by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
+}
+
+INSTANTIATE_TEST_SUITE_P(LeadingOrNot, OneHearsAllLate, testing::Bool());
+
 TEST_F(PartlyCutOff, ANodeThatIsLateToEveryReplicaMovesNoLead) {
   const ProcessId first = leader();
   for (Nanos late = 150ms; late < 800ms; late += 50ms) {
