@@ -8,7 +8,7 @@ Found by a model that tested the fixes and had written none of them. Both faults
 | With 16 other timings among a node's spares, sound played out of step. So it did with 31 other families. | A stream that found no rank or family free stated no cohort. | Eight family numbers now give 127 overflow cohorts, each out of step with every other cohort. A last one is out of step with itself too. |
 
 **Cost.** Sound that one picture holds is marked beside an unrelated one, if a third stream relates the two or either has an overflow cohort. Past about 140 timings on one node, a further camera's own sound is marked.
-The stamp is no longer.
+[A review](review-of-cohorts.md) narrowed both. The stamp is no longer.
 
 **Tests.** `SharedSound.*` in `edge_test`.
 

@@ -18,6 +18,7 @@ struct Cohort {
   // family that is, so they are taken to be of all. The last is given to any number of streams.
   static constexpr std::uint8_t kFirstOverflow = 16;
   static constexpr std::uint8_t kLastOverflow = 23;
+  static constexpr unsigned kOverflows = (kLastOverflow + 1 - kFirstOverflow) << kRankBits;
   static constexpr Cohort last_resort() { return {kLastOverflow, (1 << kRankBits) - 1}; }
   bool is_overflow() const { return family >= kFirstOverflow && family <= kLastOverflow; }
 

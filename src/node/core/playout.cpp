@@ -372,7 +372,9 @@ Alignment Playout::align(const Group& group, bool last_chance) {
       if (other == i) break;
       if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
       if (agreement == Agreement::too_wide) mark = Mark::clock_bound;
-      if (parts_[i].stamps.is_out_of_step_with(parts_[other].stamps)) mark = Mark::out_of_step;
+      if (parts_[i].stamps.is_out_of_step_with(parts_[other].stamps) &&
+          levels_[i].flow != levels_[other].flow)
+        mark = Mark::out_of_step;
     }
     if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
   }

@@ -23,10 +23,21 @@ auto precedence(const Spare& spare) {
                     spare.stream->flow().format.essence);
 }
 
-std::optional<bool> are_in_step(const Spare& one, const Spare& other) {
+std::optional<LipSync::Gap> gap_between(const Spare& one, const Spare& other) {
   if (one.stream == other.stream || !wait_alike(one.stream->flow(), other.stream->flow()))
     return std::nullopt;
-  return LipSync::are_in_step(*one.stream, *other.stream);
+  return LipSync::gap(*one.stream, *other.stream);
+}
+
+// For two of one family, though only others relate them.
+LipSync::Gap gap_in_family(const Spare& one, const Spare& other) {
+  return gap_between(one, other).value_or(LipSync::Gap{one.later - other.later});
+}
+
+bool is_in_step(const Spare& spare, const LipSync::Gap& gap) {
+  return abs(gap.later) <= (is_data(spare) ? frame_period(spare.stream->flow().format.rate) / 2
+                            : gap.exact    ? Nanos{kNanosPerSecond / kSampleRate}
+                                           : kReportTolerance);
 }
 
 // Streams are of one family if evidence relates them, though only through others. The first is its head.
@@ -35,12 +46,30 @@ void find_families(std::span<Spare> spares) {
     Spare& spare = spares[index];
     spare.head = index;
     for (const Spare& other : spares.first(index)) {
-      if (other.head == spare.head || !are_in_step(spare, other).has_value()) continue;
-      const std::size_t kept = std::min(spare.head, other.head);
-      const std::size_t gone = std::max(spare.head, other.head);
-      for (Spare& each : spares.first(index + 1)) each.head = each.head == gone ? kept : each.head;
+      const auto gap = other.head == spare.head ? std::nullopt : gap_between(spare, other);
+      if (!gap) continue;
+      const auto [kept, gone] = std::minmax({spare.head, other.head});
+      const Nanos shift = (other.later + gap->later - spare.later) * (spare.head == gone ? 1 : -1);
+      for (Spare& each : spares.first(index + 1)) {
+        if (each.head != gone) continue;
+        each.head = kept;
+        each.later += shift;
+      }
     }
   }
+}
+
+// Arrival places two streams together, though a third may be related to both and show how far apart they are.
+void find_mixed(std::span<Spare> spares) {
+  std::set<const ForeignStream*> leaders;
+  for (const Spare& spare : spares) {
+    if (!follows(spare) || is_data(spare)) continue;
+    const auto leader = std::ranges::find(spares, spare.leader, &Spare::stream);
+    if (leader != spares.end() && leader->head == spare.head && !gap_between(spare, *leader) &&
+        !is_in_step(spare, gap_in_family(spare, *leader)))
+      leaders.insert(spare.leader);
+  }
+  for (Spare& spare : spares) spare.mixed = leaders.contains(spare.leader);
 }
 
 // Of that family, or of a new one.
@@ -56,26 +85,37 @@ Cohort unused(const std::set<Cohort>& used, std::uint8_t family) {
   return next;
 }
 
-// An earlier one that it is in step with. If only a third relates the two, both must be in step with that.
-const Spare* find_match(std::span<const Spare> spares, std::size_t index) {
-  const Spare& spare = spares[index];
-  std::vector<const Spare*> unrelated;
+// An earlier one that it is in step with. A near match must suit all its cohort, or errors would add up.
+const Spare* find_match(const Spare& spare, std::span<const Spare> sorted) {
+  std::vector<const Spare*> near;
+  std::vector<const Spare*> indirect;
   std::set<Cohort> apart;
-  for (const Spare& other : spares.first(index)) {
-    if (other.head != spare.head || other.cohort.family == 0) continue;
-    const std::optional<bool> in_step = are_in_step(spare, other);
-    if (in_step == true) return &other;
-    if (in_step) apart.insert(other.cohort);
-    if (!in_step && !is_data(other)) unrelated.push_back(&other);
-  }
-  std::erase_if(unrelated, [&](const Spare* other) { return apart.contains(other->cohort); });
-  for (const Spare& third : spares.subspan(index)) {
-    if (unrelated.empty() || is_data(third) || are_in_step(third, spare) != true) continue;
-    for (const Spare* other : unrelated) {
-      if (are_in_step(third, *other) == true) return other;
+  for (const Spare& other : sorted) {
+    if (other.head != spare.head || other.cohort.family == 0 || other.cohort == Cohort::last_resort())
+      continue;
+    if ((spare.mixed || other.mixed) && other.leader != spare.leader) continue;
+    const std::optional<LipSync::Gap> gap = gap_between(spare, other);
+    if (!gap) {
+      if (!is_data(other) && is_in_step(spare, {spare.later - other.later})) indirect.push_back(&other);
+    } else if (is_in_step(spare, *gap)) {
+      if (gap->exact) return &other;
+      near.push_back(&other);
+    } else {
+      apart.insert(other.cohort);
     }
   }
-  return nullptr;
+  near.insert(near.end(), indirect.begin(), indirect.end());
+  std::erase_if(near, [&](const Spare* other) { return apart.contains(other->cohort); });
+  return near.empty() ? nullptr : near.front();
+}
+
+// Whether no other could share its cohort. Data has many to choose from.
+bool is_alone(const Spare& spare, std::span<const Spare> spares) {
+  return std::ranges::none_of(spares, [&](const Spare& other) {
+    if (&other == &spare) return false;
+    return other.leader == spare.leader ||
+           (other.head == spare.head && !is_data(other) && is_in_step(spare, gap_in_family(spare, other)));
+  });
 }
 
 Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<Cohort>& used) {
@@ -83,9 +123,12 @@ Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<C
   const std::span sorted = spares.first(index);
   if (std::ranges::count(spares, spare.head, &Spare::head) == 1) return {};
   // Data may be in step with streams of several ranks, so it has none unless that keeps it from one.
-  const auto is_apart = [&](const Spare& other) { return are_in_step(spare, other) == false; };
+  const auto is_apart = [&](const Spare& other) {
+    const std::optional<LipSync::Gap> gap = gap_between(spare, other);
+    return gap && !is_in_step(spare, *gap);
+  };
   if (is_data(spare) && std::ranges::none_of(spares, is_apart)) return {};
-  if (const Spare* match = find_match(spares, index)) return match->cohort;
+  if (const Spare* match = find_match(spare, sorted)) return match->cohort;
   std::uint8_t family = 0;
   for (const Spare& other : sorted) {
     if (family == 0 && other.head == spare.head && !other.cohort.is_overflow()) family = other.cohort.family;
@@ -97,7 +140,10 @@ Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<C
   const bool fits = kept.is_overflow() ? kept != Cohort::last_resort()
                     : family == 0      ? kept.family != 0
                                        : kept.family == family;
-  return fits && std::ranges::none_of(sorted, has_taken_it) ? kept : unused(used, family);
+  const Cohort own = fits && std::ranges::none_of(sorted, has_taken_it) ? kept : unused(used, family);
+  // Numbers that may run out are left to those that have to be told from each other.
+  const bool is_scarce = own.is_overflow() && spares.size() > Cohort::kOverflows;
+  return is_scarce && is_alone(spare, spares) ? Cohort::last_resort() : own;
 }
 
 }  // namespace
@@ -107,6 +153,7 @@ void sort_into_cohorts(PlantTime now, std::vector<Spare> spares) {
   for (const Spare& spare : spares) used.insert(spare.stream->placement().cohort());
   std::ranges::stable_sort(spares, {}, precedence);
   find_families(spares);
+  find_mixed(spares);
   for (std::size_t index = 0; index < spares.size(); ++index)
     used.insert(spares[index].cohort = choose(spares, index, used));
 

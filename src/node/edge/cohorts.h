@@ -11,6 +11,8 @@ struct Spare {
   const ForeignStream* leader = nullptr;  // against which it is placed, or itself
   Cohort cohort{};
   std::size_t head = 0;  // of its family, while they are sorted
+  Nanos later{0};        // how much later than that head it plays
+  bool mixed = false;    // those placed with it differ, so no other is in step with them all
 };
 
 // Gives each its cohort. One that has not moved keeps what it had, if it can.

@@ -38,14 +38,10 @@ bool wait_alike(const Flow& flow, const Flow& other) {
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
 }
 
-std::optional<bool> LipSync::are_in_step(const ForeignStream& stream, const ForeignStream& other) {
+std::optional<LipSync::Gap> LipSync::gap(const ForeignStream& stream, const ForeignStream& other) {
   const Evidence best = LipSync().best_evidence(stream, other);
   if (best.basis == Basis::arrival) return std::nullopt;
-  const Format& format = stream.flow().format;
-  const Nanos tolerance = format.essence == Essence::data ? frame_period(format.rate) / 2
-                          : best.basis == Basis::reports  ? kReportTolerance
-                                                          : Nanos{kNanosPerSecond / kSampleRate};
-  return abs(best.origin + other.waits() - stream.origin() - stream.waits()) <= tolerance;
+  return Gap{stream.origin() + stream.waits() - best.origin - other.waits(), best.basis != Basis::reports};
 }
 
 LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) const {

@@ -21,8 +21,12 @@ class LipSync {
   // The origin that the stream should have. `afresh` forgets where it is.
   PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
 
-  // Nothing if only their arrival relates them.
-  static std::optional<bool> are_in_step(const ForeignStream& stream, const ForeignStream& other);
+  // How much later than the other a stream plays. Nothing if only their arrival relates them.
+  struct Gap {
+    Nanos later{0};
+    bool exact = false;  // or as good as reports are
+  };
+  static std::optional<Gap> gap(const ForeignStream& stream, const ForeignStream& other);
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
 

@@ -26,6 +26,14 @@ class Spares : public Studio {
     }
   }
 
+  // A picture or sound, as the flow is, and its reports.
+  void send(FlowId flow, Stretch stretch, bool reported = false) {
+    const Essence essence = plant.flows[flow].format.essence;
+    stretch.socket = socket_of(flow);
+    essence == Essence::video ? video(stretch) : audio(stretch);
+    for (Nanos at = 0s; reported && at < stretch.until; at += 500ms) report(essence, stretch, at);
+  }
+
   Cohort cohort_of(FlowId flow) { return edges.input(flow)->cohort(now); }
   bool are_kept_apart(FlowId one, FlowId other) {
     return cohort_of(one).is_out_of_step_with(cohort_of(other));
@@ -194,11 +202,16 @@ TEST(SharedSound, ThatFoundNoRankIsMarkedThoughItIsPlacedByArrival) {
   }
 }
 
+// For the flows from 3 on.
+std::vector<Essence> cameras(FlowId end) {
+  std::vector<Essence> flows;
+  while (3 + flows.size() < end) flows.insert(flows.end(), {Essence::video, Essence::audio});
+  return flows;
+}
+
 TEST(SharedSound, OfThirtyCamerasKeepsItsCohortAndPlaysWithItsOwnAlone) {
   constexpr FlowId kEnd = 3 + 2 * 30;
-  std::vector<Essence> cameras;
-  while (3 + cameras.size() < kEnd) cameras.insert(cameras.end(), {Essence::video, Essence::audio});
-  Spares studio(cameras);
+  Spares studio(cameras(kEnd));
   for (FlowId flow = 3; flow < kEnd; flow += 2) {
     studio.edges.inputs().pair(flow + 1, flow, false);
     const Nanos from = flow * 7 % 31 * 20ms;
@@ -228,6 +241,89 @@ TEST(SharedSound, PlaysWithItsOwnPictureOnceSixteenRanksAreUsed) {
   expect_nothing_wrong(frames);
   EXPECT_EQ(marked(frames), 0);
   for (FlowId flow = 3; flow < 23; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0));
+}
+
+TEST(SharedSound, PlaysWithAPictureThatOnlyALaterCameraShowsItInStepWith) {
+  for (const Nanos phase : {0ms, 12ms}) {
+    Spares studio({Essence::video, Essence::video});
+    studio.edges.inputs().pair(1, 0, false);
+    studio.both({});
+    studio.send(3, {.offset = 1'234'567'890, .phase = phase}, true);
+    studio.send(4, {.delay = 200ms}, true);
+    studio.play(3s);
+    EXPECT_EQ(studio.are_kept_apart(1, 3), phase != 0ms);
+    EXPECT_TRUE(studio.are_kept_apart(1, 4));
+    EXPECT_FALSE(studio.are_kept_apart(1, 0));
+  }
+}
+
+TEST(SharedSound, ThatArrivalPlacesIsMarkedBesideAPictureThatItsReportsPartItFrom) {
+  Spares studio({Essence::video});
+  studio.edges.inputs().pair(1, 0, false);
+  studio.send(0, {});
+  studio.send(1, {.offset = 1'234'567'890, .delay = 30ms}, true);
+  studio.send(3, {}, true);
+  studio.play(1s);
+  const Cohort first = studio.cohort_of(0);
+  for (Nanos time = 1s; time < 4s; time += 40ms) {
+    ASSERT_EQ(marked(studio.play(time)), 0);
+    ASSERT_TRUE(studio.are_kept_apart(1, 3));
+    ASSERT_EQ(studio.cohort_of(0), first);
+  }
+}
+
+TEST(SharedSound, IsMarkedThoughARowOfNearTimingsLiesBetween) {
+  Spares studio(std::vector(10, Essence::audio));
+  studio.send(0, {.until = 2s}, true);
+  for (FlowId flow = 3; flow < 13; ++flow)
+    studio.send(flow, {.until = 2s, .offset = flow * 123'456'789, .delay = (flow - 3) * 2ms}, true);
+  studio.play(1500ms);
+  EXPECT_FALSE(studio.are_kept_apart(3, 0));
+  for (FlowId flow = 5; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
+}
+
+// Each of the flows from 3 on has a timing of its own.
+void send_lone_streams(Spares& studio, FlowId end) {
+  for (FlowId flow = 3; flow < end; ++flow)
+    studio.send(flow, {.until = 2s, .delay = flow * 100us, .phase = flow * 50us});
+}
+
+TEST(SharedSound, PlaysWithItsOwnPictureHoweverManyLoneStreamsThereAre) {
+  constexpr FlowId kPicture = 160;
+  constexpr FlowId kSound = kPicture + 1;
+  std::vector flows(kSound - 3, Essence::video);
+  flows.push_back(Essence::audio);
+  Spares studio(flows);
+  send_lone_streams(studio, kPicture);
+  studio.edges.inputs().pair(kSound, kPicture, false);
+  for (const FlowId flow : {kPicture, kSound}) studio.send(flow, {.from = 600ms, .until = 2s});
+  for (Nanos time = 760ms; time < 2s; time += 40ms) {
+    studio.play(time);
+    ASSERT_FALSE(studio.are_kept_apart(kSound, kPicture));
+    for (FlowId flow = 3; flow < kPicture; ++flow) ASSERT_TRUE(studio.are_kept_apart(kSound, flow)) << flow;
+  }
+}
+
+TEST(SharedSound, KnownIssueThatFoundNoRankPlaysBesideAnUnrelatedCamera) {
+  constexpr FlowId kEnd = 3 + 17;
+  Spares studio(std::vector(kEnd - 3, Essence::audio));
+  send_lone_streams(studio, kEnd);
+  studio.edges.inputs().pair(1, 0, false);
+  studio.both({.until = 2s, .clock = 100s});
+  studio.play(1500ms);
+  for (FlowId flow = 3; flow < kEnd; ++flow) EXPECT_FALSE(studio.are_kept_apart(flow, 0)) << flow;
+}
+
+TEST(SharedSound, KnownIssuePlaysWithItsOwnPictureHoweverManyCamerasThereAre) {
+  constexpr FlowId kEnd = 3 + 2 * 150;
+  Spares studio(cameras(kEnd));
+  for (FlowId flow = 3; flow < kEnd; flow += 2) {
+    studio.edges.inputs().pair(flow + 1, flow, false);
+    studio.send(flow, {.until = 400ms, .phase = flow * 50us});
+    studio.send(flow + 1, {.until = 400ms});
+  }
+  studio.play(400ms);
+  for (FlowId flow = 3; flow < kEnd; flow += 2) ASSERT_FALSE(studio.are_kept_apart(flow + 1, flow)) << flow;
 }
 
 }  // namespace

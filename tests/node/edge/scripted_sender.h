@@ -101,9 +101,8 @@ class Studio : public EdgeBench {
   void report(Essence essence, const Stretch& stretch, Nanos at, Nanos wall = 0ns, std::uint32_t wrong = 0) {
     const edge::SenderReport said{stretch.ssrc, (kBegin + at + wall).time_since_epoch(),
                                   stamp(stretch, essence, kBegin + at) + wrong};
-    arrivals.insert(
-        {kBegin + at + stretch.delay,
-         {(essence == Essence::video ? kVideo : kAudio) + 1, edge::write_sender_report(said, "x")}});
+    arrivals.insert({kBegin + at + stretch.delay,
+                     {socket_for(stretch, essence) + 1, edge::write_sender_report(said, "x")}});
   }
 
   // Delivers and pulls as a node does, for the frames that are captured by then.
@@ -153,15 +152,16 @@ class Studio : public EdgeBench {
     return scale_floor(epoch_ns(time + stretch.clock), clock_rate(essence), kNanosPerSecond) + stretch.offset;
   }
 
+  static EdgeSocket socket_for(const Stretch& stretch, Essence essence) {
+    return stretch.socket != 0 ? stretch.socket : essence == Essence::video ? kVideo : kAudio;
+  }
+
   void send(const Stretch& stretch, Essence essence, PlantTime time, wire::RtpHeader header, Bytes payload) {
     header.payload_type = stretch.payload_type != 0 ? stretch.payload_type : usual_payload_type(essence);
     header.ssrc = stretch.ssrc;
     header.sequence += stretch.renumbered;
-    const EdgeSocket socket = stretch.socket != 0         ? stretch.socket
-                              : essence == Essence::video ? kVideo
-                                                          : kAudio;
     auto& queue = stretch.peer == 0 ? arrivals : elsewhere[stretch.peer];
-    queue.insert({time + stretch.delay, {socket, rtp_packet(header, payload)}});
+    queue.insert({time + stretch.delay, {socket_for(stretch, essence), rtp_packet(header, payload)}});
   }
 
   void deliver(PlantTime time) {
