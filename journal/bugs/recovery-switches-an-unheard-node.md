@@ -14,3 +14,22 @@ the log does not explain. Takes and settings made since the recovery stay, and s
 against capacity, so a link can be overbooked if the room was given away meanwhile. To refuse it would be to switch the output back.
 
 **Tests.** `RecoveryWithoutANode` in `editions_test`. Its first case was the expected failure.
+
+## Ways round that fix
+
+Models that tested it, and had written none of it, found the first four. The rest came from reading the code for more.
+
+| The node was switched back if | Cause | Fix |
+|---|---|---|
+| a take of the same source was scheduled for later | Any take explained what it played. | Only one that has cut or is due does, and none that is closing. |
+| such a take was cancelled meanwhile | It might have cut, and so was to be put back. | Not before it is due. |
+| a cancelled take of its sound had cut | The whole destination was left to the put-back. | Only that take's levels are, and the adoption keeps the withdrawal. |
+| the replicas had come back from old disks | They had given its revision out again, so it did not seem to be ahead. | The new epoch keeps the [sittings](../gone-back.md). |
+| the log ended with a cancel or a put-back | Either was taken to be still open. | The node's report says whether it is. |
+| it had followed a lost epoch back to the log's base route | The log's old take was ignored, and then cut again. | For such a node every take that is due counts as cut. |
+
+**Wrong guess.** A lost take back to an earlier source of the same log was suspected first. That case was already right.
+
+**Limit.** A level on which a cancelled take has cut is put back to the recovered route. Its node does not report what played there before.
+
+**Tests.** Eight more cases of `RecoveryWithoutANode`. All but the wrong guess failed without the fixes.

@@ -22,35 +22,69 @@ std::set<std::string> differing_keys(const SettingsByKey& a, const SettingsByKey
   return keys;
 }
 
-// Whether each level plays the last take that its node would have cut by now, or a later one. Only those of
-// entries up to `last` count.
-bool explains(const Context& context, const State& state, DestinationId id, const Flows& active,
-              Revision last) {
-  if (id >= state.destinations() || state.timeline(id).base.size() != active.size()) return false;
-  const Timeline& timeline = state.timeline(id);
-  const Era era = context.evidence.of(context.plant.destinations[id].node).era;
+// What a node's report says of the entries of this log, up to `last`. It has no later one. If it has followed
+// another log, its revision says nothing of these.
+struct Witness {
+  const Context& context;
+  DestinationId id;
+  Revision last;
+  bool same_log = true;
+
+  template <class Item>
+  TakeState word_on(const Item& item) const {
+    const Era era = context.evidence.of(context.plant.destinations[id].node).era;
+    return context.evidence.takes().of(context.plant, era, id, item).state;
+  }
+
+  bool is_due(const Take& take) const {
+    return !take.barred && due_at(context.plant.destinations[id], take.frame) <= context.time();
+  }
+
+  bool has_passed(const Take& take) const { return same_log ? has_aired(word_on(take)) : is_due(take); }
+
+  bool awaits_put_back(const Take& take) const {
+    return take.repair && same_log && take.entry <= last && !is_over(word_on(take));
+  }
+
+  bool may_have_cut(const Withdrawal& withdrawal) const {
+    if (withdrawal.due > context.time() + timing::kReportPeriod) return false;  // frames are written ahead
+    if (withdrawal.entry > last) return true;
+    return same_log && (word_on(withdrawal) != TakeState::cancelled ||
+                        context.evidence.takes().is_astray(context.plant, id));
+  }
+};
+
+// Whether each level plays the last take that its node has cut, or a later one that is due. One that is
+// closing may yet be withdrawn, and the level put back.
+bool explains(const State& state, const Witness& node, const Flows& active) {
+  if (node.id >= state.destinations() || state.timeline(node.id).base.size() != active.size()) return false;
+  const Timeline& timeline = state.timeline(node.id);
   for (std::size_t level = 0; level < active.size(); ++level) {
     bool explained = timeline.base[level] == active[level];
     for (const Take& take : timeline.takes) {
-      if (take.flows[level] == kKeepFlow || take.entry > last) continue;
-      const bool aired = has_aired(context.evidence.takes().of(context.plant, era, id, take).state);
-      explained = take.flows[level] == active[level] || (explained && !aired);
+      if (take.flows[level] == kKeepFlow || take.entry > node.last) continue;
+      const bool passed = node.has_passed(take);
+      const bool plays = take.flows[level] == active[level] && !take.closing && (passed || node.is_due(take));
+      explained = plays || (explained && !passed);
     }
     if (!explained) return false;
   }
   return true;
 }
 
-// Then what it plays was cancelled, and is to be put back.
-bool may_play_withdrawn_take(const Timeline& timeline, const Flows& active) {
-  const auto is_on_air = [&](const Withdrawal& each) {
-    for (std::size_t level = 0; level < std::min(each.flows.size(), active.size()); ++level) {
-      if (each.flows[level] == active[level] && active[level] != timeline.base[level]) return true;
+// A level that may play a take that was cancelled is to be put back, and so gets the log's route.
+Flows without_cancelled(const Timeline& timeline, const Witness& node, Flows active) {
+  const Context& context = node.context;
+  const Flows wanted =
+      wanted_at(timeline, first_due(context.plant.destinations[node.id], context.time()) - 1);
+  for (const Withdrawal& withdrawal : timeline.withdrawn) {
+    if (!node.may_have_cut(withdrawal)) continue;
+    for (std::size_t level = 0; level < std::min(active.size(), wanted.size()); ++level) {
+      if (level >= withdrawal.flows.size() || withdrawal.flows[level] == active[level])
+        active[level] = wanted[level];
     }
-    return each.flows.empty();
-  };
-  return std::ranges::any_of(timeline.takes, &Take::repair) ||
-         std::ranges::any_of(timeline.withdrawn, is_on_air);
+  }
+  return active;
 }
 
 Flows without_removed(const Plant& plant, Flows flows) {
@@ -95,7 +129,8 @@ void Adoption::compare(const State& state) {
     const Process& process = context_.plant.processes[node];
     Differences& found = compared_[node];
     for (const DestinationId id : process.destinations) {
-      if (!explains(context_, state, id, seen_[id]->active, state.revision())) found.destinations.insert(id);
+      if (!explains(state, {context_, id, state.revision()}, seen_[id]->active))
+        found.destinations.insert(id);
     }
     if (const SettingsByKey* held = context_.gleanings.settings_of(node))
       found.settings = differing_keys(*held, state.settings().of(process.name).by_key);
@@ -151,12 +186,15 @@ std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, 
   if (held == nullptr) return std::nullopt;
 
   const State& state = context.state;
-  const bool same_log = context.evidence.of(node).era == decode(unheard.era());
+  const bool same_log = context.has_followed(node, unheard);
   const Observations seen = context.evidence.freeze_observations();
   for (const DestinationId id : context.plant.processes[node].destinations) {
-    const Flows active = without_removed(context.plant, seen[id]->active);
-    if (active.empty() || may_play_withdrawn_take(state.timeline(id), active) ||
-        explains(context, state, id, active, same_log ? unheard.revision() : 0))
+    const Witness witness{context, id, unheard.revision(), same_log};
+    const Timeline& timeline = state.timeline(id);
+    const Flows active =
+        without_cancelled(timeline, witness, without_removed(context.plant, seen[id]->active));
+    if (active.empty() || explains(state, witness, active) ||
+        std::ranges::any_of(timeline.takes, std::bind_front(&Witness::awaits_put_back, witness)))
       continue;
     entry.add_destinations(id);
     append_flows(*entry.mutable_flows(), active);

@@ -183,6 +183,7 @@ void start_epoch(Context& context, const Restored* restored) {
   for (const Testimony& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
   std::vector<std::string> pieces = pieces_of(state);
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
+  pieces.push_back(context.sittings.piece());  // for the nodes that it has not heard
   context.log->start_epoch(context.now, at_least, std::move(pieces));
 }
 

@@ -99,8 +99,14 @@ struct Context {
     const Testimony& said = evidence.of(node);
     const Era recovered = decode(unheard->second.era());
     if (evidence.age(node) > timing::kContact) return true;
-    if (said.era == recovered) return said.revision > unheard->second.committed();
-    return said.era != era() && shuns(said.era, recovered);
+    if (has_followed(node, unheard->second)) return said.revision > unheard->second.committed();
+    return said.era == recovered || (said.era != era() && shuns(said.era, recovered));
+  }
+  // Whether its revision is one of the log that was recovered, and not one that old disks gave out again.
+  bool has_followed(ProcessId node, const pb::Unheard& unheard) const {
+    const Testimony& said = evidence.of(node);
+    return said.era == decode(unheard.era()) &&
+           (said.revision > unheard.committed() || !sittings.has_lost(said.revision, said.sitting));
   }
   bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
   bool in_service() const { return log->serving() && same_plant() && knows_time(); }

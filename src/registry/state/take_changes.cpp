@@ -193,18 +193,16 @@ void TakeChanges::abandon(DestinationId destination, const Take& take, PlantTime
   route->reason = fmt::format("{} before its {}", cause, never ? "frame" : "cut was confirmed");
 }
 
-void TakeChanges::abandon_withdrawals(DestinationId destination) {
-  for (const Withdrawal& withdrawal : schedule_[destination].withdrawn) {
-    RouteResult* route = drafts_.take(withdrawal.key, destination);
-    if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, {TakeState::lost});
-  }
+void TakeChanges::abandon(DestinationId destination, const Withdrawal& withdrawal) {
+  RouteResult* route = drafts_.take(withdrawal.key, destination);
+  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, {TakeState::lost});
 }
 
 void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by) {
   for (const DestinationId destination : destinations) {
     for (const Take& take : schedule_[destination].takes)
       abandon(destination, take, gone_by, "its destination was removed from the plant");
-    abandon_withdrawals(destination);
+    for (const Withdrawal& withdrawal : schedule_[destination].withdrawn) abandon(destination, withdrawal);
   }
   commit();
 }
@@ -220,7 +218,13 @@ void TakeChanges::rebase(DestinationId destination, const Flows& flows, PlantTim
       abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
     }
   }
-  abandon_withdrawals(destination);
+  for (const Withdrawal& withdrawal : old.withdrawn) {
+    if (rules_ >= 4 && withdrawal.entry > recovered) {
+      rebased.withdrawn.push_back(withdrawal);
+    } else {
+      abandon(destination, withdrawal);
+    }
+  }
   schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
   changed_.push_back(destination);
 }

@@ -55,7 +55,7 @@ class TakeChanges {
 
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
-  void abandon_withdrawals(DestinationId destination);
+  void abandon(DestinationId destination, const Withdrawal& withdrawal);
   Changed commit();
 
   std::vector<Waiting> find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;  // sorted

@@ -228,6 +228,31 @@ class RecoveryWithoutANode : public ForcedRecovery {
     lose_the_others();
   }
 
+  // The survivor goes before the node's word on the latest entry is in the log.
+  void lose_survivor_unconfirmed(const std::function<void()>& act) {
+    tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+    act();
+    run(50ms);
+    sim.kill(survivor, true);
+    tap = nullptr;
+    run(3s);
+  }
+
+  void schedule(Nanos time, const RouteRequest& take) {
+    ASSERT_EQ(submit({.id = "later", .frame = frame_in(time), .routes = {take}})->outcome, Outcome::accepted);
+  }
+
+  void call_off(ProcessId via) {
+    on(via, [=, this](LocalTime now) { registry(via).cancel(now, "later", "ada", [](const auto&) {}); });
+  }
+
+  void recover_after_missing(const char* source) {
+    cut(first, "mon1", source);
+    cut_node_off();
+    lose_the_others();
+    confirm();
+  }
+
   void expect_on_return(const std::string& source) {
     tap = nullptr;
     run(5s);
@@ -260,6 +285,89 @@ TEST_F(RecoveryWithoutANode, NorIfEveryDiskWasLost) {
   lose_every_disk();
   confirm();
   expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfItPlaysWhatIsScheduledForLater) {
+  schedule(60s, route("mon1", "cam2"));
+  lose_survivor();
+  recover_after_missing("cam2");
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfItPlaysWhatWasCancelledBefore) {
+  schedule(5s, route("mon1", "cam2"));
+  lose_survivor_unconfirmed([&] { call_off(first); });
+  recover_after_missing("cam2");
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfItPlaysWhatIsCancelledMeanwhile) {
+  schedule(60s, route("mon1", "cam2"));
+  lose_survivor();
+  recover_after_missing("cam2");
+  call_off(survivor);
+  run(1s);
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfItHasGoneBackToAnEarlierSource) {
+  lose_survivor_unconfirmed([&] { take(first, "mon1", "cam2"); });
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  recover_after_missing("cam1");
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfItDidSoInAnEpochThatWasLostToo) {
+  lose_survivor_unconfirmed([&] { take(first, "mon1", "cam2"); });
+  on(first, [this](LocalTime now) { registry(first).start_epoch(now, nullptr, [](bool) {}); });
+  run(3s);
+  recover_after_missing("cam1");
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfTheLogEndsWithAPutBack) {
+  schedule(2s, route("mon1", "cam2"));
+  run(500ms);
+  cut_node_off();
+  call_off(first);
+  run(3s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  tap = nullptr;
+  for (int i = 0; i < 3000 && playing("mon1") != "cam1 cam1"; ++i) run(1ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  lose_survivor();
+  recover_after_missing("cam3");
+  expect_on_return("cam3");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfOldDisksHaveGivenItsRevisionOutAgain) {
+  std::map<ProcessId, log::MemoryStorage> copies;
+  for (const ProcessId id : plant.replicas) copies[id] = sim.disk(id);
+  cut(first, "mon1", "cam2");
+  cut_node_off();
+  for (const ProcessId id : plant.replicas) sim.kill(id, true);
+  for (const ProcessId id : plant.replicas) sim.disk(id) = copies.at(id);
+  start(4s);
+  for (const char* source : {"cam2", "cam1", "cam2"}) cut(first, "far1", source);
+  for (const ProcessId id : {first, second}) sim.kill(id, true);
+  run(4s);
+  confirm();
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, OnlyTheLevelsOfATakeThatWasCancelledMeanwhileArePutBack) {
+  RouteRequest sound = route("mon1", "cam2");
+  sound.flows[0] = kKeepFlow;
+  schedule(20s, sound);
+  lose_survivor();
+  recover_after_missing("cam3");
+  call_off(survivor);
+  run(12s);
+  ASSERT_EQ(playing("mon1"), "cam3 cam2");
+  tap = nullptr;
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam1");
+  EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/salvos/later"))), HasSubstr("had cut"));
 }
 
 TEST_F(RecoveryWithoutANode, ItKeepsItsSettings) {
