@@ -33,3 +33,18 @@ Each was found by a model that tested it and had written none of it.
 note is deleted. They log that.
 
 **Tests.** `PowerCut` and `Crashes` in `tests/app/launch/several_hosts.py`. All five new cases failed without the fixes.
+
+## What those fixes broke
+
+The first and last were found by models that tested them and had written none of them. The others came from going through the states of `up`'s note.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a crash and a start that failed, no edit could mend the file. | Every failed start kept the note, and the warning did not name it. | A failed start keeps it only if it ignored edits. The warning says what to delete. |
+| An edit that renamed the host was ignored with no warning. | The warning came after the check for the host. | It comes first. |
+| A failed start with another file let the next start enact the edit. | It removed a note that was not its own. | It removes only its own. |
+| A host that had crashed, and missed the replacement of every replica, stayed black despite the applied file and `--join`. | To ignore edits, it skipped asking the plant. | It asks, by its own edition and then by the file, and keeps any later edition before it judges the file. |
+
+**Cost.** A start after a crash, with an edited file, waits for those answers: a few seconds if hosts are unreachable.
+
+**Tests.** Four more cases in `PowerCut`, and two in `ComingBack`. All failed without the fixes.

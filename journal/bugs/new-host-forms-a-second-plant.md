@@ -16,6 +16,9 @@ up. Its log is kept, and locks follow their names. Nodes that have played on nee
 **What failed.** With only that, the host moved and its registry never served: the log had been active since the edition was made, which is how a
 replica tells that a restart has ended an edition. That rule now spares a host that has never joined a plant, if its log is on one of the plant's later files.
 
+That exception at first held only for a log with no epoch. So if a backup was restored on the new host before the rest returned, it moved and then never served.
+A model that tested the operator's tools found that. The epoch no longer matters, and `test_so_it_does_after_a_restore` shows it.
+
 **Cost.** A field in `/api/v1/admin/plant/lineage`. Every host that joins a plant now writes `DIR/edition.since`.
 
 **What is left.** With a node of its own, the host may be on air. It then looks just like a plant that was started afresh from empty folders, to which an

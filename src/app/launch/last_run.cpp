@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "app/launch/edition.h"
+#include "app/launch/logging.h"
+#include "app/launch/lookout.h"
 #include "app/launch/occupants.h"
 #include "host/runtime/layout.h"
 #include "host/security/durable_file.h"
@@ -39,6 +41,29 @@ std::shared_ptr<Plant> in_place_of_edits(const PlantOptions& options, const std:
   return plant;
 }
 
+// The plant may have been changed while this host was down, even to this file, and have other replicas now.
+void keep_missed_edition(const PlantOptions& options, const Plant& ran) try {
+  const Credentials credentials = credentials_for(ran, {}, options.credentials);
+  const auto answers = [&](const Plant& plant) {
+    const Lookout::Sighting sighting = Lookout(plant, options, credentials).look(plant, Lookout::Later::any);
+    if (follows(digests_in(sighting.record), ran.edition))
+      keep_edition(options.dir, *read_record(sighting.record, options.seed));
+    return sighting.confirmed || !sighting.record.empty();
+  };
+  if (!answers(ran)) answers(load_plant(options.plant_file, options.seed));
+} catch (const std::exception&) {
+  return;  // the file may be half written
+}
+
+// `note` holds the record of what ran.
+std::shared_ptr<Plant> in_place_of_edits(const PlantOptions& options, const fs::path& note, bool ask) {
+  std::shared_ptr<Plant> plant =
+      fs::exists(note) ? in_place_of_edits(options, read_text_file(note)) : nullptr;
+  if (!plant || !ask) return plant;
+  keep_missed_edition(options, *plant);
+  return in_place_of_edits(options, read_text_file(note));
+}
+
 // The replicas of a host stand or fall together. One that had stopped cleanly would otherwise start on the
 // edits, and then either lead the others to them or leave them without its vote.
 void share_crash_among_replicas(const ProcessOptions& options) try {
@@ -69,9 +94,7 @@ void share_crash_among_replicas(const ProcessOptions& options) try {
 std::shared_ptr<Plant> edition_before_crash(const ProcessOptions& options) {
   if (options.plant.as_kept || options.take_over) return nullptr;
   if (options.role == Role::registry) share_crash_among_replicas(options);
-  const fs::path note = note_path(options);
-  if (!fs::exists(note)) return nullptr;
-  std::shared_ptr<Plant> plant = in_place_of_edits(options.plant, read_text_file(note));
+  std::shared_ptr<Plant> plant = in_place_of_edits(options.plant, note_path(options), true);
   if (plant) {
     spdlog::warn(
         "it{} did not stop cleanly, so it ignores the edits to {}. To run them, stop it, delete {}, "
@@ -105,24 +128,29 @@ void note_replica_stop(const ProcessOptions& options) {
 UpNote::UpNote(PlantOptions options)
     : options_(std::move(options)),
       path_(options_.dir / "last-run"),
-      text_(fs::absolute(options_.plant_file).lexically_normal().string() + '\n'),
-      found_(fs::exists(path_) && read_text_file(path_) == text_) {}
+      text_(fs::absolute(options_.plant_file).lexically_normal().string() + '\n') {}
 
-std::shared_ptr<Plant> UpNote::edition_before_crash() const {
-  return found_ && !options_.as_kept ? in_place_of_edits(options_, read_kept_edition(options_.dir)) : nullptr;
-}
+bool UpNote::is_written() const { return fs::exists(path_) && read_text_file(path_) == text_; }
 
-std::string UpNote::warning() const {
-  return fmt::format(
-      "The last run did not stop cleanly, so the edits to {} are ignored. To run them, use "
-      "`fabric apply`, or stop this and start it again",
-      options_.plant_file.string());
+std::shared_ptr<Plant> UpNote::edition_before_crash(bool ask) {
+  if (!is_written()) return nullptr;
+  std::shared_ptr<Plant> plant =
+      options_.as_kept ? nullptr : in_place_of_edits(options_, edition_path(options_.dir), ask);
+  ignores_edits_ = plant || options_.as_kept;
+  if (plant && !is_occupied_by_up(options_.dir)) {
+    const std::string warning = fmt::format(
+        "The last run did not stop cleanly, so the edits to {} are ignored. To run them, use `fabric apply`, "
+        "or stop this and start it again. If this fails to start, delete {} first",
+        options_.plant_file.string(), path_.string());
+    Herald(options_.json).trouble("edits_ignored", warning);
+  }
+  return plant;
 }
 
 void UpNote::write() const { security::write_durably(path_, text_, fs::perms{0644}, options_.dir); }
 
 void UpNote::on_failed_start() const {
-  if (!found_) on_clean_stop();
+  if (!ignores_edits_ && is_written()) on_clean_stop();
 }
 
 void UpNote::on_clean_stop() const {

@@ -23,19 +23,21 @@ class UpNote {
  public:
   explicit UpNote(PlantOptions options);
 
-  std::shared_ptr<Plant> edition_before_crash() const;
-  std::string warning() const;  // to give if there is one
+  // As above, and it warns of edits that it ignores. With `ask`, running processes are asked too.
+  std::shared_ptr<Plant> edition_before_crash(bool ask);
 
   // These are for the `up` that holds the folder.
   void write() const;
-  void on_failed_start() const;  // a file that cannot start may be mended, but an earlier crash still counts
+  void on_failed_start() const;  // a file that cannot start may be mended, but ignored edits stay ignored
   void on_clean_stop() const;
 
  private:
+  bool is_written() const;
+
   PlantOptions options_;
   std::filesystem::path path_;
   std::string text_;
-  bool found_;
+  bool ignores_edits_ = false;
 };
 
 }  // namespace fabric::launch

@@ -443,10 +443,9 @@ bool start_playing(Supervisor& supervisor, const UpNote& note) try {
 int run_up(UpOptions options) {
   // Now, for the link names no file once a later release has taken its place.
   const fs::path program = fs::read_symlink("/proc/self/exe");
-  const UpNote note(options.plant);
-  std::shared_ptr<Plant> plant = note.edition_before_crash();
-  const bool ignores_edits = plant != nullptr;
-  options.plant.as_kept |= ignores_edits;
+  UpNote note(options.plant);
+  std::shared_ptr<Plant> plant = note.edition_before_crash(!options.host.empty());
+  options.plant.as_kept |= plant != nullptr;
   if (!plant) plant = starting_edition(options.plant, !options.host.empty());
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
   const auto has_place = [&](const Plant& edition) { return !processes_on(edition, options.host).empty(); };
@@ -455,10 +454,7 @@ int run_up(UpOptions options) {
   while (plant && (plant = edition_with_place(plant, options.plant, has_place))) {
     if (!has_place(*plant))
       throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", options.host));
-    if (!folder) {
-      folder = occupy_folder(options.plant.dir);
-      if (ignores_edits) Herald(options.plant.json).trouble("edits_ignored", note.warning());
-    }
+    if (!folder) folder = occupy_folder(options.plant.dir);
     Supervisor supervisor(program, plant, options);
     if (start_playing(supervisor, note)) {
       supervisor.announce();

@@ -60,7 +60,7 @@ bool Replica::runs_lost_edition() const {
   if (own.number() == 0 || context.same_plant()) return false;
   const std::vector<std::uint64_t> stored = digests_in(context.state.catalog().edition());
   // A new host took this edition's file, or an earlier one, for a first edition, and has not joined a plant.
-  if (last_restart && last_restart() == PlantTime{} && stored.size() <= 1 && context.log->epoch() == 0 &&
+  if (last_restart && last_restart() == PlantTime{} && stored.size() <= 1 &&
       std::ranges::count(std::span(own.digests).subspan(1), context.state.naming().file()) != 0)
     return false;
   const bool parted = !stored.empty() && stored.front() == own.digests.front() &&

@@ -221,6 +221,21 @@ class MissedChange(Hosts):
         self.await_live("mon1", "cam1")
         self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon1"])
 
+    def test_so_it_does_after_a_restore(self) -> None:
+        self.change_with_a_van("r1", "r2", "r3")
+        self.must("take", "mon1", "cam0")
+        backup = str(self.folder / "backup.json")
+        self.must("backup", backup)
+        self.stop("main", "away")
+        shutil.rmtree(self.folder / "away")
+        self.up("away")
+        self.form_a_quorum()
+        self.must("unlock", "mon1")
+        self.must("restore", backup, "--confirm")
+        self.up("main")
+        self.await_live("mon1", "cam0")
+        self.must("take", "mon2", "cam2")
+
     def replace_while_out_of_reach(self, *names: str) -> None:
         self.change_with_a_van(*names)
         wait_until((self.folder / "main/edition.since").exists, "the rest has joined the plant")
@@ -359,6 +374,34 @@ class ComingBack(Hosts):
             self.listed("away")
             self.stop("away")
             shutil.rmtree(self.folder / "away")
+
+    def crash_and_miss_every_replicas_replacement(self) -> None:
+        text = on_host("away", "out")
+        self.file.write_text(text)
+        self.up("main", "away")
+        node = self.listed("away")["out"]["pid"]
+        self.running["away"].send_signal(signal.SIGSTOP)
+        os.kill(node, signal.SIGKILL)
+        self.running["away"].kill()
+        self.running.pop("away").wait()
+        for old, new in (("r1", "r4"), ("r2", "r5"), ("r3", "r6")):
+            text = text.replace(old, new)
+            self.file.write_text(text)
+            self.must("apply", str(self.file), "--no-wait", "--dir", str(self.folder / "main"))
+            wait_until(lambda: not self.answers(old) and new in self.listed(), f"{old} has left")
+
+    def test_a_host_that_crashed_finds_new_replicas_by_the_file(self) -> None:
+        self.crash_and_miss_every_replicas_replacement()
+        self.up("away")
+        self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
+        self.assertNotIn("are ignored", self.said("away"))
+
+    def test_or_by_join_though_its_file_is_a_draft(self) -> None:
+        self.crash_and_miss_every_replicas_replacement()
+        self.file.write_text(with_cam0(self.file.read_text()))
+        self.launch("away", "away", "up", "--host", "away", "--join", self.listed()["r4"]["url"])
+        self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
+        self.assertIn("are ignored", self.said("away"))
 
 
 class Restarts(Hosts):
@@ -537,6 +580,11 @@ class PowerCut(Hosts):
         self.running.pop("main").wait()
         wait_until(lambda: not any(self.answers(name) for name in Crashes.NAMES), "all have gone")
 
+    def fail_to_start(self) -> None:
+        with socket.create_server(("127.0.0.1", self.port)):
+            self.up("main")
+            self.assertEqual(self.running.pop("main").wait(PATIENCE_S), 1)
+
     def test_up_enacts_no_edit_that_was_refused_until_it_is_stopped_and_started(self) -> None:
         self.cut_up_after_a_refused_edit()
         self.up("main")
@@ -549,11 +597,42 @@ class PowerCut(Hosts):
 
     def test_nor_after_a_start_that_failed(self) -> None:
         self.cut_up_after_a_refused_edit()
-        with socket.create_server(("127.0.0.1", self.port)):
-            self.up("main")
-            self.assertEqual(self.running.pop("main").wait(PATIENCE_S), 1)
+        self.fail_to_start()
         self.up("main")
         self.assertEqual(self.sources(), ["cam1", "cam2"])
+
+    def test_nor_after_one_with_another_file(self) -> None:
+        self.cut_up_after_a_refused_edit()
+        own, self.file = self.file, Path(shutil.copy(self.file, self.folder / "other.toml"))
+        self.fail_to_start()
+        self.file = own
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
+
+    def test_a_start_that_fails_says_how_to_run_the_edit(self) -> None:
+        self.cut_up_after_a_refused_edit()
+        self.fail_to_start()
+        note = self.folder / "main/last-run"
+        self.assertIn(f"delete {note}", self.said("main"))
+        note.unlink()
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1"])
+
+    def test_so_does_one_that_lacks_the_host_that_the_edit_names(self) -> None:
+        self.cut_up_after_a_refused_edit()
+        self.file.write_text(self.file.read_text().replace('"main"', '"renamed"'))
+        self.launch("main", "main", "up", "--host", "renamed")
+        self.assertNotEqual(self.running.pop("main").wait(PATIENCE_S), 0)
+        self.assertIn(f"delete {self.folder}/main/last-run", self.said("main"))
+
+    def test_a_file_that_then_fails_to_start_can_be_mended(self) -> None:
+        self.cut_up_after_a_refused_edit()
+        edited = self.file.read_text()
+        self.file.write_text(with_one_replica(PLANT))
+        self.fail_to_start()
+        self.file.write_text(edited)
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1"])
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can act as two users")
