@@ -87,6 +87,12 @@ Flows without_cancelled(const Timeline& timeline, const Witness& node, Flows act
   return active;
 }
 
+// When it played what it has reported. It may have cut the takes that have come due since.
+PlantTime time_of_report(const Context& context, ProcessId node) {
+  const PlantTime said = context.evidence.of(node).decided_through;
+  return std::clamp(said, context.time() - 2 * timing::kContact, context.time());
+}
+
 Flows without_removed(const Plant& plant, Flows flows) {
   std::ranges::replace_if(
       flows, [&](FlowId flow) { return is_flow(flow) && plant.flows[flow].removed; }, kNoFlow);
@@ -107,6 +113,15 @@ pb::Setting as_adopted(const Context& context, const State& state, ProcessId nod
       *setting.add_values() = value;
   }
   return setting;
+}
+
+bool is_left(const pb::Unheard& unheard, DestinationId id) {
+  return !unheard.routes_restored() || std::ranges::binary_search(unheard.left(), id);
+}
+
+// A restore may have given the spare another stream.
+bool plays_spare(const Plant& plant, const Flows& flows) {
+  return std::ranges::any_of(flows, [&](FlowId flow) { return is_flow(flow) && plant.flows[flow].spare; });
 }
 
 }  // namespace
@@ -141,7 +156,7 @@ void Adoption::apply_to(State& state) const {
   const Plant& plant = context_.plant;
   const Era era{state.lineage(), context_.log->epoch()};
   UnheardNodes unheard = state.unheard();
-  std::map<DestinationId, Flows> playing;
+  std::map<PlantTime, std::map<DestinationId, Flows>> playing;
   Settings settings = state.settings();
   for (const ProcessId node : present(plant.processes)) {
     const Era said = context_.evidence.of(node).era;
@@ -159,12 +174,12 @@ void Adoption::apply_to(State& state) const {
     const Differences* only = said == era && compared_.contains(node) ? &compared_.at(node) : nullptr;
     for (const DestinationId id : plant.processes[node].destinations) {
       if (seen_[id]->active.empty() || (only != nullptr && !only->destinations.contains(id))) continue;
-      playing[id] = without_removed(plant, seen_[id]->active);
+      playing[time_of_report(context_, node)][id] = without_removed(plant, seen_[id]->active);
     }
     adopt_settings(state, node, only, settings);
   }
   state.set_unheard(std::move(unheard));
-  state.rebase(playing, context_.time());
+  for (const auto& [as_of, routes] : playing) state.rebase(routes, as_of);
   state.set_settings(std::move(settings), context_.time());
 }
 
@@ -177,6 +192,23 @@ void Adoption::adopt_settings(const State& state, ProcessId node, const Differen
     all.put(as_adopted(context_, state, node, key));
 }
 
+UnheardNodes left_to_adopt(const Plant& plant, const UnheardNodes& unheard, const Restored& restored) {
+  UnheardNodes still;
+  for (const auto& [name, before] : unheard) {
+    const auto node = plant.process_ids.find(name);
+    if (node == plant.process_ids.end()) continue;
+    pb::Unheard after = before;
+    after.clear_left();
+    for (const DestinationId id : restored.left) {
+      if (plant.destinations[id].node == node->second && is_left(before, id)) after.add_left(id);
+    }
+    after.set_routes_restored(true);
+    if (restored.settings) after.set_settings_restored(true);
+    if (!after.left().empty() || !after.settings_restored()) still[name] = std::move(after);
+  }
+  return still;
+}
+
 std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, const pb::Unheard& unheard) {
   if (context.evidence.age(node) > timing::kContact || context.is_estranged(node)) return std::nullopt;
   pb::AdoptEntry entry;
@@ -185,6 +217,7 @@ std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, 
   const SettingsByKey* held = context.gleanings.settings_of(node);
   if (held == nullptr) return std::nullopt;
 
+  entry.set_as_of(epoch_ns(time_of_report(context, node)));
   const State& state = context.state;
   const bool same_log = context.has_followed(node, unheard);
   const Observations seen = context.evidence.freeze_observations();
@@ -196,13 +229,17 @@ std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, 
     if (active.empty() || explains(state, witness, active) ||
         std::ranges::any_of(timeline.takes, std::bind_front(&Witness::awaits_put_back, witness)))
       continue;
+    if (!is_left(unheard, id) || (unheard.settings_restored() && plays_spare(context.plant, active)))
+      continue;
     entry.add_destinations(id);
     append_flows(*entry.mutable_flows(), active);
   }
+  if (unheard.settings_restored()) return entry;
   const SettingsByKey& stored = state.settings().of(unheard.node()).by_key;
-  for (const auto& [key, theirs] : *held) {
+  for (const std::string& key : differing_keys(*held, stored)) {
+    const SettingPtr theirs = find_setting(*held, key);
     const SettingPtr own = find_setting(stored, key);
-    if (!same_values(theirs, own) && (!same_log || !own || theirs->revision() > own->revision()))
+    if (!same_log || !own || (theirs && theirs->revision() > own->revision()))
       *entry.add_settings() = as_adopted(context, state, node, key);
   }
   return entry;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "registry/planning/context.h"
+#include "registry/state/restored.h"
 
 namespace fabric::registry {
 
@@ -32,6 +33,9 @@ class Adoption {
   std::multimap<Revision, ProcessId> awaited_;
   std::map<ProcessId, Differences> compared_;  // a node that is not here is ahead of the whole log
 };
+
+// What may still be adopted from those nodes after a restore.
+UnheardNodes left_to_adopt(const Plant& plant, const UnheardNodes& unheard, const Restored& restored);
 
 // For a node that the recovery did not hear, once it has said what it plays and holds. Nothing until then.
 std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, const pb::Unheard& unheard);

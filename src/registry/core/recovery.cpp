@@ -77,6 +77,7 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
   }
   for (const SalvoKey key : scheduled) {
     pb::Entry entry = new_entry();
+    entry.set_rules(kRules);
     entry.mutable_cancel()->set_key(key);
     entry.mutable_cancel()->set_who("a restore");
     state.apply(entry);
@@ -168,7 +169,7 @@ void start_epoch(Context& context, const Restored* restored) {
   State state = salvage(context);
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
-    state.set_unheard({});
+    state.set_unheard(left_to_adopt(context.plant, state.unheard(), *restored));
     if (!restored->overridden.empty() || !restored->overridden_third_parties.empty())
       record_overrides(context, state, *restored);
     if (restored->library) state.restore_library(*restored->library);

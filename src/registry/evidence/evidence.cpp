@@ -79,6 +79,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .era = decode(report.era()),
                .revision = report.revision(),
                .sitting = report.sitting(),
+               .decided_through = decode_time(report.decided_through()),
                .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
                .absent = sorted_or_null(report.absent_flows()),
                .unprotected = sorted_or_null(report.unprotected_flows()),

@@ -23,6 +23,7 @@ struct Testimony {
   Era era;
   Revision revision = 0;
   std::uint64_t sitting = 0;
+  PlantTime decided_through;
   Nanos clock_bound{0};
   std::array<Nanos, std::size(kPlanes)> plane_bounds{};    // what it would be by each alone
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none

@@ -1,6 +1,8 @@
 // What a restore puts in place of the registry's state.
 #pragma once
 
+#include <set>
+
 #include "control/setting.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
@@ -17,7 +19,8 @@ struct Salvaged {
 };
 
 struct Restored {
-  std::vector<Route> routes;  // by destination
+  std::vector<Route> routes;     // by destination
+  std::set<DestinationId> left;  // as they play, which may be unknown as yet
 
   // A backup that does not mention these leaves them as they are.
   std::optional<Locks> locks;

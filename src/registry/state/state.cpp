@@ -97,7 +97,7 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     setting.set_revision(revision_);
     if (!own || own->revision() <= recovered) settings_.put(std::move(setting));
   }
-  return takes().adopt(playing, made, recovered);
+  return takes().adopt(playing, entry.has_as_of() ? decode_time(entry.as_of()) : made, recovered);
 }
 
 // Whether it may yet be changed, or cancelled.

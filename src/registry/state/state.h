@@ -54,7 +54,10 @@ class State {
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
   // Outside the log, for a new epoch's first state: `routes` play, and only takes scheduled for later stay.
-  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) { takes().rebase(routes, now); }
+  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime as_of) {
+    rules_ = kRules;
+    takes().rebase(routes, as_of);
+  }
 
   void set_unheard(UnheardNodes nodes) { unheard_ = std::move(nodes); }
 

@@ -28,6 +28,7 @@ class Restoring {
 
   void respect_locks(bool override_locks) {
     for (const auto& [id, lock] : held_.locks) {
+      if (!override_locks) backup_.rest.left.insert(id);
       const auto route = restored_.find(id);
       if (route == restored_.end() ||
           (route->second == held_.routes[id] && !first_of(changing_, route->second)))
@@ -137,6 +138,7 @@ class Restoring {
   }
 
   void leave(DestinationId id) {
+    backup_.rest.left.insert(id);
     const Destination& destination = plant_.destinations[id];
     for (const Level& level : destination.levels)
       kept_.emplace(plant_.processes[destination.node].name,

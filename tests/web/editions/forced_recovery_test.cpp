@@ -13,9 +13,9 @@ class ForcedRecovery : public Apply {
     run(2s);
   }
 
-  void lose_the_others() {
+  void lose_the_others(bool restart = true) {
     for (const ProcessId id : {first, second}) sim.kill(id, true);
-    sim.start(survivor);
+    if (restart) sim.start(survivor);
     run(4s);
   }
 
@@ -141,6 +141,52 @@ TEST_F(ForcedRecovery, KeepsAnAcknowledgedTakeThatItsNodeHasNotReceived) {
   recover();
   run(5s);
   EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
+}
+
+TEST_F(ForcedRecovery, KeepsTakesThatHaveCutSinceTheirNodesLastReport) {
+  const FrameNumber frame = frame_in(10s);
+  submit({.id = "cue", .frame = frame, .routes = {route("mon1", "cam2")}});
+  lose_survivor();
+  cut(first, "mon2", "cam3");
+  lose_the_others();
+  while (frame_in(100ms) < frame) run(1ms);
+  tap = [&](ProcessId from, ProcessId, std::string_view) { return from != process("out1"); };
+  run(250ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  on(survivor, [this](LocalTime now) { registry(survivor).start_epoch(now, nullptr, [](bool) {}); });
+  run(1ms);
+  tap = nullptr;
+  run(3s);
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
+  EXPECT_EQ(seen_by(survivor, "mon2"), "cam3");
+}
+
+TEST_F(ForcedRecovery, KeepsASavedSalvosTakeThatALockHoldsBack) {
+  const auto accept = [&](ProcessId via, const char* method, const std::string& path,
+                          const std::string& body) {
+    const json::value reply = await(send(via, method, "/api/v1/" + path, json::parse(body)));
+    ASSERT_EQ(verdict(reply), "\"accepted\"") << reply;
+  };
+  const auto in = [&](Nanos time) { return std::to_string(frame_in(time).value); };
+  accept(first, "POST", "locks", R"({"id": "lock", "destinations": ["mon1"], "reason": "on air"})");
+  accept(first, "PUT", "saved/back",
+         R"({"id": "save", "routes": [{"destination": "mon1", "source": "cam1"}]})");
+  accept(first, "POST", "saved/back/fire", R"({"id": "fire", "frame": )" + in(16s) + "}");
+  accept(
+      first, "POST", "salvos",
+      R"({"id": "over", "override": true, "routes": [{"destination": "mon1", "source": "cam4"}], "frame": )" +
+          in(15s) + "}");
+  run(1s);
+  tap = [&](ProcessId from, ProcessId to, std::string_view) {
+    return (from != survivor || to > survivor) && (to != survivor || from > survivor);
+  };
+  run(2s);
+  cut(first, "mon2", "cam3");
+  lose_the_others(false);
+  recover();
+  accept(survivor, "POST", "unlock", R"({"id": "unlock", "destinations": ["mon1"]})");
+  run(8s);
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam1");
 }
 
 TEST_F(ForcedRecovery, KeepsTheSettingsThatNodesHold) {
@@ -349,8 +395,7 @@ TEST_F(RecoveryWithoutANode, NorIfOldDisksHaveGivenItsRevisionOutAgain) {
   for (const ProcessId id : plant.replicas) sim.disk(id) = copies.at(id);
   start(4s);
   for (const char* source : {"cam2", "cam1", "cam2"}) cut(first, "far1", source);
-  for (const ProcessId id : {first, second}) sim.kill(id, true);
-  run(4s);
+  lose_the_others(false);
   confirm();
   expect_on_return("cam2");
 }
@@ -410,6 +455,42 @@ TEST_F(RecoveryWithoutANode, ItFollowsARestore) {
   confirm();
   confirm("restore", backup.as_object());
   expect_on_return("cam1");
+}
+
+TEST_F(RecoveryWithoutANode, ButForWhatIsLockedOrNotInTheBackup) {
+  json::object backup = await(send(first, "GET", "/api/v1/admin/backup")).as_object();
+  json::array& routes = backup.at("routes").as_array();
+  routes.erase(
+      std::ranges::find(routes, "mon4", [](const json::value& row) { return row.at("destination"); }));
+  cut(first, "mon1", "cam2");
+  const json::object lock{
+      {"id", "lock"}, {"destinations", json::array{"mon1", "mon2"}}, {"reason", "on air"}};
+  ASSERT_EQ(verdict(await(send(first, "POST", "/api/v1/locks", lock))), "\"accepted\"");
+  lose_survivor();
+  SalvoRequest lost{.id = "lost"};
+  for (const char* name : {"mon1", "mon2", "mon3", "mon4"}) lost.routes.push_back(route(name, "cam3"));
+  lost.override_locks = true;
+  submit(first, lost);
+  run(1s);
+  cut_node_off();
+  lose_the_others();
+  confirm("restore", backup);
+  expect_on_return("cam3");
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+  EXPECT_EQ(playing("mon3"), "cam1 cam1");
+  EXPECT_EQ(playing("mon4"), "cam3 cam3");
+}
+
+TEST_F(RecoveryWithoutANode, ItGetsNoSettingBackThatALostRestoreRemoved) {
+  const json::value backup = await(send(first, "GET", "/api/v1/admin/backup"));
+  submit({.id = "set", .settings = {{"out1", "key", "value"}}});
+  lose_survivor();
+  ASSERT_EQ(verdict(await(send(first, "POST", "/api/v1/admin/restore?confirm=0", backup))), "\"accepted\"");
+  run(3s);
+  ASSERT_EQ(setting("key"), "");
+  recover_after_missing("cam2");
+  expect_on_return("cam2");
+  EXPECT_EQ(setting("key"), "");
 }
 
 TEST_F(RecoveryWithoutANode, ItGetsTheRecoveredRouteIfItHasRestarted) {
