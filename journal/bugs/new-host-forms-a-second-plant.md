@@ -23,6 +23,7 @@ A model that tested the operator's tools found that. The epoch no longer matters
 
 **What is left.** With a node of its own, the host may be on air. It then looks just like a plant that was started afresh from empty folders, to which an
 old host returns, and that plant must not be restarted on the old host's edition. Counting only nodes on other hosts was considered, and dropped for that reason.
+So was asking whether the old host is still on air: then both sides are, and either move would stop outputs that nobody asked to stop.
 
 **Tests.** In `launch.SeveralHosts.MissedChange`, `test_so_does_an_empty_one_with_all_replicas_and_a_router` and
 `test_so_it_does_if_the_rest_has_played_on_out_of_reach`. `test_known_issue_one_that_has_a_node_too_never_joins` is expected to fail.

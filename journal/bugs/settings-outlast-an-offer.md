@@ -12,4 +12,5 @@ differs it is no longer ready, and gets them all again.
 **Cost.** Two fields in what a node leaves to its successor.
 
 **Test.** `Settings.ThatASuccessorHasHadAreLeftOutOfItsOfferButStillChecked` checks what is sent. Virtual time charges nothing for an offer's size, so no
-test in CI shows the refusal itself.
+test in CI shows the refusal itself. On real processes, with 1,200 receivers connected (2 MB of settings) on a busy host, release 0.5.0 refused three of four
+hand-overs. With the fix all four went through, with no marked frame on the output that was watched.
