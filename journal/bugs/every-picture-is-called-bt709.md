@@ -9,8 +9,17 @@ Found by a model that read the manual's limits, and shown by another. A part is 
 **Fix.** A flow keeps those of its SDP file, and its IS-04 flow and sender restate them. A spare's sender restates those of the stream that it has. A destination has
 one SDP for all its sources, so it states only what they agree on. Colour is no part of a format, so no take that passed is refused.
 
-**What is left.** A spare's IS-04 flow, and a destination's SDP, are built from the plant file alone, and count a spare as BT.709. The flow would need a version on which
-the node, the replicas and outside registries agree. Calling every spare `UNSPECIFIED` was set aside: it would take the colour from every output of a plant that has one.
-Mixed ranges cannot be stated at all.
+**Spares.** A spare's IS-04 flow, and a destination's SDP, were still built from the plant file alone. Both now follow the spare's stored input. The flow's version is the
+edition's time plus the input's revision, on which the node, the replicas and outside registries agree. The leader logs each change beside the sender's, which gives it one stamp everywhere.
+A stream that is connected again with another colour is stored again.
 
-**Tests.** The three tests of colour in `nmos_node.Claims`. `test_known_issue_a_spares_flow_is_called_bt709` there is expected to fail.
+**Wrong guesses.** The input's time cannot be the version, since a cancelled scheduled activation leaves one that is later than the next. A restore took no revision of its own, and dropped
+inputs outright, so the version could stand still or go back. It now takes one, and leaves an empty setting. Calling every spare `UNSPECIFIED` would take the colour from every output of a plant that has one.
+
+**Cost.** Each new stream on a spare picture is one more log entry, once the Query API is in use. A destination's SDP waits up to 1 s for a quorum if a spare could feed its picture.
+A saved salvo takes a stream whose colour has changed for another stream.
+
+**What is left.** The registry takes no new input for a spare that another node or a third party plays, or that a take waits for, so that keeps its first colour. Storing the colour in a second salvo was
+set aside: if that came late, it would put the old stream back on a spare that had been given another. Mixed ranges cannot be stated at all.
+
+**Tests.** The three tests of colour in `nmos_node.Claims`, and `nmos_node.SpareColour`, whose `test_known_issue_*` is expected to fail.

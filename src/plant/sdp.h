@@ -36,8 +36,10 @@ Format format_of(const SdpMedia& media, Rate rate);
 
 Colorimetry colorimetry_of(const SdpMedia& media);
 
+using SpareColours = std::map<FlowId, Colorimetry>;  // of the streams that spare inputs have now
+
 // What is true of every source that could feed such a level. The rest is UNSPECIFIED.
-Colorimetry common_colour(const Plant& plant, const Format& level);
+Colorimetry common_colour(const Plant& plant, const Format& level, const SpareColours& spares);
 
 struct SdpStream {
   Format format;

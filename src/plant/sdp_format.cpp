@@ -147,14 +147,16 @@ Colorimetry colorimetry_of(const SdpMedia& media) {
 }
 
 // ST 2110-20 has no word for a range that is not known, so a mixed one is left out.
-Colorimetry common_colour(const Plant& plant, const Format& level) {
+Colorimetry common_colour(const Plant& plant, const Format& level, const SpareColours& spares) {
   std::optional<Colorimetry> common;
-  for (const Flow& flow : plant.flows) {
+  for (FlowId id = 0; id < plant.flows.size(); ++id) {
+    const Flow& flow = plant.flows[id];
     if (flow.removed || !can_feed(flow.format, level)) continue;
-    if (!common) common = flow.colour;
-    if (common->colorimetry != flow.colour.colorimetry) common->colorimetry = "UNSPECIFIED";
-    if (common->transfer != flow.colour.transfer) common->transfer = "UNSPECIFIED";
-    if (common->range != flow.colour.range) common->range = Colorimetry().range;
+    const Colorimetry& colour = spares.contains(id) ? spares.at(id) : flow.colour;
+    if (!common) common = colour;
+    if (common->colorimetry != colour.colorimetry) common->colorimetry = "UNSPECIFIED";
+    if (common->transfer != colour.transfer) common->transfer = "UNSPECIFIED";
+    if (common->range != colour.range) common->range = Colorimetry().range;
   }
   return common.value_or(Colorimetry());
 }

@@ -11,7 +11,8 @@ SdpStream sdp_stream(const Format& format, const EdgeAddress& to, const std::str
   return {format, to, mid, delay, format.essence == Essence::video ? edge::read_offset(format, delay) : 0ns};
 }
 
-std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Level> levels) {
+std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Level> levels,
+                       const SpareColours& spares) {
   const Destination& destination = plant.destinations[id];
   std::vector<SdpStream> streams;
   for (const Level& level : levels) {
@@ -20,7 +21,7 @@ std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Lev
     SdpStream stream =
         sdp_stream(level.format, *level.output, level.name, edge::output_delay(destination, level.format));
     stream.sender = address_of_leg(node, 0);
-    if (level.format.essence == Essence::video) stream.colour = common_colour(plant, level.format);
+    if (level.format.essence == Essence::video) stream.colour = common_colour(plant, level.format, spares);
     streams.push_back(stream);
     if (!level.second_output) continue;
     stream.address = *level.second_output;

@@ -11,6 +11,7 @@ namespace fabric {
 SdpStream sdp_stream(const Format& format, const EdgeAddress& to, const std::string& mid, Nanos delay);
 
 // Describes those of `levels` that have an output. Empty if none has.
-std::string output_sdp(const Plant& plant, DestinationId destination, std::span<const Level> levels);
+std::string output_sdp(const Plant& plant, DestinationId destination, std::span<const Level> levels,
+                       const SpareColours& spares = {});
 
 }  // namespace fabric

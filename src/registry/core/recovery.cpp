@@ -130,6 +130,7 @@ void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revi
 }
 
 void replace_settings(State& state, const std::vector<pb::Setting>& restored, PlantTime now) {
+  state.skip_revision();
   Settings settings;
   for (pb::Setting setting : restored) {
     setting.set_revision(state.revision());
@@ -137,6 +138,13 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored, Pl
   }
   for (const SettingPtr& old : state.settings().all()) {
     if (is_sender(*old)) date_sender(settings, *old, now, state.revision());
+    // The revision of a spare's input gives its flow's version, which must not go back either.
+    if (is_input(*old) && !find_setting(settings.of(old->node()).by_key, old->key())) {
+      pb::Setting cleared = *old;
+      cleared.clear_values();
+      cleared.set_revision(state.revision());
+      settings.put(std::move(cleared));
+    }
   }
   state.set_settings(std::move(settings), now);
 }

@@ -69,6 +69,7 @@ class State {
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
   void set_settings(Settings settings, PlantTime now);
+  void skip_revision() { ++revision_; }  // so that what is edited next is newer than the last entry
 
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);

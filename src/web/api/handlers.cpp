@@ -8,7 +8,6 @@
 #include "web/api/origins.h"
 #include "web/api/recovery.h"
 #include "web/api/salvo_json.h"
-#include "web/api/sdp_reply.h"
 #include "web/api/status_json.h"
 #include "web/api/words.h"
 
@@ -209,11 +208,6 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
                     process.sender_on_air,
                     salvos.saves()};
-  const auto sdp = [](const Front& asked, const Call& call, const web::Reply& reply) {
-    reply(web::Ready{destination_sdp(call, *asked.names)});
-  };
-  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp"}, sdp);
-  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp/{level}"}, sdp);
   for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route,
                                 add_why_route, add_events_route, add_drain_routes})
     add_routes(router, front);

@@ -6,7 +6,7 @@
 
 namespace fabric::api {
 
-web::Response destination_sdp(const Call& call, const Names& names) {
+SdpRequest read_sdp_request(const Call& call, const Names& names) {
   const std::string& name = call.arguments.at("name");
   const auto id = names.destinations().find(name);
   if (!id) throw NotInPlant(names.destinations().unknown(name, true), 404);
@@ -16,13 +16,19 @@ web::Response destination_sdp(const Call& call, const Names& names) {
   std::erase_if(levels, [&](const Level& level) { return wanted && level.name != *wanted; });
   if (levels.empty())
     throw BadRequest(fmt::format("\"{}\" has no level \"{}\"", name, wanted.value_or("")), 404);
-  std::string sdp = output_sdp(names.plant(), *id, levels);
-  if (sdp.empty()) {
-    throw BadRequest(fmt::format("\"{}\" is not sent as RTP: give its {} an `output` in the plant file", name,
-                                 levels[0].name),
-                     404);
+  const std::string first = levels[0].name;
+  std::erase_if(levels, [](const Level& level) { return !level.output; });
+  if (levels.empty()) {
+    throw BadRequest(
+        fmt::format("\"{}\" is not sent as RTP: give its {} an `output` in the plant file", name, first),
+        404);
   }
-  return {.body = std::move(sdp), .content_type = "application/sdp"};
+  return {*id, std::move(levels)};
+}
+
+web::Response destination_sdp(const Plant& plant, const SdpRequest& request, const SpareColours& spares) {
+  return {.body = output_sdp(plant, request.destination, request.levels, spares),
+          .content_type = "application/sdp"};
 }
 
 }  // namespace fabric::api

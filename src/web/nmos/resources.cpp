@@ -238,12 +238,14 @@ json::object Resources::source(FlowId flow, PlantTime version) const {
   return resource;
 }
 
-json::object Resources::flow(FlowId flow, PlantTime version) const {
+// An input's time can go back, as after a cancel, so its revision gives the version.
+json::object Resources::flow(FlowId flow, const SparePicture& spare) const {
   const Format& format = plant_->flows[flow].format;
-  json::object resource = flow_core(Kind::flow, flow, version);
+  json::object resource = flow_core(Kind::flow, flow, plant_->edition.made + Nanos{spare.revision});
   resource["source_id"] = source_id(flow);
   resource["media_type"] = media_type(format);
-  if (format.essence == Essence::video) add_video(resource, format, plant_->flows[flow].colour);
+  if (format.essence == Essence::video)
+    add_video(resource, format, spare.revision != 0 ? spare.colour : plant_->flows[flow].colour);
   if (format.essence == Essence::audio) {
     resource["sample_rate"] = rational({kSampleRate, 1});
     resource["bit_depth"] = format.sample_bytes * 8;

@@ -29,6 +29,12 @@ struct Subscription {
   std::string peer;
 };
 
+// What a spare input's stream says of its picture.
+struct SparePicture {
+  Colorimetry colour;
+  std::uint64_t revision = 0;  // of the log, when its input last changed; 0 if it never has
+};
+
 // A MAC address that stands for a node's "red" or "blue".
 std::string port_id(ProcessId node, std::string_view interface);
 
@@ -63,7 +69,7 @@ class Resources {
   boost::json::object node(ProcessId node, PlantTime version, bool locked = true) const;
   boost::json::object device(ProcessId node, PlantTime version) const;
   boost::json::object source(FlowId flow, PlantTime version) const;
-  boost::json::object flow(FlowId flow, PlantTime version) const;
+  boost::json::object flow(FlowId flow, const SparePicture& spare) const;
   boost::json::object sender(FlowId flow, PlantTime version, const Subscription& subscription) const;
   boost::json::object receiver(ReceiverRef receiver, PlantTime version,
                                const Subscription& subscription) const;

@@ -69,6 +69,20 @@ pb::Connection input_of(const SettingPtr& setting, const Format& format) {
   return input;
 }
 
+Colorimetry colour_of(const pb::Connection& connection) try {
+  if (connection.sdp().empty()) return {};
+  const std::vector<SdpMedia> sections = parse_sdp(connection.sdp());
+  const auto picture = std::ranges::find(sections, Essence::video, essence_of);
+  return picture != sections.end() ? colorimetry_of(*picture) : Colorimetry();
+} catch (const SdpError&) {
+  return {};  // a restore can bring any text
+}
+
+nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input) {
+  if (!input || !is_spare_picture(flow)) return {flow.colour};
+  return {colour_of(latest_connection(input)), input->revision()};
+}
+
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now) {
   for (int at = setting ? setting->values_size() : 0; at-- > 0;) {
     if (connection_of(setting->values(at)).enabled()) return true;

@@ -28,6 +28,14 @@ std::string format_tag(const Format& format);
 // could play as noise.
 pb::Connection input_of(const SettingPtr& setting, const Format& format);
 
+// By its SDP. BT.709 if it has none.
+Colorimetry colour_of(const pb::Connection& connection);
+
+inline bool is_spare_picture(const Flow& flow) { return flow.spare && flow.format.essence == Essence::video; }
+
+// Any other flow keeps the plant file's colour, with no revision.
+nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input);
+
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now);
 
 // The flow that a receiver's activation plays, or kNoFlow.

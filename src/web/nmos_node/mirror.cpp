@@ -58,7 +58,8 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
     add({.id = resources_.sender_id(flow),
          .key = sender_key(plant(), flow),
          .flow = flow,
-         .format = plant().flows[flow].format});
+         .format = plant().flows[flow].format,
+         .picture = picture_of(plant().flows[flow], nullptr)});
     if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
   }
   for (const DestinationId id : node().destinations) {
@@ -117,6 +118,9 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   for (End* end : touched) {
     if (judge(*end, update.now)) changed.push_back(end);
   }
+  for (const auto& [key, setting] : update.settings) {
+    if (const End* sender = take_picture(key, setting)) changed.push_back(sender);
+  }
   if (std::exchange(others_groups_, update.others_groups) != update.others_groups ||
       std::ranges::any_of(touched, &End::is_sender) ||
       std::ranges::any_of(update.settings,
@@ -127,8 +131,9 @@ std::vector<const End*> Mirror::apply(const Update& update) {
 
 void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched) {
   if (const auto spare = input_keys_.find(key); spare != input_keys_.end()) {
-    if (setting) inputs_[spare->second] = input_of(setting, plant().flows[spare->second].format);
-    if (!setting) inputs_.erase(spare->second);
+    inputs_.erase(spare->second);
+    if (setting && !setting->values().empty())
+      inputs_[spare->second] = input_of(setting, plant().flows[spare->second].format);
     if (plays(spare->second)) touch_receivers_of(spare->second, touched);
   }
   const auto found = by_key_.find(key);
@@ -143,6 +148,15 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
     fit_legs(end, record.connection);
     end.records.push_back(std::move(record));
   }
+}
+
+// Returns the sender whose picture it has changed, if any.
+End* Mirror::take_picture(const std::string& key, const SettingPtr& setting) {
+  const auto spare = input_keys_.find(key);
+  if (spare == input_keys_.end()) return nullptr;
+  End* sender = by_key_.at(sender_key(plant(), spare->second));
+  const nmos::SparePicture picture = picture_of(plant().flows[spare->second], setting);
+  return std::exchange(sender->picture, picture).revision != picture.revision ? sender : nullptr;
 }
 
 // A sender that was never activated shows what "auto" would give it, and a controller may restate that.
@@ -280,7 +294,7 @@ const pb::Connection& Mirror::input(FlowId spare) const {
 }
 
 bool Mirror::plays(FlowId flow) const {
-  if (std::ranges::count(lent_, flow) != 0) return true;
+  if (is_lent(flow)) return true;
   return std::ranges::any_of(
       views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
 }
@@ -289,7 +303,7 @@ bool Mirror::plays(FlowId flow) const {
 // plays it with the other.
 bool Mirror::plays_only_apart(FlowId flow, FlowId other, DestinationId but) const {
   if (leader_of(leaders_, flow) == leader_of(leaders_, other)) return false;
-  bool apart = std::ranges::count(lent_, flow) != 0;
+  bool apart = is_lent(flow);
   for (const auto& [id, view] : views_) {
     if (id == but || std::ranges::count(view.active, flow) == 0) continue;
     if (std::ranges::count(view.active, other) != 0) return false;
@@ -328,7 +342,7 @@ void Mirror::each_resource(Kind kind, const std::function<void(boost::json::obje
     if (end.removed) continue;
     if (end.kind == kind) use(resource(end));
     if (end.is_sender() && kind == Kind::source) use(resources_.source(end.flow, {}));
-    if (end.is_sender() && kind == Kind::flow) use(resources_.flow(end.flow, {}));
+    if (end.is_sender() && kind == Kind::flow) use(resources_.flow(end.flow, end.picture));
   }
 }
 

@@ -28,6 +28,7 @@ struct End {
   nmos::ReceiverRef receiver;
   FlowId flow = kNoFlow;  // a sender's own, or the one that a receiver plays
   Format format;
+  nmos::SparePicture picture = {};  // of a sender's flow
   std::size_t legs = 1;
   bool removed = false;  // it stays, for whatever is still on its way
 
@@ -56,7 +57,7 @@ class Mirror {
   // Returns the resources that are gone, children first.
   std::vector<std::pair<nmos::Kind, std::string>> take_edition(nmos::Resources resources);
 
-  // Returns the ends whose active state has changed.
+  // Returns the ends whose active state or picture has changed.
   std::vector<const End*> apply(const Update& update);
 
   const Plant& plant() const { return resources_.plant(); }
@@ -76,6 +77,7 @@ class Mirror {
   // What a spare input is bound to, and what has a use for it.
   const pb::Connection& input(FlowId spare) const;
   bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
+  bool is_lent(FlowId spare) const { return std::ranges::count(lent_, spare) != 0; }
   bool plays(FlowId flow) const;
   bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
   FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
@@ -96,6 +98,7 @@ class Mirror {
   void fit_legs(const End& end, pb::Connection& connection) const;
   void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
+  End* take_picture(const std::string& key, const SettingPtr& setting);
   void note_kept_groups();
   bool judge(End& end, PlantTime now);
   Record made_up(const End& end);

@@ -52,6 +52,12 @@ void Registrar::on_change(const End& end) {
     versions_.erase(&end);
     gone_.emplace_back(end.kind, end.id);
   }
+  if (const auto listed = std::exchange(pictures_[&end], end.picture.revision);
+      listed != end.picture.revision) {
+    const nmos::Resources& resources = service_.mirror().resources();
+    if (end.picture.revision < listed) gone_.emplace_back(Kind::flow, resources.flow_id(end.flow));
+    fixed_.emplace_back(Kind::flow, resources.flow(end.flow, end.picture));
+  }
   if (!sending_ && is_attached()) send_next(200);
 }
 
@@ -114,7 +120,10 @@ void Registrar::list_all(Kind from) {
     service_.mirror().each_resource(kind,
                                     [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
   }
-  for (const End& end : service_.mirror().ends()) changed_.insert(&end);
+  for (const End& end : service_.mirror().ends()) {
+    changed_.insert(&end);
+    pictures_[&end] = end.picture.revision;
+  }
 }
 
 void Registrar::on_gone(int /*status*/) {

@@ -59,7 +59,8 @@ class Registrar {
   std::deque<std::pair<nmos::Kind, std::string>> removed_;        // by any edition since the start
   std::set<const End*> changed_;
   const End* on_its_way_ = nullptr;
-  std::map<const End*, PlantTime> versions_;  // as last sent
+  std::map<const End*, PlantTime> versions_;      // as last sent
+  std::map<const End*, std::uint64_t> pictures_;  // their revisions, as last put in `fixed_`
   std::jthread browser_;
 };
 

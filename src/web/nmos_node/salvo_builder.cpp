@@ -25,10 +25,10 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
 
   // A receiver is connected whether or not its stream has begun.
   request.force = request.forces_only_spares = true;
-  if (choice.running) return route->second;
   if (!choice.stored)  // the age of an input tells an undo, or a saved salvo, that its stream is the same
     request.settings.push_back(
         {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
+  if (choice.running) return route->second;
   order.probes.push_back({route->second, *choice.binding});
   lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer +
                               3 * frame_period(destination.rate) + destination.link_offset);

@@ -10,6 +10,7 @@
 #include "plant/units.h"
 #include "web/api/json_text.h"
 #include "web/api/salvo_json.h"
+#include "web/api/sdp_reply.h"
 #include "web/http/error.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_node/staging.h"
@@ -54,6 +55,31 @@ json::object input_json(const Plant& plant, FlowId id, const pb::Connection& con
           {"node", plant.processes[flow.node].name}, {"sender_id", or_null(connection.peer())},
           {"label", or_null(connection.label())},    {"legs", std::move(legs)},
           {"spare", plant.is_open_spare(id)}};
+}
+
+// A replica with no quorum answers by the streams that it knows of.
+void show_sdp(const api::Front& front, const Call& call, const web::Reply& reply) {
+  constexpr Nanos kForQuorum = 1s;
+  const Plant& plant = front.names->plant();
+  const api::SdpRequest request = api::read_sdp_request(call, *front.names);
+  std::vector<FlowId> spares;
+  for (const FlowId id : present(plant.flows)) {
+    const Flow& flow = plant.flows[id];
+    const auto takes_it = [&](const Level& level) { return can_feed(flow.format, level.format); };
+    if (is_spare_picture(flow) && std::ranges::any_of(request.levels, takes_it)) spares.push_back(id);
+  }
+  if (spares.empty()) return reply(web::Ready{api::destination_sdp(plant, request, {})});
+  front.with_status_within(kForQuorum, [front, request, spares, reply](const auto& /*status*/) {
+    const Plant& edition = front.names->plant();
+    std::map<FlowId, SettingPtr> inputs;
+    for (const FlowId id : spares)
+      inputs[id] = find_setting(front.registry.settings(edition.flows[id].node), input_key(edition, id));
+    reply([names = front.names, request, inputs = std::move(inputs)] {
+      SpareColours colours;
+      for (const auto& [id, input] : inputs) colours[id] = picture_of(names->plant().flows[id], input).colour;
+      return api::destination_sdp(names->plant(), request, colours);
+    });
+  });
 }
 
 class SettingsApi {
@@ -176,6 +202,8 @@ void add_settings_api(api::Router& router, const api::Front& front) {
   add({"PUT", "/api/v1/sources/{name}/audio-delay"}, &SettingsApi::set_delay);
   add({"GET", "/api/v1/inputs"}, &SettingsApi::show_inputs);
   add({"DELETE", "/api/v1/inputs/{name}"}, &SettingsApi::release_input);
+  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp"}, show_sdp);
+  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp/{level}"}, show_sdp);
 }
 
 }  // namespace fabric::nmos_node

@@ -1,4 +1,5 @@
-// What a replica's JSON API offers of the nodes' settings: audio delay trims, and spare inputs.
+// What a replica's JSON API offers of the nodes' settings: audio delay trims, spare inputs, and the SDP of a
+// destination, which depends on those.
 #pragma once
 
 #include "web/api/front.h"

@@ -70,6 +70,10 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const pb::Connection& input = service.mirror().input(choice.flow);
   choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
                                      input.peer() == connection.peer());
+  // The registry takes no new input for a spare that another node plays, or that a take waits for.
+  const bool recoloured = !connection.sdp().empty() && colour_of(connection) != colour_of(input);
+  if (recoloured && !service.mirror().is_lent(choice.flow) && !service.mirror().awaits(choice.flow))
+    choice.stored = false;
   choice.reused = input.enabled() && binding_of(input, service.mirror().node()) != choice.binding;
   return choice;
 }

@@ -65,18 +65,6 @@ pb::Connection read(std::string_view text, const Format& format, const Process* 
   return connection;
 }
 
-// A spare's is that of the stream which it has now.
-Colorimetry colour_sent(const Mirror& mirror, FlowId flow) try {
-  if (const std::string& sdp = mirror.input(flow).sdp(); !sdp.empty()) {
-    const std::vector<SdpMedia> sections = parse_sdp(sdp);
-    const auto picture = std::ranges::find(sections, Essence::video, essence_of);
-    if (picture != sections.end()) return colorimetry_of(*picture);
-  }
-  return mirror.plant().flows[flow].colour;
-} catch (const SdpError&) {
-  return {};  // a restore can bring any text
-}
-
 }  // namespace
 
 std::string write_transport_file(const Mirror& mirror, const End& sender) {
@@ -89,7 +77,7 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
     streams.push_back(
         sdp_stream(flow.format, to, std::string(name), edge::sender_delay(mirror.plant(), flow)));
     streams.back().sender = mirror.leg_address(streams.size() - 1);
-    streams.back().colour = colour_sent(mirror, sender.flow);
+    streams.back().colour = sender.picture.colour;
     if (streams.size() > 1) streams.back().duplicates = streams.front().mid;
   }
   return write_sdp({.name = mirror.plant().source_of(sender.flow).name + ' ' + flow.level,

@@ -78,9 +78,7 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
       deliver(change.delivery());
       return {};
     case stored::Change::kSender:
-      if (sender_version(change.sender().flow()) >= change.sender().version()) return {};
-      change.mutable_sender()->set_updated(take_stamps(time, 1));
-      keep_sender(change.sender());
+      note_sender(change.sender(), time);
       return {};
     case stored::Change::kAbsence:
       note_absence(change.absence(), time);
@@ -277,6 +275,29 @@ void Ledger::note_absence(const stored::Absence& news, Stamp time) {
                  absences.end());
   stored::Absence& kept = *absences.Add() = news;
   kept.set_returned(news.gone() ? 0 : take_stamps(time - kOwnStamps, kOwnStamps));
+}
+
+bool Ledger::is_news(const stored::OwnSender& told) const {
+  return sender_version(told.flow()) < told.version() ||
+         picture_revision(told.flow()) < told.picture().revision();
+}
+
+// The sender and its flow each get a stamp only if they have changed.
+void Ledger::note_sender(const stored::OwnSender& told, Stamp time) {
+  if (!is_news(told)) return;
+  const FlowId flow = told.flow();
+  const stored::OwnSender& known = sender(flow) ? *sender(flow) : stored::OwnSender::default_instance();
+  const Stamp stamp = take_stamps(time, 1);
+  const bool activated = known.version() < told.version();
+  stored::OwnSender next = activated ? told : known;
+  next.set_flow(flow);
+  if (activated) next.set_updated(stamp);
+  if (known.picture().revision() < told.picture().revision()) {
+    (*next.mutable_picture() = told.picture()).set_updated(stamp);
+  } else if (known.has_picture()) {
+    *next.mutable_picture() = known.picture();
+  }
+  keep_sender(std::move(next));
 }
 
 void Ledger::keep_sender(stored::OwnSender sender) {

@@ -91,6 +91,7 @@ class Ledger {
     return flow < contents_.senders.size() ? contents_.senders[flow] : nullptr;
   }
   Stamp sender_version(FlowId flow) const { return sender(flow) ? sender(flow)->version() : 0; }
+  bool is_news(const stored::OwnSender& told) const;
   Record find(const std::string& id) const;
   Verdict look_up(Kind kind, Minor minor, const std::string& id) const;
   Record node_of(Record record) const;
@@ -135,6 +136,10 @@ class Ledger {
   void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
   void note_absence(const stored::Absence& news, Stamp time);
+  std::uint64_t picture_revision(FlowId flow) const {
+    return sender(flow) ? sender(flow)->picture().revision() : 0;
+  }
+  void note_sender(const stored::OwnSender& told, Stamp time);
   void keep_sender(stored::OwnSender sender);
   void deliver(const stored::Delivery& delivery);
   void note_node_restart(const Record& node, Stamp time);

@@ -48,10 +48,20 @@ Subscription subscription_of(const Resources& resources, const Switched& switche
 
 }  // namespace
 
-stored::OwnSender sender_at(FlowId flow, const pb::Setting& setting, PlantTime time) {
+stored::OwnSender sender_at(const Plant& plant, FlowId flow, const SettingsByKey& settings, PlantTime time) {
   stored::OwnSender sender;
   sender.set_flow(flow);
-  for (const pb::Setting::Value& value : setting.values()) {
+  if (settings.empty()) return sender;
+  if (nmos_node::is_spare_picture(plant.flows[flow])) {
+    const SparePicture picture =
+        nmos_node::picture_of(plant.flows[flow], find_setting(settings, input_key(plant, flow)));
+    sender.mutable_picture()->set_revision(picture.revision);
+    sender.mutable_picture()->set_colorimetry(picture.colour.colorimetry);
+    sender.mutable_picture()->set_transfer(picture.colour.transfer);
+  }
+  const SettingPtr setting = find_setting(settings, nmos_node::sender_key(plant, flow));
+  if (!setting) return sender;
+  for (const pb::Setting::Value& value : setting->values()) {
     if (version(value.time()) > time) break;
     const pb::Connection connection = nmos_node::connection_of(value);
     sender.set_active(connection.enabled());
@@ -106,15 +116,12 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
     const std::optional<Stamp> first = firsts_[plant.flows[id].node];
     if (!first) continue;
     add(Kind::source, *first + id, resources_.source(id, {}));
-    add(Kind::flow, *first + id, resources_.flow(id, {}));
     if (id < ledger.senders.size() && ledger.senders[id]) {
       list_sender(*ledger.senders[id], sink);
     } else {
       // The ledger forgets its senders whenever the plant is described.
       const SettingsByKey& all = settings.of(plant.processes[plant.flows[id].node].name).by_key;
-      const SettingPtr own = all.empty() ? nullptr : find_setting(all, nmos_node::sender_key(plant, id));
-      list_sender(sender_at(id, own ? *own : pb::Setting::default_instance(), version(ledger.head.clock())),
-                  sink);
+      list_sender(sender_at(plant, id, all, version(ledger.head.clock())), sink);
     }
   }
   receivers_before_.clear();
@@ -133,6 +140,10 @@ void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink
   const std::optional<Stamp> first = firsts_[resources_.plant().flows[sender.flow()].node];
   if (!first) return;
   const Stamp created = *first + sender.flow();
+  const stored::OwnSender::Picture& picture = sender.picture();
+  const SparePicture spare{{picture.colorimetry(), picture.transfer()}, picture.revision()};
+  sink(make_record(Kind::flow, resources_.flow(sender.flow(), spare), created,
+                   std::max(created, picture.updated())));
   sink(make_record(
       Kind::sender,
       resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}), created,

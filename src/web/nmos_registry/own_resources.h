@@ -24,7 +24,7 @@ Switched switch_of(const Plant& plant, DestinationId destination, const Timeline
 std::uint64_t description_of(const Resources& resources);
 
 // By the activation that is in force at `time`. Its version is 0 if there is none.
-stored::OwnSender sender_at(FlowId flow, const pb::Setting& setting, PlantTime time);
+stored::OwnSender sender_at(const Plant& plant, FlowId flow, const SettingsByKey& settings, PlantTime time);
 
 class OwnResources {
  public:
@@ -33,7 +33,7 @@ class OwnResources {
   void list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
             const registry::Settings& settings, const RecordSink& sink);
   void list_receivers(const Switched& switched, const RecordSink& sink) const;
-  void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;
+  void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;  // and its flow
 
  private:
   Resources resources_;

@@ -19,20 +19,24 @@ void SenderWatch::poll() {
     if (settings.empty()) continue;
     for (const FlowId flow : node.flows) {
       const auto found = settings.find(nmos_node::sender_key(context_.plant, flow));
-      if (found != settings.end()) consider(flow, *found->second);
+      if (found != settings.end()) look_when_due(*found->second);
+      if (found != settings.end() || nmos_node::is_spare_picture(context_.plant.flows[flow]))
+        consider(flow, settings);
     }
   }
 }
 
-void SenderWatch::consider(FlowId flow, const pb::Setting& setting) {
+void SenderWatch::look_when_due(const pb::Setting& setting) {
   for (const pb::Setting::Value& value : setting.values()) {
     const PlantTime time{Nanos{value.time()}};
     if (time > context_.time()) next_look_ = std::min(next_look_, time);
   }
+}
+
+void SenderWatch::consider(FlowId flow, const SettingsByKey& settings) {
   stored::Change change;
-  const stored::OwnSender& sender = *change.mutable_sender() = sender_at(flow, setting, context_.time());
-  if (sender.version() == 0 || ledger_.sender_version(flow) == sender.version()) return;
-  outbox_.submit(std::move(change), [](const Verdict&) {});
+  *change.mutable_sender() = sender_at(context_.plant, flow, settings, context_.time());
+  if (ledger_.is_news(change.sender())) outbox_.submit(std::move(change), [](const Verdict&) {});
 }
 
 }  // namespace fabric::nmos

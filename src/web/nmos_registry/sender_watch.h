@@ -1,5 +1,6 @@
-// On the leader: records when one of the plant's own senders has been activated through IS-05. A scheduled
-// activation takes effect with no entry, and a change needs one to have the same stamp on every replica.
+// On the leader: records when one of the plant's own senders has been activated through IS-05, or a spare's
+// picture has another stream. A scheduled activation takes effect with no entry, and a change needs one to
+// have the same stamp on every replica.
 #pragma once
 
 #include "web/nmos_registry/outbox.h"
@@ -15,7 +16,8 @@ class SenderWatch {
   void poll();
 
  private:
-  void consider(FlowId flow, const pb::Setting& setting);
+  void look_when_due(const pb::Setting& setting);
+  void consider(FlowId flow, const SettingsByKey& settings);
 
   registry::Context& context_;
   const Ledger& ledger_;

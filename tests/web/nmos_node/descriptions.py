@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 from urllib.request import urlopen
 
-from nmos_plant import NODE, NOW, PlantTest, audio_sdp, free_port, packets, request, tone, with_file
+from nmos_plant import NODE, NOW, PlantTest, Registering, audio_sdp, free_port, packets, request
+from nmos_plant import tone, with_file
 from running_plant import wait_until
 from streams import VIDEO_SDP
 
@@ -113,10 +114,6 @@ class Claims(Described):
     def test_a_spares_sender_states_the_colour_of_its_stream(self) -> None:
         self.assertIn("colorimetry=BT2020; ", self.text(self.sender(self.wide_spare()) + "/transportfile"))
 
-    @unittest.expectedFailure
-    def test_known_issue_a_spares_flow_is_called_bt709(self) -> None:
-        self.assertEqual(self.resource("flows", self.wide_spare())["colorspace"], "BT2020")
-
     def staged_after_a_restart(self, end: str) -> Any:
         self.restart("out")
         wait_until(lambda: request("GET", end + "/staged")[0] == 200, "it knows what is stored")
@@ -165,6 +162,56 @@ class Claims(Described):
         wait_until(lambda: self.get(f"{self.url('out')}{NODE}/self")["clocks"][0]["locked"], "it is locked")
         self.assertFalse(without["clocks"][0]["locked"])
         self.assertGreater(self.get(f"{self.url('out')}{NODE}/self")["version"], without["version"])
+
+
+class SpareColour(Registering):
+    """Its one spare picture is `locked`."""
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace("destination = [\n", 'destination = [{ name = "wall", node = "in" },\n')
+
+    def setUp(self) -> None:
+        self.port = free_port()
+        self.addCleanup(self.patch, self.receiver("mon1 video"), self.to(None))
+
+    def connect(self, colour: str) -> None:
+        sdp = VIDEO_SDP.format(self.port).replace("interlace", f"colorimetry={colour}; interlace")
+        body = with_file(sdp, activation=NOW)
+        staged = self.receiver("mon1 video") + "/staged"
+        wait_until(lambda: request("PATCH", staged, body)[0] == 200, "the spare is free")
+
+    def expect(self, colour: str, of_output: str) -> tuple[int, ...]:
+        """Returns the flow's version."""
+        wait_until(lambda: self.resource("flows", "locked video")["colorspace"] == colour, "its node says so")
+        flow = self.resource("flows", "locked video")
+        for replica in ("reg1", "reg2", "reg3"):
+            url = f"{self.url(replica)}/x-nmos/query/v1.3/flows/{flow['id']}"
+            wait_until(lambda: request("GET", url)[1] == flow, "the replica agrees")
+        heard = self.registry.heard
+        wait_until(lambda: flow in [body["data"] for *_, body in heard if body], "it is registered")
+        with urlopen(f"{self.plant.url}/api/v1/destinations/air/sdp", timeout=60) as reply:
+            self.assertIn(f"colorimetry={of_output}; ", reply.read().decode())
+        return tuple(int(part) for part in flow["version"].split(":"))
+
+    def test_a_flow_and_an_output_follow_a_spares_stream_and_a_restore(self) -> None:
+        backup = str(self.plant.dir / "before.json")
+        wait_until(lambda: self.plant.fabric("backup", backup).returncode == 0, "there is a backup")
+        versions = [self.expect("BT709", "BT709")]
+        for colour, of_output in (("BT2020", "UNSPECIFIED"), ("BT709", "BT709"), ("BT601", "UNSPECIFIED")):
+            self.connect(colour)  # after the first, while it plays
+            versions.append(self.expect(colour, of_output))
+        wait_until(lambda: self.plant.fabric("restore", backup, "--confirm").returncode == 0, "it is back")
+        versions.append(self.expect("BT709", "BT709"))
+        self.assertEqual(versions, sorted(set(versions)))
+
+    @unittest.expectedFailure
+    def test_known_issue_a_spare_that_another_node_plays_keeps_its_first_colour(self) -> None:
+        self.connect("BT709")
+        lend = ("take", "wall", "locked", "--force")
+        wait_until(lambda: self.plant.fabric(*lend).returncode == 0, "it is lent")
+        self.connect("BT2020")
+        self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT2020")
 
 
 if __name__ == "__main__":
