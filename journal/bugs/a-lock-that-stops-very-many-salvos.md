@@ -21,7 +21,8 @@ Found by a model that tested the core and had written none of it.
 **What is left.** The entry still takes about 2 us a salvo on a quiet host, which is longer than the log's timeouts. The cure is to stop the salvos over several entries.
 That was worked out and not built. Between those entries a locked destination would hold takes that must never cut, and an unlock, a second lock, a saved salvo,
 a new leader, a snapshot and a recovery would each have to know of them. A mistake there puts media through a lock, which is worse than this wait.
-Refusing so large a lock would be worse too.
+Refusing so large a lock would be worse too. Splitting the lock by destinations was considered as well. It needs no new state, but a change of leader could leave
+half of one request applied, and one destination's all-or-nothing salvos still reach every other in one entry.
 
 **Tests.** `registry.Scheduled.ALockDoesNotReadEverySettingForEachSalvoThatItStops` fails without the index.
 `registry.LongSchedule.KnownIssueALockWithdrawsNoMoreInOneEntryThanOneConfirms` counts the takes that one entry withdraws, and is expected to fail.

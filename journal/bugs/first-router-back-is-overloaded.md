@@ -16,6 +16,8 @@ replica keeps up to 16 copies of its accounts.
 **What is left.** If more than 14 choices would each draw flows, one of the rest can overload a link. Each choice is a copy of the accounts, built on the
 replica's thread whenever a link changes, so trying all would cost the lead. One bound for all choices, which counts a flow on every link that it might cross,
 was worked out and not built: with a whole plane down it puts every flow on every link of that plane, and so refuses takes that play well.
+Keeping every single return that draws flows was then built, and passed the test below. But on Larkspur with random routes, on a busy host, a copy took 8 to 20 ms:
+with 20, 30 and 39 links down the replica was held for 295, 285 and 218 ms, against 227, 170 and 130 ms. On a larger plant nothing would bound that, so it was not kept.
 A new failure still moves flows to a detour that nobody has checked.
 
 **Tests.** `registry.FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst` and `RoutesFitWhicheverOfManyDeadRoutersComesBackFirst`.

@@ -35,7 +35,7 @@ link walks the takes that are under way.
 **What is left.** Outputs that share a dead source free its room only if all cut. If some cut and a cancel, lock or failure stops the rest, the link
 is overbooked once the node is back: `registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksNothing`. Admission cannot mend that. The routes that cut
 stand, and those that were stopped keep their source, as promised, so the only choice is to refuse every such rescue and leave its outputs black. That was the
-first bug on this page. A cure needs routers that refuse a join which a link cannot carry.
+first bug on this page. Routers that hold back what a link has no capacity for [were tried](detour-is-overloaded.md). They mute what plays, and this test still failed.
 
 **Tests.** `tests/registry/core/swaps_test.cpp`. `ARescueBehindAnotherCostsLittleForEachRoute` reads the counter `reservation_changes`. It fails on the code before,
 and its case of one source fails there without the cache. Thirteen parts of these fixes were taken out in turn, and each time a test failed.
