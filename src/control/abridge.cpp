@@ -1,6 +1,6 @@
 #include "control/abridge.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "control/codec.h"
 
@@ -10,12 +10,12 @@ namespace {
 // A timeline this short goes whole, and so is of use to a node that has lost the push before.
 constexpr std::size_t kAlwaysWhole = 8;
 
-// In `order`, a take that is left out is known by the entry that named its frame.
+// In `order`, a take that is left out is known by the entry that made it.
 constexpr std::uint64_t kSent = 0;
-constexpr std::uint64_t refer(Revision revision, Revision named_by, bool late) {
-  return 2 * (revision - named_by + 1) + (late ? 1 : 0);
+constexpr std::uint64_t refer(Revision revision, Revision entry, bool late) {
+  return 2 * (revision - entry + 1) + (late ? 1 : 0);
 }
-constexpr Revision named_by(Revision revision, std::uint64_t reference) {
+constexpr Revision entry_of(Revision revision, std::uint64_t reference) {
   return revision + 1 - reference / 2;
 }
 constexpr bool says_late(std::uint64_t reference) { return reference % 2 != 0; }
@@ -52,7 +52,7 @@ void abridge(DestinationId destination, const Timeline& timeline, Revision since
       sent.set_late(is_late(take));
       if (!whole) out.add_order(kSent);
     } else {
-      out.add_order(refer(timeline.revision, take.named_by, is_late(take)));
+      out.add_order(refer(timeline.revision, take.entry, is_late(take)));
       left_out.add(take);
     }
   }
@@ -83,8 +83,8 @@ std::optional<Timeline> fill_out(const pb::Timeline& message, const Timeline& he
         timeline.takes.push_back(std::move(*next_sent++));
         continue;
       }
-      next_held = std::ranges::find(next_held, held.takes.end(), named_by(message.revision(), reference),
-                                    &Take::named_by);
+      next_held = std::ranges::find(next_held, held.takes.end(), entry_of(message.revision(), reference),
+                                    &Take::entry);
       if (next_held == held.takes.end()) return std::nullopt;
       Take& take = timeline.takes.emplace_back(*next_held++);
       take.late = says_late(reference);
@@ -104,14 +104,18 @@ std::optional<Timeline> fill_out(const pb::Timeline& message, const Timeline& he
 }
 
 void accept_vouching(const pb::Timeline& message, Timeline& held) {
-  boost::unordered_flat_set<Revision> timely;
+  boost::unordered_flat_map<Revision, Revision> timely;  // by a take's entry: the last whose frame is known
   for (const pb::Take& take : message.takes()) {
-    if (!take.late()) timely.insert(take.entry() + take.named_by());
+    if (!take.late()) timely[take.entry()] = take.entry() + take.named_by();
   }
   for (const std::uint64_t reference : message.order()) {
-    if (reference != kSent && !says_late(reference)) timely.insert(named_by(message.revision(), reference));
+    if (reference != kSent && !says_late(reference))
+      timely[entry_of(message.revision(), reference)] = message.revision();
   }
-  for (Take& take : held.takes) take.late = take.late && !timely.contains(take.named_by);
+  for (Take& take : held.takes) {
+    const auto known = timely.find(take.entry);
+    if (known != timely.end() && take.named_by <= known->second) take.late = false;
+  }
 }
 
 }  // namespace fabric

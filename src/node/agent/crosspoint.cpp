@@ -54,6 +54,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
+  keep_back(timeline);
   std::vector<Run> dropped = drop(timeline.withdrawn);
   decltype(runs_) runs;
   runs.reserve(in_sight);
@@ -110,10 +111,32 @@ const Take* Crosspoint::find_same(const Take& take) const {
   return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
 }
 
+// A take that is gone, though neither settled nor withdrawn, is barred. The record must yet learn that it
+// aired.
+void Crosspoint::keep_back(const Timeline& next) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    if (runs_[i].state != TakeState::cut || due_at(spec_, take.frame) <= next.cut ||
+        next.find(take.entry, take.place) != nullptr || next.find_withdrawn(take.key) != nullptr)
+      continue;
+    if (kept_back_.size() == kMaxTakes) kept_back_.erase(kept_back_.begin());
+    kept_back_.push_back({take.key, due_at(spec_, take.place), runs_[i]});
+  }
+}
+
+Crosspoint::Run Crosspoint::take_kept_back(SalvoKey key, PlantTime due) {
+  const auto kept = std::ranges::find_if(
+      kept_back_, [&](const KeptBack& each) { return each.key == key && each.due == due; });
+  if (kept == kept_back_.end()) return {};
+  Run run = std::move(kept->run);
+  kept_back_.erase(kept);
+  return run;
+}
+
 Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
   const Take* known = find_same(take);
   const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
-  Run run = was < runs_.size() ? std::move(runs_[was]) : Run{};
+  Run run = was < runs_.size() ? std::move(runs_[was]) : take_kept_back(take.key, due_at(spec_, take.place));
   if (known != nullptr) note_wait(run, *known);
   if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
@@ -165,7 +188,7 @@ Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) {
   const std::span in_sight(timeline_.takes.data(), runs_.size());
   const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
-  Run run = held ? runs_[take] : Run{};
+  Run run = held ? runs_[take] : take_kept_back(withdrawal.key, withdrawal.due);
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
   if (run.state == TakeState::resumed) run.from.assign(run.to.size(), kKeepFlow);

@@ -78,6 +78,12 @@ class Crosspoint {
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };
+  // A take that aired, and was then barred by an entry that came too late.
+  struct KeptBack {
+    SalvoKey key = 0;
+    PlantTime due;  // of its place
+    Run run;
+  };
   struct Hint {
     SalvoKey key = 0;
     Flows flows;
@@ -93,6 +99,8 @@ class Crosspoint {
   };
 
   const Take* find_same(const Take& take) const;
+  void keep_back(const Timeline& next);
+  Run take_kept_back(SalvoKey key, PlantTime due);
   Run carry_over(const Take& take, PlantTime now);
   void note_wait(Run& run, const Take& take) const;
   std::vector<Run> drop(std::span<const Withdrawal> withdrawals);
@@ -129,6 +137,7 @@ class Crosspoint {
   Timeline timeline_;
   boost::container::small_vector<Run, 1> runs_;  // one for each take, as far as those in sight
   std::vector<Run> dropped_;                     // one a withdrawal
+  std::vector<KeptBack> kept_back_;              // until each is released or withdrawn
   std::vector<Hint> hints_;
   std::vector<Hold> holds_;
   Route active_;

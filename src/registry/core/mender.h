@@ -79,6 +79,7 @@ class Mender {
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
   std::set<SalvoKey> undecided_;             // those of them that may yet be withdrawn whole
+  std::set<std::pair<SalvoKey, DestinationId>> left_to_nodes_;  // closing takes that the log has as such
   SteadyTime next_probe_;
   SteadyTime next_look_;  // at misses
   std::set<SalvoKey> amending_;

@@ -9,6 +9,8 @@ void Mender::close_takes() {
   auto before = std::exchange(closings_, {});
   std::set<ProcessId> awaited;
   undecided_.clear();
+  std::erase_if(left_to_nodes_,
+                [&](const auto& each) { return !context_.state.closing().contains(each.first); });
   for (const SalvoKey key : context_.state.closing()) {
     SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
     const auto salvo = context_.state.history().record(key);
@@ -51,6 +53,9 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
       left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
                      !hearsay_.is_complete(destination.node, context_.time() - due);
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
+      if (left_to_node && std::ranges::any_of(context_.state.timeline(id).takes, &Take::barred) &&
+          !left_to_nodes_.contains({salvo.key, id}))
+        entry.mutable_amend()->add_left_to_node(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
@@ -70,6 +75,8 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   propose_amend(entry);
+  if (!amending_.contains(salvo.key)) return;
+  for (const DestinationId id : entry.amend().left_to_node()) left_to_nodes_.emplace(salvo.key, id);
 }
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.

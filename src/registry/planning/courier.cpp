@@ -177,11 +177,12 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
 
   const PlantTime now = context_.time();
   const Revision revision = context_.state.revision();
-  while (!late_.empty() && late_.begin()->second < now) late_.erase(late_.begin());
+  while (!late_.empty() && late_.begin()->second.kept_until < now) late_.erase(late_.begin());
   const bool may_split = applied.reach_by() != 0 && changed.size() > 1;
   const PlantTime arrival = now + longest_transit + timing::push_noise(changed.size());
   if (may_split && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
-    late_[revision] = now + timing::kRequestLife;
+    late_[revision] = {applied.has_amend() ? applied.amend().key() : digest(applied.salvo().result().id()),
+                       now + timing::kRequestLife};
     ++context_.counts.late_entries;
   }
   pb::Push heading;
@@ -290,7 +291,10 @@ const Settings::OfNode& Courier::settings_of(ProcessId node) const {
 
 bool Courier::is_late(DestinationId destination, const Take& take) const {
   if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
-  if (take.named_by > unseen_through_) return late_.contains(take.named_by);
+  if (take.named_by > unseen_through_) {
+    const auto late = late_.find(take.named_by);
+    return late != late_.end() && late->second.salvo == take.key;
+  }
   const Destination& spec = context_.plant.destinations[destination];
   return due_at(spec, take.frame) <
          std::min(resumed_at_, context_.time()) + timing::prefetch(spec.link_offset);

@@ -78,7 +78,11 @@ class Courier {
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 
   // The entries whose frames this replica learned too late to vouch for.
-  std::map<Revision, PlantTime> late_;  // and when each can be forgotten
+  struct Late {
+    SalvoKey salvo = 0;  // whose frames it names; it may also release barred takes of others
+    PlantTime kept_until;
+  };
+  std::map<Revision, Late> late_;
   Revision unseen_through_ = 0;
   PlantTime resumed_at_;
 };

@@ -35,7 +35,8 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a setting's value says how it was asked for, and versions grow though the time has gone back;
 // - a lock that reaches the log within a third party's lead does not stop that take;
 // - a restating take is kept from its node until the take that it restates has cut;
-// - a saved salvo that a closing take would spoil keeps its take until that has cut, if there is time.
+// - a saved salvo that a closing take would spoil keeps its take until that has cut, if there is time;
+// - a take that would change a locked destination is barred only while a cancel could make it harmless.
 inline constexpr std::uint32_t kRules = 4;
 
 // The processes that are out of service for maintenance.

@@ -86,6 +86,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     note_cut_through(destination, record->key);
     if (cut_through_.contains(destination)) changed_.push_back(destination);
   }
+  for (const DestinationId destination : entry.left_to_node()) assume_cut(destination, record->key);
   withdraw_barred(entry, *record);
   withdraw_closing(entry, *record);
   if (!follows_lock_) name_spoilt_by_cuts();  // or that has named them

@@ -68,6 +68,7 @@ class TakeChanges {
   void stop_false_restatements(DestinationId destination);
   void spoil(Record& record, RouteResult& route, bool by_lock);
   void note_cut_through(DestinationId destination, SalvoKey salvo);
+  void assume_cut(DestinationId destination, SalvoKey salvo);
   void name_spoilt_by_cuts();
   void withdraw_barred(const pb::AmendEntry& entry, Record& record);
   void set_barred(DestinationId destination, std::size_t take, bool barred);
@@ -104,6 +105,7 @@ class TakeChanges {
   std::optional<Settings::BySalvo> settings_by_salvo_;      // made when it is first needed
   std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
   std::map<DestinationId, SalvoKey> cut_through_;           // the lock whose closing take has just cut
+  std::set<DestinationId> left_to_node_;                    // those of them where it is only taken to have
   PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;
   bool follows_lock_ = false;  // so a salvo that is spoilt goes whole

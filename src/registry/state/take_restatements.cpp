@@ -10,19 +10,18 @@
 namespace fabric::registry {
 namespace {
 
-// Whether it passed the lock only by a take that had yet to cut, and no override has spoilt it by cutting.
-bool rested_on_a_take(const Timeline& timeline, const Take& take, const SalvoResult& salvo) {
-  const bool overridden =
-      take.barred && timeline.cut > std::max(salvo.asked, decode_time(timeline.lock->since()));
-  return !overridden && !changes_nothing(timeline.base, take.flows);
-}
-
 // What the takes so far may leave on a destination.
 class Forecast {
  public:
   explicit Forecast(const Flows& base) : base_(base), expected_(base), without_closing_(base) {}
 
   void add(const Take& take) {
+    const bool cancellable = !(take.immediate || take.closing || take.restates);
+    for (std::size_t level = 0; level < base_.size(); ++level) {
+      if (take.flows[level] == kKeepFlow) continue;
+      cancellable_[level] = cancellable_[level] || cancellable;
+      if (take.flows[level] != base_[level]) brought_.emplace(level, take.flows[level]);
+    }
     overlay(expected_, take.flows);
     if (!take.closing) overlay(without_closing_, take.flows);
     for (std::size_t level = 0; level < base_.size(); ++level)
@@ -32,18 +31,33 @@ class Forecast {
   // Each says whether the take would change nothing.
   bool if_all_cut(const Take& take) const { return changes_nothing(expected_, take.flows); }
   bool if_closing_miss(const Take& take) const { return changes_nothing(without_closing_, take.flows); }
-  bool whichever_cut(const Take& take) const {
+  bool whichever_cut(const Take& take) const { return !sets_any(take, in_doubt_) && if_all_cut(take); }
+  bool if_some_are_cancelled(const Take& take) const {
     for (std::size_t level = 0; level < base_.size(); ++level) {
-      if (in_doubt_[level] && take.flows[level] != kKeepFlow) return false;
+      const FlowId flow = take.flows[level];
+      if (flow != kKeepFlow && flow != base_[level] && !brought_.contains({level, flow})) return false;
     }
-    return if_all_cut(take);
+    return sets_any(take, cancellable_);
   }
 
+  bool may_change() const { return cancellable_.any(); }
+
  private:
+  using Levels = std::bitset<kMaxLevels>;
+
+  static bool sets_any(const Take& take, Levels levels) {
+    for (std::size_t level = 0; level < take.flows.size(); ++level) {
+      if (levels[level] && take.flows[level] != kKeepFlow) return true;
+    }
+    return false;
+  }
+
   Flows base_;
   Flows expected_;
   Flows without_closing_;
-  std::bitset<kMaxLevels> in_doubt_;
+  Levels in_doubt_;
+  Levels cancellable_;                                // set by a take that can yet be cancelled
+  std::set<std::pair<std::size_t, FlowId>> brought_;  // to each level, by any take
 };
 
 }  // namespace
@@ -99,7 +113,6 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
   const PlantTime since = decode_time(schedule_[destination].lock->since());
   const bool by_lock = follows_lock_ || cut_through_.contains(destination);
   Forecast forecast(schedule_[destination].base);
-  bool may_change = false;  // a take so far can yet be cancelled
   for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
     const Take& take = schedule_[destination].takes[at];
     const bool passes = take.restates || take.barred;
@@ -108,20 +121,21 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     if (route == nullptr || !is_pending(route->state)) {
       const bool hangs = rules_ > 3 && passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
       if (!hangs) forecast.add(take);
-      may_change =
-          may_change || !(take.immediate || take.closing || take.restates || keeps_all(take.flows) || hangs);
       set_barred(destination, at, hangs);
       continue;
     }
     Record& record = *drafts_.record(take.key);
     // A lock can wait for its closing takes only if there is then still time to stop the salvo whole.
     const bool awaits_closing = rules_ > 3 && forecast.if_closing_miss(take) &&
+                                !left_to_node_.contains(destination) &&
                                 (!by_lock || record.result.time > since + timing::kRequestLife);
+    const bool may_change = rules_ > 3 ? forecast.if_some_are_cancelled(take) : forecast.may_change();
     if (rules_ > 1 && (may_change || awaits_closing) && !take.closing) {
       set_barred(destination, at, true);
     } else {
+      // It passed the lock by a take that will now never cut.
       const bool let_down =
-          rules_ > 3 && takes_away_ && rested_on_a_take(schedule_[destination], take, record.result);
+          rules_ > 3 && takes_away_ && !changes_nothing(schedule_[destination].base, take.flows);
       spoil(record, *route, by_lock || let_down);
     }
   }
@@ -136,6 +150,16 @@ void TakeChanges::note_cut_through(DestinationId destination, SalvoKey salvo) {
     const auto met = history_.record(key);
     if (met && met->result.asked == decode_time(lock->since())) cut_through_[destination] = key;
   }
+}
+
+// Its node may be silent for any time, so the lock can wait no longer to see whether it cut.
+void TakeChanges::assume_cut(DestinationId destination, SalvoKey salvo) {
+  const RouteResult* route = drafts_.take(salvo, destination);
+  if (route == nullptr || route->state != TakeState::closing) return;
+  note_cut_through(destination, salvo);
+  if (!cut_through_.contains(destination)) return;
+  left_to_node_.insert(destination);
+  changed_.push_back(destination);
 }
 
 void TakeChanges::name_spoilt_by_cuts() {

@@ -386,6 +386,109 @@ TEST_F(RestatedOverride, ThatALaterOneReplacesJamsNothing) {
   }
 }
 
+TEST_F(RestatedOverride, ThatIsCancelledAfterAHarmlessCutStopsTheSalvoWhole) {
+  SalvoRequest harmless = fire("cam1");
+  harmless.routes.pop_back();
+  harmless.frame = frame_in(500ms);
+  submit(harmless);
+  const std::string override = override_in(3s, "cam4");
+  const std::string salvo = fire_in(4s, "cam4");
+  run(1500ms);
+  cancel(override);
+  expect_stopped_whole(salvo);
+}
+
+TEST_F(RestatedOverride, ThatIsCancelledBehindAnotherStopsTheSalvoWhole) {
+  override_in(2s, "cam3");
+  const std::string override = override_in(3s, "cam4");
+  fire_in(4s, "cam4");
+  cancel(override);
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(RestatedOverride, ThatIsCancelledLeavesALongRundownEasyToPush) {
+  for (int cue = 0; cue < 16; ++cue) fire_in(2s + cue * 1s, "cam1");
+  cancel(override_in(1s, "cam4"));
+  int asked = 0;
+  tap = [&](ProcessId, ProcessId, std::string_view bytes) {
+    pb::Control message;
+    asked += message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+             message.report().wants_whole();
+    return true;
+  };
+  run(2s);
+  for (int cue = 0; cue < 4; ++cue, run(1s)) submit(overriding(by("bob", {route("mon1", "cam1")})));
+  tap = {};
+  EXPECT_EQ(asked, 0);
+}
+
+TEST_F(RestatedOverride, LeavesTheSalvoItsFrameAfterASlowUnlock) {
+  SalvoRequest both = lock("bob", "mon1");
+  both.routes.push_back(lock("bob", "mon2").routes.at(0));
+  submit(by("ada", {route("mon2", "cam2")}));
+  run(500ms);
+  submit(both);
+  const std::string salvo = fire_in(6s, "cam1");
+  submit(later(overriding(by("bob", {route("mon1", "cam4"), route("mon2", "cam4")}))));
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 500ms,
+              .targets = plant.replicas,
+              .amount = 100ms});
+  submit(by("bob", both.routes, ask::Unlock{}));
+  run(7s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(std::ranges::count(lookup(salvo)->routes, true, &RouteResult::renamed), 0);
+}
+
+class SlowLock : public SavedSalvo {
+ protected:
+  // A take and a lock that commits only after the frame of a saved salvo, whose id this returns.
+  std::string lock_too_late(const std::string& saved, const std::string& taken) {
+    SalvoRequest salvo = fire(saved);
+    salvo.frame = frame_in(3200ms);
+    submit(salvo);
+    submit(leader(), by("ada", {route("mon1", taken)}));
+    Fault stall{.kind = FaultKind::disk_slow, .start = sim.now(), .end = sim.now() + 500ms, .amount = 4s};
+    std::ranges::remove_copy(plant.replicas, std::back_inserter(stall.targets), leader());
+    sim.inject(stall);
+    post(lock("bob", "mon1"));
+    run(8s);
+    return salvo.id;
+  }
+};
+
+TEST_F(SlowLock, RecordsThatTheSavedSalvoWhichItStoppedHadAired) {
+  EXPECT_EQ(state(lock_too_late("cam1", "cam4")), reverted);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+}
+
+TEST_F(SlowLock, LeavesASavedSalvoThatPassesItOnTheFrameThatItCutOn) {
+  const RouteResult route = lookup(lock_too_late("cam4", "cam4"))->routes.at(0);
+  EXPECT_EQ(route.state, cut);
+  EXPECT_FALSE(route.renamed);
+}
+
+TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALockMetCut) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  take("cam4");
+  const SalvoRequest locking = lock("bob", "mon1");
+  post(locking);
+  run(300ms);
+  sim.kill(follower(), false);
+  sim.at(sim.now() + 7s, [this] { sim.start(follower()); });
+  run(6s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+  heal();
+  run(3s);
+  EXPECT_EQ(std::ranges::count(lookup(locking.id)->stopped, salvo.id, &Stoppage::salvo), 1);
+}
+
 TEST_F(SavedSalvo, OutlastsALockThatStopsAMissingTakeBeforeIt) {
   SalvoRequest salvo = fire("cam1");
   salvo.frame = frame_in(5s);
