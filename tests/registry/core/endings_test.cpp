@@ -96,14 +96,33 @@ TEST_F(Ending, UndoAfterATakeThatFailedLeavesOlderSalvosAlone) {
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
 }
 
-// The far node holds up the new frame of the first salvo, and puts the second's frame later still.
-TEST(EarlyUndo, GoesBackToATakeThatHadMissedAndThenCutFirst) {
+Rig with_a_far_node() {
   std::string hall(kHall);
   hall.replace(hall.find("capacity = \"4Mbit/s\""), 20, "delay = \"180ms\"");
-  Rig rig(R"(source = [{ name = "cam{1..4}" }]
-             destination = [{ name = "mon", node = "out1", route = "cam1" },
-                            { name = "far{1,2}", node = "out2", route = "cam1", link_offset = "700ms" }])",
-          hall);
+  return Rig(R"(source = [{ name = "cam{1..4}" }]
+                destination = [{ name = "mon", node = "out1", route = "cam1" },
+                               { name = "far{1,2}", node = "out2", route = "cam1", link_offset = "700ms" }])",
+             hall);
+}
+
+TEST(EarlyUndo, KnownIssueGoesBackToATakeThatIsThenScheduledBeforeItsSalvo) {
+  Rig rig = with_a_far_node();
+  rig.start(6s);
+  rig.submit({.id = "take",
+              .require_all = true,
+              .who = "ada",
+              .routes = {rig.route("mon", "cam3"), rig.route("far1", "cam3")}});
+  rig.submit({.id = "undo", .who = "ada", .intent = ask::Undo{}});
+  rig.submit({.id = "cue", .frame = rig.frame_in(100ms), .who = "bob", .routes = {rig.route("mon", "cam2")}});
+  rig.run(3s);
+  EXPECT_EQ(rig.lookup("undo")->routes.at(0).levels.at(0).to,
+            rig.lookup("take")->routes.at(0).levels.at(0).from);
+  EXPECT_EQ(rig.playing("mon"), "cam2 cam2");
+}
+
+// The far node holds up the new frame of the first salvo, and puts the second's frame later still.
+TEST(EarlyUndo, GoesBackToATakeThatHadMissedAndThenCutFirst) {
+  Rig rig = with_a_far_node();
   rig.start(6s);
   const TrueTime frame{rig.submit({.id = "first",
                                    .frame = rig.frame_in(2s),
