@@ -8,7 +8,7 @@ Suspected by a model that tested the clients and had written none of them.
 
 **Fix.** If the take that cut was another salvo's, it shows as immediate.
 
-**Limits.** A node that restarts no longer has that take, and shows the old activation whole, with its own time.
+**Limits.** A node that restarts no longer has that take, and shows the old activation whole, with its own time ([an open bug](activation-time-changes-at-a-restart.md)).
 
 **Not a bug.** The same tester saw that a sender's SDP lists a leg that is disabled. IS-05 has no way to mark one there, and its test suite requires a media section for each leg.
 

@@ -2,6 +2,7 @@
 // a salvo, so it is as durable, lands on the same frame, and is withdrawn by the same cancel.
 #pragma once
 
+#include <charconv>
 #include <map>
 #include <memory>
 #include <string>
@@ -37,6 +38,21 @@ inline bool is_sender(const pb::Setting& setting) { return setting.key().starts_
 
 inline bool is_receiver(const pb::Setting& setting) { return setting.key().starts_with("receiver "); }
 
+inline bool is_delay(const pb::Setting& setting) { return setting.key().starts_with("delay "); }
+
+// Of a receiver's activations that have had their time, the last and the one that an undo goes back to count.
+template <class Activation>
+std::span<const Activation> those_that_count(const std::vector<Activation>& past) {
+  return std::span(past).last(std::min<std::size_t>(past.size(), 2));
+}
+
+// In samples.
+inline std::int64_t delay_of(const pb::Setting::Value& value) {
+  std::uint16_t samples = 0;
+  std::from_chars(value.content().data(), value.content().data() + value.content().size(), samples);
+  return samples;
+}
+
 // The keys of the settings that a source, one of its levels, or a destination's level may have.
 namespace setting_key {
 
@@ -55,6 +71,13 @@ inline std::string receiver(const std::string& destination, const std::string& l
 
 inline std::string input_key(const Plant& plant, FlowId flow) {
   return setting_key::input(plant.source_of(flow).name, plant.flows[flow].level);
+}
+
+// How much longer a new stream takes to come out of that flow, by its node's settings.
+inline Nanos audio_delay(const Plant& plant, FlowId flow, const SettingsByKey& settings) {
+  const SettingPtr delay = find_setting(settings, setting_key::delay(plant.source_of(flow).name));
+  if (!delay || delay->values().empty() || plant.flows[flow].format.essence != Essence::audio) return 0ns;
+  return sample_time(SampleNumber{delay_of(*delay->values().rbegin())}).time_since_epoch();
 }
 
 }  // namespace fabric

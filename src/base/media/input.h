@@ -41,6 +41,9 @@ class Input {
   // Where the stream of that content began. It is the same for as long as the stream is not moved.
   virtual std::optional<PlantTime> placed(PlantTime /*captured*/) const { return {}; }
 
+  // Changes when it is given another stream, or none.
+  virtual std::uint32_t generation() const { return 0; }
+
   // Whether it is meant to come on two legs, and one of them alone would not carry it.
   virtual bool unprotected(PlantTime /*now*/) const { return false; }
 };

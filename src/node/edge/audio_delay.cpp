@@ -19,6 +19,7 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
     began_ = first;
     is_first_ = schedule_.empty() || schedule_.begin()->first > sample_time(first) - kHeardLate;
   }
+  if (std::exchange(generation_, input_.generation()) != input_.generation()) line_->clear();
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
   const PlantTime time = sample_time(first);

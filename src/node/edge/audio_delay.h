@@ -27,6 +27,7 @@ class AudioDelay final : public Input {
  private:
   Input& input_;
   std::unique_ptr<Buffer> line_;
+  std::uint32_t generation_ = 0;  // of the stream that it holds
   Schedule<std::int64_t> schedule_;
   std::int64_t delay_ = 0;
   Schedule<Cohort> cohorts_;  // of what the line holds, from each move

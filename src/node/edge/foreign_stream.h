@@ -32,6 +32,11 @@ class ForeignStream final : public Input {
 
   // Forgets the stream, to take another, or the same one with another input buffer.
   void reset(const Flow& flow, const Binding& binding);
+  void leave() {  // whatever holds its content must forget that too
+    reset(flow_, {});
+    ++generation_;
+  }
+  std::uint32_t generation() const override { return generation_; }
 
   Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes, EdgePeer from);
   void on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
@@ -158,6 +163,7 @@ class ForeignStream final : public Input {
   Placement placement_;
   PlantTime read_by_;
 
+  std::uint32_t generation_ = 0;
   bool running_ = false;
   bool held_back_ = false;
   std::uint32_t first_timestamp_ = 0;

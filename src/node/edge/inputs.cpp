@@ -115,7 +115,9 @@ InputTrouble Inputs::trouble(PlantTime now, FlowId flow) const {
 
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
-  if (foreign.binding != binding) open(foreign, foreign.stream->flow(), binding);
+  if (foreign.binding == binding) return;
+  foreign.stream->leave();
+  open(foreign, foreign.stream->flow(), binding);
 }
 
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {

@@ -288,7 +288,7 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
 // The take then waits for its stream, and fails if that does not come.
 bool Checker::wakes(const SalvoRequest& request, FlowId flow, const RouteRequest& route, Plan& plan) const {
   if (!plant_.flows[flow].spare || context_.is_drained(plant_.flows[flow].node)) return false;
-  const Nanos wait = time_to_wake(plant_.flows[flow], plant_.destinations[route.destination]);
+  const Nanos wait = time_to_wake(context_, flow, plant_.destinations[route.destination]);
   if (request.frame && instant_ < context_.time() + wait) return false;
   if (std::ranges::count(plan.borrowed, flow) == 0) {
     if (under_way_.takes_spare(flow) || !is_resting(context_, flow)) return false;

@@ -121,10 +121,13 @@ bool is_resting(const Context& context, FlowId flow) {
 }
 
 // Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.
-Nanos time_to_wake(const Flow& spare, const Destination& destination) {
+Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination) {
   constexpr Nanos kToJoin = 100ms;
+  const Plant& plant = context.plant;
+  const Flow& spare = plant.flows[flow];
+  const SettingsByKey& settings = context.state.settings().of(plant.processes[spare.node].name).by_key;
   return timing::kReportPeriod + kToJoin + 3 * frame_period(destination.rate) + spare.input_buffer +
-         destination.link_offset;
+         audio_delay(plant, flow, settings) + destination.link_offset;
 }
 
 PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination) {

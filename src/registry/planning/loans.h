@@ -17,7 +17,7 @@ bool is_lent(const Context& context, FlowId spare);
 // A node stops listening to a spare that nothing is routed to. So one that still has its stream is absent
 // whether or not that is running, and only a take wakes it.
 bool is_resting(const Context& context, FlowId flow);
-Nanos time_to_wake(const Flow& spare, const Destination& destination);
+Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination);
 
 // A destination plays what was captured a link offset ago. Before this time, that may be the stream which
 // an open spare had before its present one.

@@ -48,7 +48,10 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   auto& values = *setting.mutable_values();
   if (is_input(setting)) values.Clear();
   const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
-  while (values.size() >= kMaxValues || outlived()) values.DeleteSubrange(0, 1);
+  // A receiver may be showing the activation before its last, and a new one may fail or be cancelled.
+  const bool keeps_past = dated && is_receiver(setting);
+  while (keeps_past ? values.size() > kMaxValues : values.size() >= kMaxValues || outlived())
+    values.DeleteSubrange(0, 1);
   pb::Setting::Value& value = *values.Add();
   value.set_salvo(salvo);
   value.set_time(epoch_ns(result.time));

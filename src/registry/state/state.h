@@ -33,6 +33,7 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // From 4:
 // - a saved salvo that passed a lock by restating a take is stopped whole if that take is cancelled or fails;
 // - a setting's value says how it was asked for, and versions grow though the time has gone back;
+// - a receiver keeps its last four activations, whatever their times;
 // - a lock that reaches the log within a third party's lead does not stop that take;
 // - a restating take is kept from its node until the take that it restates has cut;
 // - a saved salvo that a closing take would spoil keeps its take until that has cut, if there is time;

@@ -98,11 +98,16 @@ Backup read_backup(std::string_view body, const Names& names) {
 }
 
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
-                       const std::vector<Route>& routes, const registry::Locks& locks) {
+                       const std::vector<Route>& before, const std::vector<Route>& routes,
+                       const registry::Locks& locks) {
   json.open('[');
   for (const DestinationId id : present(names.plant().destinations)) {
     const Destination& destination = names.plant().destinations[id];
-    const auto now = status.destination(id).active;
+    const DestinationStatus seen = status.destination(id);
+    // A take that its node has yet to report is undone like any other.
+    const bool unreported =
+        seen.status == Liveness::pending && seen.reason != registry::kEstranged && before[id] != routes[id];
+    const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
     const bool known = status.process(destination.node).alive;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");

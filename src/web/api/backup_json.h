@@ -29,7 +29,8 @@ Backup read_backup(std::string_view body, const Names& names);
 
 // The destinations whose output would change, or might.
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
-                       const std::vector<Route>& routes, const registry::Locks& locks);
+                       const std::vector<Route>& before, const std::vector<Route>& routes,
+                       const registry::Locks& locks);
 
 void write_log(JsonText& json, const Plant& plant, const log::Status& log,
                const std::function<std::string(ProcessId)>& url_of, bool of_another_life = false);

@@ -200,7 +200,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     json.close(']').key("skipped").open('[');
     if (plan.backup)
       std::ranges::for_each(plan.backup->skipped, [&](const auto& cause) { json.text(cause); });
-    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes, plan.locks);
+    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes_before,
+                      plan.routes, plan.locks);
     if (plan.backup && plan.backup->rest.settings)
       write_setting_differences(json.key("settings"), plan.status->time(), plan.settings,
                                 *plan.backup->rest.settings);

@@ -55,8 +55,6 @@ pb::Setting read_setting(const Field& given) try {
   throw BadRequest("a setting's \"value\" must be hexadecimal");
 }
 
-bool is_delay(const pb::Setting& setting) { return setting.key().starts_with(setting_key::delay("")); }
-
 // Whether it is of a source or a destination.
 bool has_owner(const pb::Setting& setting) {
   return is_delay(setting) || is_input(setting) || is_sender(setting) || is_receiver(setting);

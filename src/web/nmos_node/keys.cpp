@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "plant/describe.h"
 #include "plant/networks.h"
 #include "plant/sdp.h"
@@ -40,12 +38,6 @@ pb::Connection connection_of(const pb::Setting::Value& value) {
   pb::Connection connection;
   if (!connection.ParseFromString(value.content())) connection.Clear();
   return connection;
-}
-
-std::int64_t delay_of(const pb::Setting::Value& value) {
-  std::uint16_t samples = 0;
-  std::from_chars(value.content().data(), value.content().data() + value.content().size(), samples);
-  return samples;
 }
 
 pb::Connection latest_connection(const SettingPtr& setting) {

@@ -16,8 +16,6 @@ std::string delay_key(const Plant& plant, SourceId source);
 // Nothing is enabled in one that cannot be read.
 pb::Connection connection_of(const pb::Setting::Value& value);
 
-std::int64_t delay_of(const pb::Setting::Value& value);
-
 // The newest value, which is the only one that counts for a spare input.
 pb::Connection latest_connection(const SettingPtr& setting);
 

@@ -136,6 +136,8 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
       inputs_[spare->second] = input_of(setting, plant().flows[spare->second].format);
     if (plays(spare->second)) touch_receivers_of(spare->second, touched);
   }
+  if (!setting) delays_.erase(key);
+  if (setting && is_delay(*setting)) delays_[key] = setting;
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return;
   End& end = *found->second;
@@ -193,17 +195,20 @@ bool Mirror::judge(End& end, PlantTime now) {
   const FlowId before = end.flow;
   if (!view.active.empty()) end.flow = view.active[end.receiver.level];
 
-  const Record* latest = nullptr;
+  std::vector<const Record*> past;
   end.pending.reset();
   for (const Record& record : end.records) {
     const auto take = std::ranges::find(view.takes, record.salvo, &TakeView::key);
     if (end.is_sender() ? record.time > now : take != view.takes.end() && !take->fired) {
       end.pending = record;
-    } else if (end.is_sender() ||
-               (record.time <= view.cut &&
-                still_holds(resources_, node(), record.connection, end.flow, input(end.flow)))) {
-      latest = &record;
+    } else if (end.is_sender() || record.time <= view.cut) {
+      past.push_back(&record);
     }
+  }
+  const Record* latest = nullptr;
+  for (const Record* record : those_that_count(past)) {
+    if (end.is_sender() || still_holds(resources_, node(), record->connection, end.flow, input(end.flow)))
+      latest = record;
   }
   // The version follows from the log alone, so that the replicas show the same one.
   const PlantTime version = end.is_sender() && latest != nullptr ? latest->version : view.cut;
@@ -212,6 +217,10 @@ bool Mirror::judge(End& end, PlantTime now) {
 
   end.active = latest != nullptr ? *latest : made_up(end);
   if (latest == nullptr) end.active.time = version;
+  if (latest != nullptr && !end.is_sender()) {  // its take may be gone, and cut on its first frame from then
+    const Destination& destination = plant().destinations[end.receiver.destination];
+    end.active.time = std::min(due_at(destination, first_due(destination, latest->time)), view.cut);
+  }
   const TakeView* last = nullptr;
   for (const TakeView& take : view.takes) {
     if (take.fired && take.flows[end.receiver.level] != kKeepFlow) last = &take;

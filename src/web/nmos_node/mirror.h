@@ -82,6 +82,7 @@ class Mirror {
   bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
   FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
   bool awaits(FlowId flow) const;
+  Nanos delay(FlowId flow) const { return audio_delay(plant(), flow, delays_); }
 
   // What "auto" stands for on a leg.
   pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
@@ -116,6 +117,7 @@ class Mirror {
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
   mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
+  SettingsByKey delays_;
   std::vector<FlowId> lent_;
   Leaders leaders_;
   Agent::Groups others_groups_;

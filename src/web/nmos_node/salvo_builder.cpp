@@ -6,6 +6,7 @@ constexpr Nanos kJoinTime = 60ms;  // for the entry to come back, and the stream
 
 SalvoBuilder::SalvoBuilder(Service& service, std::string who)
     : order{{.id = service.new_salvo_id(), .who = std::move(who)}},
+      mirror_(service.mirror()),
       plant_(service.plant()),
       node_(service.mirror().node()) {}
 
@@ -30,7 +31,7 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
         {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
   if (choice.running) return route->second;
   order.probes.push_back({route->second, *choice.binding});
-  lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer +
+  lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer + mirror_.delay(choice.flow) +
                               3 * frame_period(destination.rate) + destination.link_offset);
   return route->second;
 }

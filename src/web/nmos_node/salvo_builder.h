@@ -19,6 +19,7 @@ class SalvoBuilder {
   Order order;
 
  private:
+  const Mirror& mirror_;
   const Plant& plant_;
   const Process& node_;
   std::map<DestinationId, std::uint32_t> routes_;

@@ -35,11 +35,14 @@ Subscription subscription_of(const Resources& resources, const Switched& switche
       is_flow(flow) ? nmos_node::input_of(find_setting(switched.settings, input_key(plant, flow)),
                                           plant.flows[flow].format)
                     : pb::Connection{};
+  std::vector<const pb::Setting::Value*> past;
   for (const pb::Setting::Value& value : own->values()) {
-    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0 ||
-        version(value.time()) > switched.timeline.cut)
-      continue;
-    const pb::Connection connection = nmos_node::connection_of(value);
+    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) == 0 &&
+        version(value.time()) <= switched.timeline.cut)
+      past.push_back(&value);
+  }
+  for (const pb::Setting::Value* value : those_that_count(past)) {
+    const pb::Connection connection = nmos_node::connection_of(*value);
     if (nmos_node::still_holds(resources, node, connection, flow, input))
       shown = {connection.enabled(), connection.peer()};
   }

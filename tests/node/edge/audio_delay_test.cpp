@@ -47,5 +47,30 @@ TEST_F(AudioDelay, MarksWhatANodeThatHasStartedAgainHasLost) {
   EXPECT_EQ(next(), 480'000);
 }
 
+TEST(AudioDelayOfASpare, PlaysNothingOfAStreamThatItHasLeft) {
+  for (const std::int64_t next_delay : {4'800, 24'000}) {
+    Studio studio;
+    studio.audio({.until = 2s});
+    edge::AudioDelay delay(*studio.edges.input(1), studio.plant.flows[1].format);
+    delay.set({{kBegin, 4'800}});
+    const auto count_played = [&](Nanos from, Nanos until) {
+      int played = 0;
+      for (Nanos time = from; time < until; time += 40ms) {
+        studio.play(time);
+        Packet sound(4 * 48);
+        for (int piece = 0; piece < 40; ++piece) {
+          const SampleNumber first = sample_at(kBegin + time - 80ms + piece * 1ms);
+          played += delay.samples(first, {}, sound) ? 1 : 0;
+        }
+      }
+      return played;
+    };
+    ASSERT_GT(count_played(1s, 2s), 800);
+    studio.edges.inputs().bind(1, {{{"127.0.0.1", 300}, 97}});
+    delay.set({{kBegin, next_delay}});
+    EXPECT_EQ(count_played(2s, 3s), 0) << next_delay;
+  }
+}
+
 }  // namespace
 }  // namespace fabric::scripted

@@ -68,5 +68,20 @@ TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
   EXPECT_GT(taken->frame, captured_before);
 }
 
+TEST_F(SpareStreams, ATakeThatWakesOneWaitsForItsAudioDelayToo) {
+  submit({.id = "leave", .routes = {route("mon1", "cam1")}});
+  SalvoRequest delay{.id = "delay", .settings = {{"out1", setting_key::delay("spare"), "24000"}}};
+  const RouteRequest to = route("mon1", "spare");
+  for (const FlowId flow : to.flows) {
+    if (is_flow(flow)) delay.settings.push_back({"out1", input_key(plant, flow), "two"});
+  }
+  submit(delay);
+  run(2s);
+  const FrameNumber too_soon = frame_in(900ms);
+  const auto taken = submit({.id = "wake", .routes = {route("mon1", "spare")}});
+  EXPECT_EQ(taken->outcome, Outcome::accepted) << taken->routes.at(0).reason;
+  EXPECT_GT(taken->frame, too_soon);
+}
+
 }  // namespace
 }  // namespace fabric::test

@@ -6,7 +6,7 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
-from nmos_plant import NOW, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
+from nmos_plant import NOW, TAI_LEAD_S, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
 
 DELAY = "/api/v1/sources/cam1/audio-delay"
@@ -21,8 +21,18 @@ class Keeping(PlantTest):
 
     def take(self, destination: str, source: str) -> None:
         routes = [{"destination": destination, "source": source}]
-        self.plant.post({"id": destination + source, "force": True, "routes": routes})
+        self.plant.post({"id": str(uuid.uuid4()), "force": True, "routes": routes})
         self.plant.wait_for(destination, audio=source)
+
+    def agreed(self, kind: str, label: str) -> Any:
+        def at(replica: str) -> Any:
+            return request("GET", f"{self.url(replica)}/x-nmos/query/v1.3/{kind}?label={quote(label)}")[1]
+
+        wait_until(
+            lambda: all(at(f"reg{n}") == [self.resource(kind, label)] for n in (1, 2, 3)),
+            f"the node and the replicas show the same {label}",
+        )
+        return self.resource(kind, label)
 
     def restore(self, backup: Any) -> Any:
         epoch = self.plant.get("/api/v1/admin/log")["epoch"]
@@ -195,16 +205,6 @@ class CalledOff(Keeping):
 
 
 class Versions(Keeping):
-    def agreed(self, kind: str, label: str) -> Any:
-        def at(replica: str) -> Any:
-            return request("GET", f"{self.url(replica)}/x-nmos/query/v1.3/{kind}?label={quote(label)}")[1]
-
-        wait_until(
-            lambda: all(at(f"reg{n}") == [self.resource(kind, label)] for n in (1, 2, 3)),
-            f"the node and the replicas show the same {label}",
-        )
-        return self.resource(kind, label)
-
     def test_the_node_and_the_replicas_show_the_same_documents(self) -> None:
         seen = [self.agreed("receivers", "speaker audio")]
         self.take("speaker", "cam2")
@@ -225,6 +225,92 @@ class Versions(Keeping):
         before = [self.agreed(*end) for end in ends]
         self.restart("out")
         self.assertEqual([self.agreed(*end) for end in ends], before)
+
+
+class DelayedSpare(Keeping):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace('"spare{1..2}"', '"spare1"')
+
+    def test_an_activation_waits_for_its_new_stream_to_pass_the_delay(self) -> None:
+        status, reply = self.plant.call("PUT", "/api/v1/sources/spare1/audio-delay", {"delay": "500ms"})
+        self.assertEqual(status, 200, reply)
+        first, second = ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
+        with tone(0x11, first), tone(0x22, second):
+            self.connect(first)
+            self.hear(0x11)
+            speaker = self.receiver("speaker audio")
+            self.patch(speaker, self.to("cam2 audio"))
+            soon = {"mode": "activate_scheduled_relative", "requested_time": "0:1"}
+            asked = time.time() + TAI_LEAD_S
+            staged = self.patch(speaker, with_file(audio_sdp(second), activation=soon), 202)
+            seconds, nanoseconds = map(int, staged["activation"]["activation_time"].split(":"))
+            self.assertGreater(seconds + nanoseconds / 1e9 - asked, 0.8, "delay, buffer and link offset")
+            self.hear(0x22)
+
+
+class Revived(Keeping):
+    def test_scheduling_leaves_an_earlier_activation_that_a_take_went_back_to(self) -> None:
+        speaker, foreign = self.receiver("speaker audio"), str(uuid.uuid4())
+        later = {"mode": "activate_scheduled_relative", "requested_time": "3600:0"}
+        leg = ("127.0.0.1", free_port())
+        self.enterContext(tone(0x11, leg))
+        self.patch(speaker, with_file(audio_sdp(leg), sender_id=foreign, activation=NOW))
+        (spare,) = self.spares()
+
+        def schedule_and_cancel(camera: str) -> Any:
+            self.patch(speaker, self.to(camera))
+            self.take("speaker", spare)
+            before = self.agreed("receivers", "speaker audio"), self.get(speaker + "/active")
+            for activation, status in (later, 202), ({"mode": None}, 200):
+                self.patch(speaker, self.to("cam1 audio", activation), status)
+                self.assertEqual(self.get(speaker + "/active"), before[1])
+                self.assertEqual(self.agreed("receivers", "speaker audio"), before[0])
+            return before[1]["sender_id"]
+
+        self.assertEqual(schedule_and_cancel("cam2 audio"), foreign)
+        for camera in ["cam1 audio", "cam2 audio"]:
+            self.assertEqual(schedule_and_cancel(camera), self.resource("senders", spare + " audio")["id"])
+
+
+class ActivationTimes(Keeping):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace('"200ms"', '"220ms"')
+
+    def across_a_restart(self, label: str) -> list[Any]:
+        before = self.get(self.receiver(label) + "/active")["activation"]
+        self.agreed("receivers", label)
+        self.restart("out")
+        self.agreed("receivers", label)
+        return [before, self.get(self.receiver(label) + "/active")["activation"]]
+
+    def test_an_activation_keeps_its_time(self) -> None:
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "1:0"}
+        self.patch(self.receiver("speaker audio"), self.to("cam2 audio", soon), 202)
+        self.plant.wait_for("speaker", audio="cam2")
+        self.assertEqual(*self.across_a_restart("speaker audio"))
+
+    @unittest.expectedFailure
+    def test_known_issue_a_salvo_back_to_the_first_route_keeps_its_time(self) -> None:
+        self.receiver("mon1 audio")
+        self.take("mon1", "cam2")
+        self.take("mon1", "cam1")
+        self.assertEqual(*self.across_a_restart("mon1 audio"))
+
+
+class FreshPreview(Keeping):
+    def test_it_lists_a_take_that_its_node_has_yet_to_report(self) -> None:
+        self.plant.wait_for("mon1", audio="cam1")
+        backup = self.backup()
+        for source in ["cam2", "cam1"] * 3:
+            self.plant.post({"id": str(uuid.uuid4()), "routes": [{"destination": "mon1", "source": source}]})
+            status, preview = self.plant.call("POST", "/api/v1/admin/restore", backup)
+            self.assertEqual(status, 200, preview)
+            rows = [row for row in preview["differences"] if row["destination"] == "mon1"]
+            if source == "cam2":
+                self.assertIn([(row["now"] or {}).get("audio") for row in rows], (["cam2"], [None]))
+            self.plant.wait_for("mon1", audio=source)
 
 
 class VersionGoesBack(Keeping, Registering):

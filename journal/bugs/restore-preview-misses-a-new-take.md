@@ -1,0 +1,11 @@
+# A restore's preview missed a take that had just been made
+
+Seen by a model that tested the clients and had written none of them.
+
+**How it showed.** Just after a take, the preview left its destination out, or gave its old source as `now`. The restore would have switched it.
+
+**Cause.** The backup was compared only with what nodes had last reported.
+
+**Fix.** While a destination is `pending`, the backup is compared with its route in the log too, and that is `now` if they differ. A forced recovery's preview is as it was.
+
+**Test.** `nmos_node.FreshPreview`.
