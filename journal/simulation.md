@@ -173,6 +173,19 @@ This is the list as of 0.5.0. [The pages on each bug](bugs) say what became of t
 
 The misalignment when [a whole site steps](clock-word.md#what-is-left) is also left. It needs word to flow out from the core, which is a new protocol. No seed of these searches drew it.
 
+## A search for 0.6.0
+
+At 9f2cfb48, seven of the 100,000 seeds from 2,400,000,000 failed, and no frame was misaligned. All seven fail at d46ecbc9 too. The open seeds above all passed.
+We take five for mistakes of the search or the judge. Those were left as they are, so the seeds still fail.
+
+| Seeds | Seen as | What we know |
+|---|---|---|
+| 2400010781, 2400045503 | 1 and 4 frames muted | [Fixed](bugs/own-pause-passes-for-a-cut.md). |
+| 2400009312, 2400041005 | an `apply` has no reply | An operator sits at a red router. With that room's replica and the other red router dead, it reaches no replica, but the theme expects `accepted`. |
+| 2400017025 | 10 frames lost | A node restarted just before both followers' disks stalled for 4 s. It had routes 0.3 s after the stall, by which time its excuse had ended. We infer that the election took that long. |
+| 2400034929 | `withdrawn_fired` | A cancel came about 0.14 s before the cut, with one replica 80 ms away, and the node paused just after cutting. The answer was 409, and says that the take had cut and is put back. |
+| 2400036204 | `false_history` | Two takes named one frame and both missed it, and the later was undone. The undo went to the earlier one's source, which is right by their order. We infer that the judge expected the source before both. |
+
 ## An earlier count of seeds and fuzzing
 
 This was the state before the search was widened.

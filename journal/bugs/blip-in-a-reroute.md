@@ -15,7 +15,20 @@ And once both directions are level and alike again, what the blip did to the lea
 
 **Cost.** Two reroutes of all of a site's uplinks within 0.1 s mute like a blip. The drill's six blips now mute 45 frames, where they muted 381.
 
-**Open.** The uplinks of a venue that plays no two-clock route of its own are not crossed at every beat. A blip of 9 ms can then meet one message each way, and if it is as large as the growth, one looks like the old path and the other like noise.
-To call that a slip would take noise for steps, and would still miss a blip that comes before the new level has shown. It was not built.
+**Tests.** `drills.room-blips-in-a-reroute` and `room-blips-after-a-reroute`.
 
-**Tests.** `drills.room-blips-in-a-reroute` and `room-blips-after-a-reroute`. `drills.KnownIssue.venue-blips-in-a-reroute` is expected to fail.
+## A blip that meets one message each way
+
+The uplinks of a venue that plays no two-clock route of its own are not crossed at every beat. We had left such a blip open, since one message looked like the old path and the other like noise.
+Then we drew 500 runs with four blips of 9 to 12 ms each, from 12 ms before a reroute or its end to 40 ms after, and most of them as large as the change, or twice or half that.
+
+| Cause | Fix | Test, after `drills.` |
+|---|---|---|
+| The two messages were judged one by one. | Together they have just the new path's round trip, which noise does not give. Such a pair is a slip that no reroute excuses. | `venue-blips-in-a-reroute` |
+| A slip was excused by any change of its size, even an early message by a longer path. | The sign counts too. | none of its own |
+| A blip was seen both ways, and then excused because the path grew shorter by as much. | A slip with one way early by just what the other is late has no excuse. | `room-blips-before-a-path-shortens` |
+
+44 runs played a frame misaligned before, and 11 do now. 150 runs with the reroutes alone mute 294 frames, as before.
+
+**Open.** We traced four of the 11. Each blip was just as large as the change, and overlapped its start. Every message then fits the old path or the new, as if one direction had changed a few ms before the other, which a real reroute may do.
+To call that a slip would mute for reroutes. `drills.KnownIssue.venue-blips-as-its-paths-grow` is expected to fail.

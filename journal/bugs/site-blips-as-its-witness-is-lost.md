@@ -32,6 +32,29 @@ Five of 1,500 drawn runs still played a frame misaligned. We traced one, and dre
 
 **Cost.** A cut both ways in every plane mutes two-clock audio for a link offset and two frames after it ends. A pair of late messages is a little more often [taken for a step](tight-long-link-holds-word-back.md): one of 4,000 fresh seeds (2300002901) fails so, and passed before.
 
-**Open.** 79 of the 600 runs played a frame misaligned before. Five still do, all with blips of 9 ms. They were not traced. In four, the blip meets a cut's edge or a paused router, and we take it that too few messages show it, or that the other plane's link
-is not yet called blind. Calling it so sooner is what failed above. The fifth is [in a reroute](blip-in-a-reroute.md).
-`drills.KnownIssue.room-blips-behind-a-paused-core` is expected to fail.
+79 of the 600 runs played a frame misaligned before, and five after. One of those is [in a reroute](blip-in-a-reroute.md).
+
+## A cut beside a pause
+
+We drew 500 more runs, with four blips of 9 to 12 ms each. Every blip was within 30 ms of a short cut of both uplinks, and most were beside a router's pause too. 26 runs played a frame misaligned.
+
+| Cause | Fix | Test, after `drills.` |
+|---|---|---|
+| One plane testified. The other had lost its outward messages and had a gap in the inward ones, but was not blind. | It is blind if it has just had both. | `room-blips-behind-a-paused-core` |
+| A testimony that came just after a cut made the far end think that it had missed nothing. | Only a Sync counts. | `room-blips-in-a-cut-that-testimony-ends` |
+| A paused router sent nothing that could be lost, so the cut did not count as one both ways. | A Sync says whether its sender lost messages. That and a stall of 12 ms count. | `room-blips-in-a-cut-and-a-pause` |
+| A cut left one late message of the blip. | Such a message beside a loss voids the word. | `venue-blips-at-a-cuts-end` |
+
+**What failed.** To count any gap of 8 ms beside a loss. That doubled the frames that a lossy plane mutes.
+And to have an end say for a round trip that it had met such a gap. That caught `venue-blips-in-an-outward-cut-and-a-pause`, but 1% loss on every link then muted 21 frames. With gaps of 12 ms it did neither.
+
+| Frames muted, with no step of a site | Runs | Before | After |
+|---|---|---|---|
+| those cuts and pauses alone | 150 | 637 | 651 |
+| the same, beside one router's step | 150 | 2,625 | 2,808 |
+| stalls, beside one router's step | 150 | 3,186 | 3,213 |
+| 0.5% to 5% loss in both planes, half of the runs with stalls | 100 | 30 | 33 |
+| the same, with one plane cut | 100 | 578 | 609 |
+
+**Open.** Six of the 500 still play a frame misaligned. One is that drill. In one, a paused router learns of the loss only after it has sent again, and we take it that word has then passed. In one, noise spoils the middle of three late messages, while the other plane is paused.
+Three were not traced. `drills.KnownIssue.venue-blips-in-a-cut-and-a-pause` and `venue-blips-in-an-outward-cut-and-a-pause` are expected to fail.

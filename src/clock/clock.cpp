@@ -151,6 +151,7 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     blips_.forget(port);
   }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
+  if (verdict == slipped && !on_hosts() && neighbour.vigil().opposed(link)) witness_.allow_no_excuse(port);
   if (verdict == discarded && judges_lateness(neighbour)) {
     note_lateness(now, port);
     if (neighbour.vigil().alike(link)) witness_.excuse(port, link, false);

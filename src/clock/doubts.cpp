@@ -34,6 +34,12 @@ double Doubts::most_late() const {
   return runs_.empty() ? 0 : std::ranges::max(runs_, {}, &Run::lateness).lateness;
 }
 
+std::optional<LocalTime> Doubts::latest(Nanos negligible) const {
+  const auto counts = [&](const Run& run) { return run.lateness > to_double(negligible); };
+  const auto run = std::find_if(runs_.rbegin(), runs_.rend(), counts);
+  return run != runs_.rend() ? std::optional(run->until) : std::nullopt;
+}
+
 template <class Counts>
 std::optional<LocalTime> Doubts::since_first(Counts counts) const {
   const auto run = std::ranges::find_if(runs_, counts);

@@ -24,8 +24,8 @@ class Doubts {
   void clear() { *this = {}; }
   bool empty() const { return runs_.empty(); }
 
-  // When the last late message came in. It must not be empty.
-  LocalTime latest() const { return runs_.back().until; }
+  // When the last run ended that was later than `negligible`.
+  std::optional<LocalTime> latest(Nanos negligible) const;
 
   // The greatest lateness that is still to be cleared.
   double most_late() const;

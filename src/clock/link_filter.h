@@ -59,10 +59,8 @@ class LinkFilter {
   bool slipping() const { return slipping_; }
   Nanos slip() const { return slip_; }
 
-  // After `shifted`, whether it was by about this much each way.
-  bool shifted_by(Nanos size) const {
-    return std::abs(std::abs(last_excess_in_) - to_double(size)) < 3 * tolerance_;
-  }
+  // After `shifted`, whether it was by about this much each way. It is negative for a shorter path.
+  bool grew_by(Nanos size) const { return std::abs(last_excess_in_ - to_double(size)) < 3 * tolerance_; }
 
   // The latest exchange agreed, but one since the last that did had slipped, and nothing shows it to be over
   // by `time`.

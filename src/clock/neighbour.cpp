@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "clock/outskirts.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
 
@@ -18,16 +19,22 @@ constexpr Nanos kSilence = 60ms;
 
 constexpr Nanos kLateAnswer = 3ms;
 
+// A shorter gap between Syncs is common on a busy host, and would often meet a lossy link's losses.
+constexpr Nanos kPlainStall = 12ms;
+
 Nanos answer_time(const Plant& plant, const Link& link) {
   return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
-// Whether so many were lost before the latest that a blip could have passed unseen.
+// Whether the latest came so long after the one before that a blip could have passed unseen.
+bool follows_gap(const ptp::Sync& answer) {
+  return answer.received && answer.received_before &&
+         answer.received->time - answer.received_before->time > kShortestBlip;
+}
+
 bool follows_lost_syncs(const ptp::Sync& answer) {
-  const auto& latest = answer.received;
-  const auto& before = answer.received_before;
-  return latest && before && static_cast<std::uint16_t>(latest->sequence - before->sequence) > 1 &&
-         latest->time - before->time > kShortestBlip;
+  return follows_gap(answer) &&
+         static_cast<std::uint16_t>(answer.received->sequence - answer.received_before->sequence) > 1;
 }
 
 }  // namespace
@@ -71,6 +78,7 @@ void Neighbour::take_edition(const Plant& plant) {
   removed_ = link.removed;
   planes_ = link.media && !removed_ ? link.planes : PlaneSet{false, false};
   near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;
+  spread_ = stated_spread(link);
   needs_testimony_ = plant.processes[peer_].role != Role::registry;
   if (removed_) return restart();
   peer_duty_ = duty_of(plant.processes[peer_]);
@@ -95,6 +103,8 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   next_sync_.received_before = std::exchange(next_sync_.received, {{message.sequence, arrived - correction}});
   arrivals_.put(*next_sync_.received);
   const bool follows_loss = follows_lost_syncs(next_sync_);
+  sync_heard_ = now;
+  if (follows_gap(next_sync_)) gap_ = {next_sync_.received_before->time, arrived};
   if (follows_loss) deaf_until_ = arrived;
   if (answers_) send_sync(now);
 
@@ -102,7 +112,6 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   peer_watches_ = sync.watches;
   // Media from that time may yet be repaired, and word would then pass over the gap.
   if (sync.objects && follows_loss) vigil_.on_objection(now);
-  if (sync.deaf && follows_loss) vigil_.on_outage({next_sync_.received_before->time, now});
   for (const SentBaseline& sent : sync.own) {
     entrusted_.keep(now, sent);
     if (sent.port + 1 == message.port) link_.hear_baseline(sent.arrived(now));
@@ -117,7 +126,9 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
     if (received) on_receipt(now, *received);
   }
   if (!waited) verdict = measure(in);
-  if (in && is_router() && !captures_ && peer_watches_) vigil_.review_doubts(now, link_);
+  look_for_outage(now, sync, follows_loss);
+  if (in && is_router() && !captures_ && peer_watches_)
+    vigil_.review_doubts(now, link_, unanswered_ ? LocalTime{} : resumed_);
   promptly_ = sync.awaits || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
   return verdict;
 }
@@ -133,10 +144,32 @@ void Neighbour::look_for_loss(const ptp::Sync& sync, LocalTime arrived) {
   if (!sync.received) return;
   const std::optional<LocalTime> next_left = departures_.find(sync.received->sequence + 1);
   const auto sent_since = static_cast<std::uint16_t>(sync_sequence_ - sync.received->sequence);
-  const bool unanswered =
-      next_left ? arrived - *next_left > answer_time_ + 2 * growth() : sent_since >= departures_.size();
+  const auto is_overdue = [&](Nanos by) {
+    return next_left ? arrived - *next_left > answer_time_ + 2 * growth() + by
+                     : sent_since >= departures_.size();
+  };
+  const bool unanswered = is_overdue(0ns);
   if (std::exchange(unanswered_, unanswered) || unanswered || follows_lost_syncs(sync))
     lost_after_ = lost_after_.value_or(out_.here);
+  if (is_overdue(2 * spread_) || follows_lost_syncs(sync)) loss_seen_ = arrived;
+}
+
+// A stall at the far end leaves a gap too, in which only what it was sent could have shown a blip. And a loss
+// may leave just one message of a blip, which is late. Its stamp can come with the Sync after.
+void Neighbour::look_for_outage(LocalTime now, const ptp::Sync& sync, bool follows_loss) {
+  const bool beside_loss = std::exchange(followed_loss_, follows_loss) || follows_loss;
+  const bool stalled = gap_.until != deaf_until_ && gap_.until - gap_.from > kPlainStall &&
+                       abs(now - gap_.until) < answer_time_;
+  const bool unseen = (sync.deaf && follows_loss) || (sync.lost && stalled);
+  const bool glimpsed = beside_loss && is_router() && vigil_.one_way_is_plainly_late(link_);
+  if ((unseen || glimpsed) && vigil_.outage().from != gap_.from) vigil_.on_outage({gap_.from, now});
+}
+
+bool Neighbour::missed_both_ways(LocalTime now) const {
+  const Nanos lately = answer_time_ + 3 * kShortestBlip;
+  const bool gap =
+      abs(now - vigil_.gap_ended()) < lately || abs(now - vigil_.on_time_at()) > 2 * kShortestBlip;
+  return gap && abs(now - loss_seen_) < lately;
 }
 
 void Neighbour::on_receipt(LocalTime now, const ptp::Stamped& received) {
@@ -175,8 +208,9 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   const bool follow_up = haste == Haste::follow_up;
   next_sync_.awaits = haste == Haste::prompt_answer;
   next_sync_.objects = vigil_.saw_a_step(now);
-  next_sync_.deaf = abs(now - heard_) > kShortestBlip || deaf_until_ - out_.here > kShortestBlip ||
-                    vigil_.has_plain_doubt();
+  next_sync_.lost = deaf_until_ - out_.here > kShortestBlip;
+  next_sync_.deaf = next_sync_.lost || abs(now - sync_heard_) > kShortestBlip || vigil_.has_plain_doubt();
+  if (abs(now - asked_) > kShortestBlip) resumed_ = now;
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;

@@ -62,6 +62,9 @@ class Neighbour {
   // Its latest Sync showed that what was sent to it after this time may have been lost. Given out once.
   std::optional<LocalTime> take_loss() { return std::exchange(lost_after_, std::nullopt); }
 
+  // Lately its messages had a gap, and those to it were lost. So neither end may have seen a blip.
+  bool missed_both_ways(LocalTime now) const;
+
   // Starts measuring afresh.
   void restart();
   void restart_after_jump(LocalTime now) {
@@ -126,6 +129,7 @@ class Neighbour {
   std::optional<Crossing> take_inward(LocalTime now, const ptp::Stamped& sent);
   void on_advert(const Advert& advert, LocalTime arrived);
   void look_for_loss(const ptp::Sync& sync, LocalTime arrived);
+  void look_for_outage(LocalTime now, const ptp::Sync& sync, bool follows_loss);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
@@ -172,6 +176,7 @@ class Neighbour {
   PlaneSet planes_;  // of its media
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
+  Nanos spread_{0};
   bool near_ = false;
   bool promptly_ = true;
   bool removed_ = false;
@@ -191,9 +196,14 @@ class Neighbour {
   Nanos latest_trip_{0};
   bool unanswered_ = false;  // a Sync that should have reached it has not
   std::optional<LocalTime> lost_after_;
+  LocalTime loss_seen_;
 
   LocalTime asked_;
+  LocalTime resumed_;  // the end of the latest gap in this end's Syncs
   LocalTime heard_;
+  LocalTime sync_heard_;
+  Vigil::Outage gap_;  // the latest between its Syncs that could hide a blip
+  bool followed_loss_ = false;
   LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip
   Advert advert_;
   double kept_doubt_ = 0;  // from its last advert with the time

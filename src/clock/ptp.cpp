@@ -78,7 +78,12 @@ class Writer {
   }
   void pad_to(std::size_t length) { at_ = std::fill_n(at_, length - offset(), 0); }
   void clock_class(bool on_host) { fixed<1>(on_host ? kLockedClass : kDefaultClass); }
-  void flags(bool low, bool high) { fixed<1>((low ? 1 : 0) | (high ? 2 : 0)); }
+  void flags(std::same_as<bool> auto... set) {
+    unsigned bits = 0;
+    unsigned next = 0;
+    ((bits |= unsigned{set} << next++), ...);
+    fixed<1>(bits);
+  }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
   void age(Nanos age) { number<4>(std::clamp<std::int64_t>(age / kAgeUnit, 0, 0xFFFF'FFFF)); }
@@ -137,10 +142,10 @@ class Reader {
   }
   void pad_to(std::size_t /*length*/) {}
   void clock_class(bool& on_host) { on_host = take<1>() == kLockedClass; }
-  void flags(bool& low, bool& high) {
+  void flags(std::same_as<bool> auto&... set) {
     const std::uint64_t bits = take<1>();
-    low = (bits & 1) != 0;
-    high = (bits & 2) != 0;
+    unsigned next = 0;
+    ((set = (bits >> next++ & 1) != 0), ...);
   }
   void offset(Nanos& offset) {
     offset = Nanos{static_cast<std::int64_t>(take<8>())};
@@ -289,7 +294,7 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   codec.stamped(sync.received);
   codec.stamped(sync.received_before);
   codec.flags(sync.watches, sync.objects);
-  codec.flags(sync.awaits, sync.deaf);
+  codec.flags(sync.awaits, sync.deaf, sync.lost);
   if (!codec.present(sync.advert)) {
     batch_layout(codec, sync.own);
     batch_layout(codec, sync.returned);

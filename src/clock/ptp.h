@@ -27,6 +27,7 @@ struct Sync {
   bool objects = false;  // the receiver's messages have lately come as a step would make them
   bool awaits = false;   // it wants the answer followed up
   bool deaf = false;     // the receiver's messages were lost or late, since the last of these that it had
+  bool lost = false;     // likewise, but only if they were lost
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
   std::optional<Advert> advert;

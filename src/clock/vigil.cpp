@@ -19,6 +19,9 @@ constexpr Nanos kCommonNoise = 17us;
 // Beyond the round trip: a message's wait for the next one back, and for the next out, with some to spare.
 constexpr Nanos kUnanswered = 5 * kShortestBlip / 2;
 
+// Less than this is not taken for a step, unless a message was early.
+double least_step(const LinkFilter& link) { return std::max(to_double(kCommonNoise), 2 * link.blind_spot()); }
+
 }  // namespace
 
 void Vigil::on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
@@ -43,12 +46,14 @@ void Vigil::on_comparison(LocalTime now, bool accord) {
 
 bool Vigil::has_plain_doubt() const { return most_late() > kCommonNoise; }
 
-void Vigil::review_doubts(LocalTime now, const LinkFilter& link) {
-  if (!link.ready() || !has_plain_doubt()) return;
+void Vigil::review_doubts(LocalTime now, const LinkFilter& link, LocalTime resumed) {
+  const std::optional<LocalTime> doubted = doubts_.latest(kCommonNoise);
+  if (!link.ready() || !doubted) return;
   const Nanos overdue = to_nanos(2 * link.one_way()) + kUnanswered;
   // A doubt lasts as long as the cut, but speaks only of its own frames.
-  if (abs(now - ways_[outward].here) <= overdue || abs(now - doubts_.latest()) > overdue + kUnanswered)
-    return;
+  const LocalTime answered =
+      std::max(ways_[outward].here, resumed <= doubts_.since(0ns) ? resumed : LocalTime{});
+  if (abs(now - answered) <= overdue || abs(now - *doubted) > overdue + kUnanswered) return;
   saw_a_step_at_ = now;
   break_off(now, 0);
 }
@@ -62,6 +67,8 @@ bool Vigil::can_judge(LocalTime now, const LinkFilter& link) {
   if (objects(now)) objects_until_ = LocalTime::max();
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
+  excesses_ = {};
+  shift_.reset();
   doubts_.clear();
   flawed_at_ = now;
   late_ = false;
@@ -90,6 +97,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
   const bool as_before = std::abs(excess - before.excess) < tolerance;
   follow_level(now, link, way, before);
+  look_for_blip_in_reroute(now, link, direction);
   if (direction == inward) as_before_ = as_before ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
@@ -100,13 +108,15 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   if (direction == inward) watch_for_step(now, link, before);
   if (direction == inward) late_ = !on_time;
   if (direction == inward && on_time) through_ = at;
-  if (direction == inward && (on_time || alike)) on_time_at_ = latest.here;
+  if (direction == inward && (on_time || alike) &&
+      abs(latest.here - std::exchange(on_time_at_, latest.here)) > kShortestBlip)
+    gap_ended_ = now;
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 
 // A reroute moves each direction once. Noise cannot then make a message earlier than that.
 void Vigil::follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before) {
-  const double least = std::max(to_double(kCommonNoise), 2 * link.blind_spot());
+  const double least = least_step(link);
   // Messages that pass together may share one stall, which shows no level.
   const bool level = std::abs(way.excess - before.excess) < link.tolerance() &&
                      to_double(abs(way.here - before.here)) > link.tolerance();
@@ -121,12 +131,43 @@ void Vigil::follow_level(LocalTime now, const LinkFilter& link, Way& way, const 
   way.moved = std::abs(way.level) > least;
 }
 
+// A blip that meets one message each way leaves the round trip of the new path as it is, which noise does
+// not. The earlier of the two may look like the old path.
+void Vigil::look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Direction direction) {
+  const double tolerance = link.tolerance();
+  const double excess = ways_[direction].excess;
+  auto& seen = excesses_[direction];
+  if (std::abs(excess) <= tolerance && !link.disagrees()) {
+    seen.clear();
+    shift_.reset();
+  }
+  if (std::ranges::none_of(seen, [&](double each) { return std::abs(each - excess) < tolerance / 2; })) {
+    if (seen.size() == seen.capacity()) seen.erase(seen.begin() + 1);
+    seen.push_back(excess);
+  }
+  if (alike(link) && std::abs(excess) > least_step(link)) shift_ = excess;
+  if (!shift_) return;
+  for (const double in : excesses_[inward]) {
+    const auto mirrors = [&](double out) { return std::abs(in + out - 2 * *shift_) < 2 * tolerance; };
+    if (std::abs(in - *shift_) <= least_step(link) || std::ranges::none_of(excesses_[outward], mirrors))
+      continue;
+    waver_ = to_nanos(std::abs(in - *shift_));
+    break_off(now, 0);
+    excesses_ = {};
+    return;
+  }
+}
+
 std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) const {
   const double excess = ways_[inward].excess;
   const bool plain = late_ && as_before_ > (dense && excess < to_double(kCommonNoise) ? 1 : 0) &&
                      excess > 4 * link.blind_spot();
   // The latest outward one may be noise from before a cut.
   return plain && !alike(link) ? std::optional(to_nanos(excess)) : std::nullopt;
+}
+
+bool Vigil::one_way_is_plainly_late(const LinkFilter& link) const {
+  return std::max(ways_[inward].excess, ways_[outward].excess) > least_step(link) && !alike(link);
 }
 
 std::optional<Nanos> Vigil::early(const LinkFilter& link) const {
@@ -136,7 +177,7 @@ std::optional<Nanos> Vigil::early(const LinkFilter& link) const {
 
 void Vigil::watch_for_step(LocalTime now, const LinkFilter& link, const Way& before) {
   const Way& way = ways_[inward];
-  const double least = std::max(to_double(kCommonNoise), 2 * link.blind_spot());
+  const double least = least_step(link);
   const bool late_twice = std::min(way.excess, before.excess) > least && !way.is_held_up_by(before);
   if (late_twice || early(link)) saw_a_step_at_ = alike(link) ? LocalTime{} : now;
 }

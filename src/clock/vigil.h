@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "clock/doubts.h"
@@ -34,7 +35,7 @@ class Vigil {
   // The far end says so, and its messages from then were lost.
   void on_objection(LocalTime now) { break_off(now, 0); }
 
-  // Messages were lost both ways at once, so that neither end could have seen a blip.
+  // Messages were lost one way, and lost, late or not sent the other. So neither end could be sure of a blip.
   struct Outage {
     LocalTime from;
     LocalTime until;
@@ -44,8 +45,8 @@ class Vigil {
   bool was_out(LocalTime now) const { return abs(now - outage_.until) < assumed_.frame_life; }
 
   // On a link that is crossed every few ms. One late message is taken for noise only while outward ones
-  // arrive, which would show a blip.
-  void review_doubts(LocalTime now, const LinkFilter& link);
+  // arrive, which would show a blip. None is missed from before this end `resumed` sending after a stall.
+  void review_doubts(LocalTime now, const LinkFilter& link, LocalTime resumed);
 
   // The link has long been too noisy to show one sample. No proof rests on it: a bound that counts it is too
   // wide.
@@ -71,6 +72,9 @@ class Vigil {
   // When the latest message came in that was on time, or no later than those the other way.
   LocalTime on_time_at() const { return on_time_at_; }
 
+  // When one last did so after a gap that could hide a blip.
+  LocalTime gap_ended() const { return gap_ended_; }
+
   // How late the last two inward messages were, if by the same plain amount that the outward ones are not. A
   // step forward of this clock looks like that for a round trip. So does a path that has grown.
   // On a `dense` link it takes three, if they are as little late as noise often is.
@@ -80,6 +84,13 @@ class Vigil {
   std::optional<Nanos> early(const LinkFilter& link) const;
   bool alike(const LinkFilter& link) const {
     return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
+  }
+
+  bool one_way_is_plainly_late(const LinkFilter& link) const;
+
+  // One way is early by just what the other is late, which no change of path explains.
+  bool opposed(const LinkFilter& link) const {
+    return !alike(link) && std::abs(ways_[inward].excess + ways_[outward].excess) < link.tolerance();
   }
 
   // How far one direction has moved again, on a path that had only just changed. A step shows in no other way
@@ -122,6 +133,7 @@ class Vigil {
                         bool steady);
   void watch_for_step(LocalTime now, const LinkFilter& link, const Way& before);
   void follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before);
+  void look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Direction direction);
   bool can_judge(LocalTime now, const LinkFilter& link);
   bool shows_opposite_changes(const LinkFilter& link) const;
   void break_off(LocalTime now, double early_by);
@@ -131,11 +143,15 @@ class Vigil {
   LocalTime through_;  // by inward messages
   LocalTime steady_;   // by either direction
   LocalTime on_time_at_;
+  LocalTime gap_ended_;
   LocalTime steady_out_;  // when the latest outward message left that was on time
   LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
   LocalTime saw_a_step_at_;
   Outage outage_;
   std::optional<Nanos> waver_;
+  // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
+  std::array<boost::container::static_vector<double, 8>, 2> excesses_;
+  std::optional<double> shift_;
   Doubts doubts_;
   bool compared_ = false;
   bool blunt_ = false;

@@ -41,7 +41,10 @@ void Witness::allow_no_excuse(PortId port) {
 
 void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
   std::erase_if(slips_, [&](const Slip& slip) {
-    const bool explained = whatever_its_size || (link.shifted_by(slip.least) && link.shifted_by(slip.size));
+    // Only a shorter path makes a message early.
+    const int sign = slip.plain_since ? -1 : 1;
+    const bool explained =
+        whatever_its_size || (link.grew_by(sign * slip.least) && link.grew_by(sign * slip.size));
     return slip.port == port && !slip.over && slip.first_seen >= link.ready_since() && explained;
   });
 }
@@ -91,7 +94,8 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
         border && charge.unproved &&
         neighbour.vigil().most_late() > std::max(*charge.unproved * 3 / 4, ClockStamp::budget());
     if ((charge.watched >> port & 1) != 0 &&
-        (doubted || !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))
+        (doubted || neighbour.missed_both_ways(now) ||
+         !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))
       next.blind |= std::uint64_t{1} << port;
   }
   // A slip that is over closes the episode, or it would be held against the media that follows. Any others
