@@ -14,4 +14,7 @@ The rule in the last step is older than the fixes after which this seed began to
 
 **No fix was tried.** A step's closed borders could go on parting the clocks until its last testimony has closed. That changes who may stay root, and a root that wrongly stays carries the plant's time off.
 
-**Test.** `drills.KnownIssue.seed-900002279` is expected to fail.
+**Another seed.** In 2400115289 a link of 132 ms is rerouted for 194 ms, with no step, and `both` comes back 5.4 s later. No frame is lost. We infer that the link was measured afresh, as in the first point.
+The same fault passed on 39 other seeds. No fix was tried.
+
+**Tests.** `drills.KnownIssue.seed-900002279` and `seed-2400115289` are expected to fail.
