@@ -36,6 +36,7 @@ void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
     to.set_first_timestamp(leg.first_timestamp);
     to.set_failed(epoch_ns(leg.failed));
     to.set_behind(leg.behind.count());
+    to.set_passed_step(leg.passed_step);
   }
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
@@ -80,6 +81,9 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputLegacy& legacy)
     const pb::InputLegacy::Leg& from = old.legs(index++);
     leg.failed = PlantTime{Nanos{from.failed()}};
     leg.behind = Nanos{from.behind()};
+    if (!from.passed_step()) continue;
+    leg.first_timestamp = from.first_timestamp();
+    leg.passed_step = true;
   }
   excused_ = Nanos{old.excused()};
   bridged_ = old.bridged();

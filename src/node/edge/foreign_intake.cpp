@@ -70,6 +70,7 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
   if (flow_.locked_within && !keeps_plant_time(*piece, stranger)) return Event::none;
 
   if (running_) listen_for_echo(leg, *piece);
+  if (running_) watch_for_step(leg, *piece);
   if (running_ && may_join(leg, *piece)) {
     join(leg, sender);
     locate(*piece, leg);

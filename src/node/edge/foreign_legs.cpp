@@ -12,6 +12,24 @@ constexpr Nanos kLongestStray = 500ms;
 
 }  // namespace
 
+// Legs may come from two devices, of which only one steps, or one later than the other. In any doubt, both
+// are taken to have stepped.
+void ForeignStream::watch_for_step(Leg& leg, const Piece& piece) const {
+  if (legs_.size() == 1 || leg.sender != piece.sender) return;
+  const Place& place = piece.place;
+  const bool is_counted =
+      leg.sequence.is_next(place.sequence) ||
+      (leg.sequence.surplus(place) == 0.0 && time_of(place.ticks - leg.sequence.reached()) < frame());
+  const auto is_on_grid = [&](Nanos less) {
+    return abs(time_of(off_grid(place.ticks - phase_ticks_ - ticks_in(less)))) <= kRounding;
+  };
+  const bool keeps_phase = !framed() || is_on_grid(0ns) || (piece.second_field && is_on_grid(frame() / 2));
+  if (!is_counted || !keeps_phase || abs(time_of(piece.jump)) > kRounding) leg.broke_at = place.ticks;
+  if (leg.first_timestamp != first_timestamp_ && place.ticks >= bridged_at_ &&
+      leg.broke_at < bridged_at_ - std::abs(last_step_) - ticks_in(kFarJump))
+    leg.passed_step = true;
+}
+
 // A leg takes up the other's timeline when it is new, or comes to a step that the other has bridged.
 bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
   if (legs_.size() == 1) return false;
@@ -19,6 +37,9 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
   const bool own = leg.sender == piece.sender;
   if (own &&
       (leg.first_timestamp == first_timestamp_ || (piece.place.ticks < bridged_at_ && !is_step(piece))))
+    return false;
+  if (own && leg.passed_step &&
+      abs(time_of(piece.jump - wrapped_lead(first_timestamp_, leg.first_timestamp))) > kRounding)
     return false;
   if (!own && ((leg.sender && !leg.dead) || !other.sender || other.dead)) return false;
   Piece joined = piece;
@@ -68,8 +89,10 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
     likeness_ = {};
     echo_.reset();
     leg.origin.reset();
+    leg.on_grid_at = leg.off_grid_from = std::nullopt;
   }
   leg.first_timestamp = first_timestamp_;
+  leg.passed_step = false;
   leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }
 

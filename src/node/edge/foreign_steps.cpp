@@ -14,8 +14,7 @@ constexpr Nanos kLeastStep = 2ms;
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 constexpr Nanos kInCadence = 8ms;
 
-constexpr Nanos kRounding = 1ms;  // senders that play from a file round their timestamps to this
-constexpr int kSureOfPhase = 3;   // frames
+constexpr int kSureOfPhase = 3;  // frames
 
 }  // namespace
 
@@ -107,8 +106,10 @@ bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
   const bool returns =
       !leg.sequence.is_next(piece.place.sequence) && abs(time_of(piece.jump + last_step_)) < frame();
   const std::int64_t step = returns && piece.arrived - disturbed_ < kFarJump ? -last_step_ : piece.jump;
+  bridged_ += wrapped_lead(leg.first_timestamp, first_timestamp_) + step;
   first_timestamp_ = leg.first_timestamp += static_cast<std::uint32_t>(step);
-  bridged_ += last_step_ = step;
+  last_step_ = step;
+  for (Leg& each : legs_) each.passed_step = false;
   Piece first = piece;
   locate(first, leg);
   withheld_ = bridged_at_ = first.place.ticks;
@@ -153,13 +154,28 @@ ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
   return overlaps || leaps || rephased ? Event::stepped : Event::none;
 }
 
+// Whether the other leg has brought the same pictures on the grid, so that their capture has not moved.
+bool ForeignStream::is_only_stamped_apart(const Leg& leg) const {
+  return !likeness_.differ() && leg.off_grid_from && std::ranges::any_of(legs_, [&](const Leg& each) {
+    return &each != &leg && each.on_grid_at > leg.off_grid_from;
+  });
+}
+
 // Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
 // before, only the timestamps have stepped. Otherwise they are captured at another phase.
-bool ForeignStream::follow_phase(const Leg& leg, const Piece& piece) {
+bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
   const std::int64_t ticks = piece.place.ticks;
-  if (piece.second_field || ticks <= drifted_.ticks) return false;
+  if (piece.second_field) return false;
   const std::int64_t change = off_grid(ticks - phase_ticks_);
   const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
+  if (on_grid) leg.on_grid_at = ticks;
+  leg.off_grid_from =
+      on_grid || ticks <= withheld_ ? std::nullopt : std::optional(leg.off_grid_from.value_or(ticks));
+  if (ticks <= drifted_.ticks) return false;
+  // Where the legs disagree, the phase is that of the one whose sound would be believed.
+  if (const Leg& believed = legs_[trial_ ? legs_.size() - 1 : 0];
+      &leg != &believed && !believed.dead && (is_only_stamped_apart(leg) || is_only_stamped_apart(believed)))
+    return false;
   if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2) {
     drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min()};
     std::ranges::transform(legs_, drifted_.usual_origins.begin(),
@@ -173,7 +189,10 @@ bool ForeignStream::follow_phase(const Leg& leg, const Piece& piece) {
   const Nanos earliness = drifted_.earliness;
   const bool shown =
       !flow_.locked_within || abs(time_of(change)) > kLeastStep;  // as a step of the sound would be
-  const bool stepped = may_bridge(change) && shown && abs(earliness - time_of(change)) < abs(earliness);
+  const bool is_put_right = flow_.locked_within && std::abs(off_grid(ticks)) <= 2;
+  const bool same_capture = is_only_stamped_apart(leg) && !is_put_right;
+  const bool stepped =
+      may_bridge(change) && shown && (same_capture || abs(earliness - time_of(change)) < abs(earliness));
   if (stepped) {
     for (Leg& each : legs_) each.first_timestamp += static_cast<std::uint32_t>(change);
     first_timestamp_ += static_cast<std::uint32_t>(change);
@@ -182,6 +201,7 @@ bool ForeignStream::follow_phase(const Leg& leg, const Piece& piece) {
     phase_ticks_ = flow_.locked_within ? off_grid(ticks) : phase_ticks_ + change;
     placement_.set_phase(time_of(phase_ticks_));
   }
+  for (Leg& each : legs_) each.off_grid_from.reset();
   drifted_ = {.ticks = ticks};
   withheld_ = ticks - (stepped ? change : 0);
   note_step(piece.arrived);

@@ -102,11 +102,14 @@ class ForeignStream final : public Input {
   // A timestamp this far from where its arrival puts it is of another timeline.
   static constexpr Nanos kFarJump = 1s;
 
+  static constexpr Nanos kRounding = 1ms;  // senders that play from a file round their timestamps to this
+
   struct Piece;  // a packet, with what the stream makes of it
 
   std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes, EdgePeer from) const;
   bool has_right_format(std::size_t leg_index, const Piece& piece);
   bool keeps_plant_time(Piece& piece, bool stranger);
+  void watch_for_step(Leg& leg, const Piece& piece) const;
   bool may_join(const Leg& leg, const Piece& piece) const;
   void join(Leg& leg, const Identity& sender);
   bool is_step(const Piece& piece) const;
@@ -138,7 +141,8 @@ class ForeignStream final : public Input {
   bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
   void account(Leg& leg, const Piece& piece);
-  bool follow_phase(const Leg& leg, const Piece& piece);
+  bool is_only_stamped_apart(const Leg& leg) const;
+  bool follow_phase(Leg& leg, const Piece& piece);
   void note_step(PlantTime now);
   void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);
 

@@ -36,6 +36,13 @@ struct Leg {
   std::uint32_t first_timestamp = 0;  // the stream's, until one leg has stepped and the other has yet to
   Sequence sequence;
 
+  std::optional<std::int64_t> broke_at;  // the last packet whose timestamp may not have followed on
+  bool passed_step = false;              // it ran on evenly where the other leg last stepped
+
+  // Of its pictures: the last that was on the stream's grid, and the first since then.
+  std::optional<std::int64_t> on_grid_at;
+  std::optional<std::int64_t> off_grid_from;
+
   // A packet that changes nothing until the next agrees with it.
   struct Stray {
     std::vector<std::uint8_t> bytes;  // empty for none

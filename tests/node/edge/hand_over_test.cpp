@@ -63,6 +63,21 @@ TEST(HandOver, KeepsAnotherSenderOnTheSecondLegOffTheAir) {
   expect_play_alike(old, successor, 6500ms);
 }
 
+TEST(HandOver, KeepsALegThatDidNotStepWithTheOther) {
+  Studio old;
+  Studio successor;
+  bind_two_legs(old);
+  bind_two_legs(successor);
+  old.both({.until = 7s, .delay = 1ms});
+  send_second(old, {.until = 2s});
+  send_second(old, {.from = 2s, .until = 7s, .clock = 10ms});
+  EXPECT_TRUE(rehearse(old, successor, 3s));
+  expect_play_alike(old, successor, 6500ms);
+  const std::vector<Played> frames = successor.play(6900ms);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
 TEST(HandOver, GoesAheadOnTheSlowerLegAlone) {
   for (Nanos skew = 40ms; skew <= 90ms; skew += 10ms) {
     SCOPED_TRACE(skew / 1ms);

@@ -238,6 +238,82 @@ TEST(Legs, AStepOfOneThatIsShutOutMovesNothing) {
   }
 }
 
+// Two devices send one programme. Each may step its timestamps, and one stops at 5 s.
+struct Twins {
+  Nanos step{0};
+  std::array<Nanos, 2> steps_at{8s, 8s};
+  Nanos skew = 1ms;  // of the first
+  int stops = 0;
+  bool first_returns = false;  // as a new sender, so that it is on trial
+};
+
+std::vector<Played> play_twins(Studio& studio, const Twins& twins) {
+  bind_two_legs(studio);
+  if (twins.first_returns) studio.both({.until = 500ms, .delay = 30ms, .ssrc = 7});
+  for (const int leg : {0, 1}) {
+    const Nanos end = leg == twins.stops ? 5s : 7s;
+    const Nanos at = std::min(twins.steps_at[leg], end);
+    Stretch stretch{.from = leg == 0 && twins.first_returns ? 1s : 0s,
+                    .until = at,
+                    .delay = 30ms + (leg == 0 ? twins.skew : 0ns),
+                    .ssrc = 1U + leg};
+    send_second(studio, stretch, leg * kSecond);
+    stretch.from = at;
+    stretch.until = end;
+    stretch.clock = twins.step;
+    send_second(studio, stretch, leg * kSecond);
+  }
+  studio.play(2500ms);
+  return studio.play(6900ms);
+}
+
+TEST(Legs, AStepOfOneAloneOrBeforeTheOtherShiftsNoLipSync) {
+  const std::array<Nanos, 2> times[] = {{3s, 8s}, {8s, 3s}, {3s, 3600ms}, {3600ms, 3s}};
+  for (const Nanos step : {-50ms, -10ms, 10ms, 50ms, 400ms}) {
+    for (int variant = 0; variant < 16; ++variant) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, variant " << variant);
+      Studio studio;
+      const std::vector<Played> frames =
+          play_twins(studio, {step, times[variant % 4], variant < 8 ? -30ms : 1ms, variant / 4 % 2});
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 16);
+    }
+  }
+}
+
+TEST(Legs, ASmallStepForwardOfOneThatIsLockedLeavesNoLastingShift) {
+  for (const int leg : {0, 1}) {
+    Studio studio(kLocked);
+    Twins twins{.step = 10ms, .stops = 1};
+    twins.steps_at[leg] = 3s;
+    std::vector<Played> frames = play_twins(studio, twins);
+    frames.erase(frames.begin(), frames.begin() + 25);
+    expect_nothing_wrong(frames);
+    EXPECT_LE(marked(frames), 10);
+  }
+}
+
+TEST(Legs, KnownIssueAStepOfTwoThatAreLockedMisalignsNoFrameThoughOneIsLater) {
+  Studio studio(kLocked);
+  expect_nothing_wrong(play_twins(studio, {.step = 10ms, .steps_at = {3600ms, 3s}, .skew = -1ms}));
+}
+
+TEST(Legs, KnownIssueAnInterlacedFirstOnTrialTakesOverInStepAfterAStepOfItsOwn) {
+  Studio studio("", "25", ", interlaced = true");
+  expect_nothing_wrong(
+      play_twins(studio, {.step = -14ms, .steps_at = {3s, 8s}, .stops = 1, .first_returns = true}));
+}
+
+TEST(Legs, KnownIssueAStepOfOneJustAfterTheOtherWasOutShiftsNoLipSync) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 2500ms, .delay = 1ms});
+  studio.both({.from = 2700ms, .delay = 1ms});
+  send_second(studio, {.until = 3s});
+  send_second(studio, {.from = 3s, .clock = 10ms});
+  expect_nothing_wrong(studio.play(5s));
+}
+
 TEST(Legs, AStrayOnADeadFirstLosesThoughTheSenderHasRestartedOnTheSecond) {
   for (const std::uint32_t offset : {0, 0x4000'0000}) {
     Studio studio;
