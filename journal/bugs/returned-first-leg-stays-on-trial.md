@@ -24,3 +24,9 @@ a rival on the second leg gets. It was not built. `Legs.KnownIssueAFirstThatRest
   timecode until it sends a caption in that frame. All that the node can compare is the same in both, however long it has compared, so any rule that fills the gap plays the stray's caption.
 - Other timestamps: legs that do not share a timeline cannot mend each other, so moving to the first only changes whose losses go to air. The move restarts the stream, and its new timestamps may
   relate it to its picture by arrival alone. That would trade marked frames for an unmarked loss of lip sync.
+
+**A later attempt: joining by content.** Packets that each leg had brought just once gave the distance between their timestamps, and the first leg joined, on trial, with that taken off. Nothing restarted,
+and the test passed. But in 64 of 324 runs with a later step, sound played out of step. That was [an older bug](step-on-one-leg-shifts-lip-sync.md), and with its fix none did.
+It was still not kept. Senders with their own timestamps step separately, so it would open them to what is left of that bug, and trade marked frames for misaligned ones.
+
+For data, trusting a new SSRC from the same or a stated address was weighed. Another stream of that device has the address too, so the argument above stands.

@@ -10,3 +10,6 @@ Found by a model that tested the fixes and had written none of them.
 
 **Still open.** With a third stream that is out of step with the data, it needs a rank again, and the mute is back. Never marking data would play another frame's data unmarked, which is worse.
 A second rank, for the frame alone, has no room in the stamp. `SharedData.KnownIssue*` is expected to fail.
+
+**Weighed later, and not built.** Cameras could share a rank while no sound is in step with either. That would pass the test, but help no camera that has sound. Data could state a set of ranks, but that needs 16 more
+bits in the stamp, or a mask in its payload that playout must read and clear.

@@ -3,7 +3,7 @@
 Found with scripted senders by a model that was trying to fix [another fault of legs](returned-first-leg-stays-on-trial.md).
 
 **How it showed.** Two devices sent one programme, one on each leg. The timestamps of one stepped by 10 ms, or did so 0.6 s before the other's. Sound then played 10 ms out, unmarked, for good.
-Of 1,440 such runs, 444 had over five wrong frames. With interlaced pictures 464 had, and with a locked input 330.
+Of 1,440 runs with steps of 3 ms to 5 s, 444 had over five wrong frames. With interlaced pictures 464 had, and with a locked input 330.
 
 | Cause | Fix |
 |---|---|
