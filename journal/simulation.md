@@ -186,6 +186,8 @@ We take five for mistakes of the search or the judge. Those were left as they ar
 | 2400034929 | `withdrawn_fired` | A cancel came about 0.14 s before the cut, with one replica 80 ms away, and the node paused just after cutting. The answer was 409, and says that the take had cut and is put back. |
 | 2400036204 | `false_history` | Two takes named one frame and both missed it, and the later was undone. The undo went to the earlier one's source, which is right by their order. We infer that the judge expected the source before both. |
 
+With that fix, three of the 50,000 seeds from 2,400,100,000 failed. 2400134600 looks like 2400009312, and 2400144290 like 2400017025. In [2400115289](bugs/root-stands-down-for-anothers-step.md) `both` came back late.
+
 ## An earlier count of seeds and fuzzing
 
 This was the state before the search was widened.
