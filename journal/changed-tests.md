@@ -612,3 +612,48 @@ The rest are additions. The reader ran the nine new drills in `known/`, and each
 
 A model that had written none of it read the changes from 25688a57 to 1e0f9067, and ran nothing. `take.pml` and `HiddenDelay.ShowsIfItBegins*` are stricter, and nothing is looser.
 A change of timing could make `restart-beside-a-slow-disk` pass.
+
+## Twentieth reading
+
+Changes to existing tests, drills and test helpers from d46ecbc9 to 9bf7bb7a, by a model that had written none of them. It ran nothing, and changed none of them.
+No judge, checker or model changed.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `Crowd` counts the takes that are answered while a large node leaves, and no longer times them | **Not as strict.** Every take had to be answered within 40 ms. Now nine answers are enough for 40,000 receivers, and one will do if a slow host registered under 5,000. So a take may wait for seconds, and nothing shows that the old limit is met. No test holds the 128 resources of one entry either: `Orders.ALargeNodeGoesBitByBit*` sets its own 10. The old limit could not hold on a busy host, but a count near the number of entries could. |
+| `MissedChange`: an empty host with all the replicas waits for its replica to confirm and then sleeps 2 s, where it waited for `edition.since` | Needed, since with the fix that file is not written then. It asserts more. But if the host has not asked within the 2 s, it could pass without the fix. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `Orders.HoldUpATakeOnlyIfTheDeviceMayHaveThem` marks its twelve orders as scheduled | The same assertion. Real cues have that mark. An order without it now holds up later takes on purpose, and a new test says so. |
+| `test_a_stopped_salvo_leaves_an_earlier_take_on_its_frame` | Stricter: it checked the first PATCH. It now waits for the stopped take to end, and allows no other. |
+| `test_known_issue_a_spares_flow_is_called_bt709` is gone | `SpareColour` asserts the same of the flow, on three colours, at the node and every replica. |
+| the gateway test of `TwoCables` asks the kernel which cables are out | Stricter: it was told. It has five cases for one, and `two_networks.py` adds one on real processes. |
+| `FailingBack` waits for a version other than the first, not other than `0:0` | As strict. The first is no longer zero, so the old wait would end at once. |
+| `SetBack.ADestinationsVersionGrowsWithEachCut` reads its first version later | Changed so that it fails without its fix. |
+| five drills left `known/`, and two more came and left within this span | Their events, seeds and limits are unchanged, and they must now pass. |
+| expected failures became plain tests in `Credentials`, `PowerCut`, `SharedSound`, `Legs`, `SavedSalvo`, `PartlyCutOff`, `SetBack`, `ForcedRecovery`, `Claims`, `Failover` and `Waiting` | The same assertions or more. |
+| `Keeping.take` gives each take a new id; `register` expects 200 when it is given an id; `SpareStreams` has one more destination; `Sheet` and `Load` have more cases; shared helpers | No assertion was lost. |
+
+The rest are additions.
+
+### New tests that may fail on a busy host
+
+| Test | Why |
+|---|---|
+| `test_a_lasting_500_*` and `test_a_lasting_503_*` in `takes_end_to_end.py` | A take is handed over 1 s before its frame. A refusal must last 500 ms, and a stop needs 100 ms. So a stall of about 0.4 s lets the salvo cut. |
+| the other tests there in which a refusal stops a salvo | They have the same second, with 0.6 to 0.9 s to spare. |
+| `test_known_issue_one_that_has_a_node_too_never_joins` | If its host has not asked within the 2 s sleep, it may join, and an unexpected success fails the suite. It could wait for `edition.since`. |
+| `test_what_is_staged_outlasts_a_restore_*` and `test_what_an_activation_replaced_*` in `Claims` | They try `backup`, `restore`, `lock` and `unlock` once each, where others try again after a refusal. |
+| `Following` and `NextDevice` | Some waits send no heartbeat, and a lease is 12 s. One test must also end within 28 s. Both need a long stall. |
+
+Every new test asserts something, but two can pass without reaching their case. `SlowDisks` asserts nothing of the device unless its take ends `cancelled`, and `LateActivation` accepts "too late".
+
+### The README's known issues
+
+Every line names an expected failure that exists, and every expected failure has a line. One line does not describe its test:
+`seed-2400115289` is listed as a venue's step and a second's delay, but it is a short reroute with no step, and `both` comes back 5.4 s later.
