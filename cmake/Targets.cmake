@@ -52,12 +52,17 @@ function(fabric_library name)
   target_link_libraries(fabric_${name} ${scope} ${ARGN})
 endfunction()
 
+# Tests that open sockets run under this. `python` runs a script so.
+set(own_network ${PROJECT_SOURCE_DIR}/tests/own_network.sh)
+set(python ${own_network} /usr/bin/python3 -B)
+
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
 # A test with KnownIssue in its name shows a bug that is still open, and is expected to fail.
 function(fabric_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
-  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+                        CROSSCOMPILING_EMULATOR ${own_network}) # what each test runs under
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   set(discovery ${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

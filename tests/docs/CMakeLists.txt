@@ -1,2 +1,2 @@
-add_test(NAME docs.Links COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/links.py)
+add_test(NAME docs.Links COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/links.py)
 set_tests_properties(docs.Links PROPERTIES ENVIRONMENT "CMAKE=${CMAKE_COMMAND};BUILD=${PROJECT_BINARY_DIR}")

@@ -65,13 +65,13 @@ set_tests_properties(drills.audio-is-taken-late PROPERTIES
   ENVIRONMENT FABRIC_SABOTAGE=audio-is-taken-late PASS_REGULAR_EXPRESSION "P3 misaligned[^\n]*one steady clock")
 
 # On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
-add_test(NAME drills.real COMMAND fabric-lab drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
-add_test(NAME drills.real-loss COMMAND fabric-lab drill ${here}/real/loss.toml --timing strict)
-add_test(NAME drills.real-apply COMMAND fabric-lab drill ${here}/real/apply-after-restarts.toml --timing ignore)
-add_test(NAME drills.real-big-pictures COMMAND fabric-lab drill ${here}/big-pictures.toml --timing ignore)
+add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
+add_test(NAME drills.real-loss COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
+add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/apply-after-restarts.toml --timing ignore)
+add_test(NAME drills.real-big-pictures COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/big-pictures.toml --timing ignore)
 set_tests_properties(drills.real drills.real-loss drills.real-apply drills.real-big-pictures PROPERTIES PROCESSORS 2)
 set_tests_properties(drills.real drills.real-apply drills.real-big-pictures PROPERTIES SKIP_RETURN_CODE 3)
-add_test(NAME drills.real-limit COMMAND fabric-lab drill ${here}/real/limit.toml)
+add_test(NAME drills.real-limit COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/limit.toml)
 set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2 PASS_REGULAR_EXPRESSION "FAILED.*limit[^\n]*frames.total")
 set_tests_properties(drills.real-loss PROPERTIES PASS_REGULAR_EXPRESSION "FAILED.*P6 lost_frames")
 

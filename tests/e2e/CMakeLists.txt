@@ -1,5 +1,5 @@
-add_test(NAME e2e.ThirdParties COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/third_parties.py)
-add_test(NAME e2e.FirstShow COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/first_show.py)
+add_test(NAME e2e.ThirdParties COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/third_parties.py)
+add_test(NAME e2e.FirstShow COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/first_show.py)
 # Alone, because a packet that ffmpeg or GStreamer sends late or drops on a busy host cannot match.
 set_tests_properties(e2e.ThirdParties e2e.FirstShow PROPERTIES TIMEOUT 300 RUN_SERIAL ON
                      ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")

@@ -1,4 +1,4 @@
-set(independent /usr/bin/python3 -B -m tests.independent)
+set(independent ${python} -m tests.independent)
 add_test(NAME independent.Promises COMMAND ${independent} --fabric $<TARGET_FILE:fabric> --seconds 30
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 # It keeps 25 processes busy, so it runs alone, and the label leaves it out of CI's sanitizer stage.
@@ -22,5 +22,5 @@ endforeach()
 # A saved record makes the forgeries the same on every machine.
 add_test(NAME independent.Forgeries COMMAND ${independent} --record tests/independent/sample.json.gz --doctor
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-add_test(NAME independent.Excuses COMMAND /usr/bin/python3 -B -m unittest tests.independent.history_test
+add_test(NAME independent.Excuses COMMAND ${python} -m unittest tests.independent.history_test
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -1,28 +1,28 @@
 fabric_test(cli fabric_cli)
 
 foreach(suite Api Commands Failover)
-  add_test(NAME cli.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/end_to_end.py ${suite})
+  add_test(NAME cli.EndToEnd.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/end_to_end.py ${suite})
   set_tests_properties(cli.EndToEnd.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
 
-add_test(NAME cli.Recovery COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery.py)
+add_test(NAME cli.Recovery COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/recovery.py)
 set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 600)
 
-add_test(NAME cli.Operations COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
+add_test(NAME cli.Operations COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
-add_test(NAME cli.HandOver COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
+add_test(NAME cli.HandOver COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
 set_tests_properties(cli.HandOver PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300 RUN_SERIAL ON)
 
 foreach(suite Scripted OnAPlant WithAReplicaDown)
-  add_test(NAME cli.TrueAnswers.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/true_answers.py ${suite})
+  add_test(NAME cli.TrueAnswers.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/true_answers.py ${suite})
   set_tests_properties(cli.TrueAnswers.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
 
-add_test(NAME cli.Status COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
+add_test(NAME cli.Status COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
 set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
-add_test(NAME cli.Monitoring COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/monitoring.py)
+add_test(NAME cli.Monitoring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/monitoring.py)
 set_tests_properties(cli.Monitoring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
 # If cmake/linked lacks something that the program uses, the linker quietly takes the shared library.

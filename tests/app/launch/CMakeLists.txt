@@ -17,7 +17,7 @@ add_test(NAME launch.two_networks
 set_tests_properties(launch.two_networks PROPERTIES SKIP_RETURN_CODE 77)
 
 foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes PowerCut Users Names InputPorts Supervising Commands)
-  add_test(NAME launch.SeveralHosts.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/several_hosts.py ${suite})
+  add_test(NAME launch.SeveralHosts.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/several_hosts.py ${suite})
   set_tests_properties(launch.SeveralHosts.${suite} PROPERTIES TIMEOUT 600
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()

@@ -1,6 +1,6 @@
 function(console_suites script)
   foreach(suite ${ARGN})
-    add_test(NAME console.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${suite})
+    add_test(NAME console.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${suite})
     set_tests_properties(console.${suite} PROPERTIES TIMEOUT 400 PROCESSORS 2
                          ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_registry")
   endforeach()

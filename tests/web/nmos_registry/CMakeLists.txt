@@ -3,7 +3,7 @@ fabric_test(nmos_registry fabric_nmos_registry)
 set(suites Api Leases Failover Receivers Owners Waiting Rules Names Spares SlowDisks Crowd)
 set(scripts registry registry registry registry owners takes takes takes takes takes crowd)
 foreach(suite script IN ZIP_LISTS suites scripts)
-  add_test(NAME nmos_registry.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}_end_to_end.py ${suite})
+  add_test(NAME nmos_registry.EndToEnd.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/${script}_end_to_end.py ${suite})
   set_tests_properties(nmos_registry.EndToEnd.${suite} PROPERTIES TIMEOUT 300 SKIP_RETURN_CODE 77
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
