@@ -1,7 +1,9 @@
 """A real plant, a controller's view of its nodes, and devices that stand outside it."""
+import atexit
 import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import string
@@ -38,13 +40,17 @@ def request(method: str, url: str, body: Any = None) -> tuple[int, Any]:
 
 
 def listener() -> socket.socket:
-    """On a free port whose neighbour, for RTCP, is free too."""
+    """On a port that is given only once, as is its neighbour for RTCP. The kernel picks from higher ones."""
+    claim = socket.socket(socket.AF_UNIX)
+    atexit.register(claim.close)
     while True:
+        port = random.randrange(20_000, 26_000, 2)
         udp = socket.socket(type=socket.SOCK_DGRAM)
-        udp.bind(("127.0.0.1", 0))
         udp.settimeout(PATIENCE_S)
-        with contextlib.suppress(OSError, OverflowError), socket.socket(type=socket.SOCK_DGRAM) as neighbour:
-            neighbour.bind(("127.0.0.1", port_of(udp) + 1))
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as neighbour:
+            udp.bind(("127.0.0.1", port))
+            neighbour.bind(("127.0.0.1", port + 1))
+            claim.bind(f"\0fabric-test-port-{port}")
             return udp
         udp.close()
 
