@@ -1,5 +1,6 @@
 """A source follows the registered senders that it has taken, as their device changes them."""
 import itertools
+import threading
 import time
 import unittest
 
@@ -24,16 +25,21 @@ class WithBox(PlantTest):
         self.box = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path])))).url
         self.node, self.owner = self.add_device(self.box)
         self.addCleanup(self.call, "DELETE", f"resource/nodes/{self.node}")
+        done = threading.Event()
+        heart = threading.Thread(target=self.beat_until, args=[done])
+        heart.start()
+        self.addCleanup(heart.join)
+        self.addCleanup(done.set)
+
+    def beat_until(self, done: threading.Event) -> None:
+        while not done.wait(1):
+            request("POST", f"{self.plant.url}/x-nmos/registration/v1.3/health/nodes/{self.node}")
 
     def call(self, method: str, path: str) -> None:
         self.assertLess(request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")[0], 300)
 
     def wait_for(self, source: str, label: str) -> None:
-        def has_it() -> bool:
-            self.call("POST", f"health/nodes/{self.node}")
-            return self.labels().get(source) == label
-
-        wait_until(has_it, f"{source} has {label}")
+        wait_until(lambda: self.labels().get(source) == label, f"{source} has {label}")
 
 
 class Following(WithBox):
@@ -92,7 +98,6 @@ class NextDevice(WithBox):
         with tone(0x22, self.leg):
             self.force("far", "guest2")
             self.plant.wait_for("far", audio="guest2")
-            self.call("POST", f"health/nodes/{self.node}")
             heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 1000)}
         self.assertNotIn(0x22, heard)
         self.wait_for("guest1", "A")
