@@ -1,6 +1,7 @@
 """Headless Chromium with the console open."""
 import os
 import shutil
+import time
 from typing import Any
 
 from running_plant import wait_until
@@ -85,6 +86,12 @@ class Browser:
         """For what a keyboard can do and `type` cannot, such as repeating, or capitals without Shift."""
         for kind in ("keyDown", "keyUp"):
             self.driver.execute_cdp_cmd("Input.dispatchKeyEvent", {"type": kind, "key": key, **details})
+
+    def type_without_pause(self, *keys: str) -> None:
+        """Each key states when it was pressed, so that a busy host cannot part them."""
+        began = time.time()
+        for place, key in enumerate(keys):
+            self.press(key, timestamp=began + place / 100)
 
     def value(self, label: str) -> str:
         self.see(f'[aria-label="{label}"]')

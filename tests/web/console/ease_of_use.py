@@ -76,7 +76,9 @@ class Typing(WithConsole):
         self.open("map")
         self.page.type("l", Keys.HOME, Keys.DOWN)
         self.assertEqual(self.page.value("Link"), "1")
-        self.assertEqual(self.page.texts(".link.chosen"), self.page.texts(".link")[1:2])
+        links = "[...document.querySelectorAll('.link')]"
+        chosen = self.page.run(f"return {links}.flatMap((each, at) => (each.matches('.chosen') ? [at] : []))")
+        self.assertEqual(chosen, [1])
 
 
 class LongNames(WithConsole):

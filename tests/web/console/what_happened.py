@@ -120,11 +120,15 @@ class Log(WithConsole):
 
     def test_the_as_run_log_has_every_level_that_cut(self) -> None:
         routes = [{"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "audio": None}]
-        salvo = self.change("POST", "salvos", routes=routes)
+        salvo = self.change("POST", "salvos", routes=routes)["id"]
         self.open("as-run")
-        frames = [route["frame"] for route in salvo["routes"]]
+        wait_until(lambda: self.plant.get(f"/api/v1/history/{salvo}")["results"] == {"cut": 2}, "both cut")
+        # Not those of the first reply, since a take that misses its frame is given another.
+        frames = [route["frame"] for route in self.plant.get(f"/api/v1/salvos/{salvo}")["routes"]]
+        second, frame = divmod(frames[0] + 8, 25)  # it is put out 300 ms after its end
+        timecode = f"{datetime.fromtimestamp(second - 37, ZONE):%H:%M:%S}:{frame:02}"
         for level in ("video", "audio", "data"):
-            self.page.see(".log", f"{salvo['timecode']}mon1{level}cam1cam2{frames[0]}cut")
+            self.page.see(".log", f"{timecode}mon1{level}cam1cam2{frames[0]}cut")
         self.page.see(".log", f"mon2audiocam2—{frames[1]}cut")
         self.page.type("d", "mon2", Keys.ENTER)
         wait_until(lambda: self.page.texts(".log b") == ["mon2"], "only mon2 is listed")
