@@ -6,6 +6,7 @@ import json
 import shutil
 import tempfile
 import unittest
+import uuid
 from pathlib import Path
 
 from nmos_plant import NODE, NOW, Device, PlantTest, audio_sdp, free_port, packets, request, rtp, sending
@@ -201,7 +202,12 @@ class LateActivation(PlantTest):
         return plant.replace('link_offset = "200ms"', 'link_offset = "1s"')
 
     def test_one_whose_time_was_past_can_be_cancelled(self) -> None:
-        """It waits behind a take that wakes a spare."""
+        wait_until(self.cancels_in_time, "one is cancelled before it has cut")
+
+    def cancels_in_time(self) -> bool:
+        """The activation waits behind a take that wakes a spare. A busy host may be too slow even so."""
+        receiver = self.receiver("mon1 video")
+        first = self.patch(receiver, self.to("cam1 video"))["sender_id"]
         stream = with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW)
         self.patch(self.receiver("speaker audio"), stream)
         spare = self.plant.get("/api/v1/destinations/speaker")["wanted"]["audio"]
@@ -211,13 +217,14 @@ class LateActivation(PlantTest):
             lambda: any((of["name"], of["status"]) == (spare, "absent") for of in self.plant.get(source)),
             "its node has stopped listening",
         )
-        receiver = self.receiver("mon1 video")
         patch = self.to("cam2 video", {"mode": "activate_scheduled_absolute", "requested_time": "1:0"})
         routes = [{"destination": "speaker", "source": spare}, {"destination": "mon1", "audio": "cam2"}]
-        self.plant.post({"id": "slow", "routes": routes})
+        self.plant.post({"id": str(uuid.uuid4()), "routes": routes})
         self.patch(receiver, patch, 202)
         status, reply = request("PATCH", receiver + "/staged", {"activation": {"mode": None}})
-        self.assertTrue(status == 200 or "too late" in reply["error"], reply)  # as it may be on a busy host
+        self.assertTrue(status == 200 or "too late" in reply["error"], reply)
+        wait_until(lambda: self.get(receiver + "/staged")["activation"]["mode"] is None, "it is over")
+        return status == 200 and self.get(receiver + "/active")["sender_id"] == first
 
 
 class WithTwoRegistries(PlantTest):

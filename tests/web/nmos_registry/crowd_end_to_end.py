@@ -14,6 +14,7 @@ from running_plant import PATIENCE_S, RunningPlant
 
 RECEIVERS = 40_000
 THREADS = 16
+MOST_IN_AN_ENTRY = 2 * 128  # from the replica that was asked, and from the leader: about 4 ms of work
 
 
 class Crowd(unittest.TestCase):
@@ -42,17 +43,19 @@ class Crowd(unittest.TestCase):
         register("device", [device])
         with ThreadPoolExecutor(THREADS) as pool:
             list(pool.map(add_receivers, range(THREADS)))
+            first = plant.get("/api/v1/admin/log")["applied"]
             leaving = pool.submit(devices.call, "DELETE", f"{url}/nodes/{node['id']}")
             waits: list[float] = []
             while not (waits and leaving.done()):
                 began = time.monotonic()
-                plant.post({"id": str(len(waits)), "routes": [{"destination": "mon1", "source": "cam2"}]})
+                take = {"id": str(len(waits)), "routes": [{"destination": "mon1", "source": "cam2"}]}
+                self.assertEqual(plant.post(take)[1]["outcome"], "accepted")
                 waits.append(time.monotonic() - began)
         print(f"the slowest of {len(waits)} takes was answered after {max(waits):.3f} s")
         self.assertEqual(leaving.result()[0], 204)
         self.assertEqual(devices.call("GET", f"{url}/devices/{device['id']}")[0], 404)
-        # Counted, since a busy host can hold up any one of them. A single entry let one or two through.
-        self.assertGreater(len(waits), len(made) / 5000)
+        entries = plant.get("/api/v1/admin/log")["applied"] - first - len(waits)
+        self.assertGreaterEqual(entries, len(made) / MOST_IN_AN_ENTRY)
 
 
 if __name__ == "__main__":

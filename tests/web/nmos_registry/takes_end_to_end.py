@@ -446,6 +446,11 @@ class SlowDisks(Takes):
         super().setUp()
 
     def test_a_take_that_a_lock_has_cancelled_was_never_handed_over(self) -> None:
+        wait_until(self.locks_in_time, "a lock is asked for before the hand-over, and written after it")
+
+    def locks_in_time(self) -> bool:
+        """On a busy host the lock may be too late to cancel the take."""
+        earlier = len(self.box.patches(self.speaker))
         salvo = self.take("mic", frame=self.frame_in(5))
         wait_until(lambda: self.frame_in(0) > salvo["frame"] - 68, "it is 2.7 s off")
         for name in ("reg1", "reg2", "reg3"):
@@ -457,9 +462,13 @@ class SlowDisks(Takes):
             pool.submit(self.lock, "mon2")  # the next write waits behind this one
             time.sleep(0.05)
             self.lock("speaker")
+        was_slow = self.frame_in(1) > salvo["frame"]
         self.pass_frame_of(salvo)
-        if self.state_of(salvo) == "cancelled":  # on a busy host the lock may be too late
-            self.assertEqual(self.box.patches(self.speaker), [])
+        wait_until(lambda: self.lock("speaker", "mon2", action="unlock")[0] < 500, "they are unlocked")
+        if self.state_of(salvo) != "cancelled":
+            return False
+        self.assertEqual(self.box.patches(self.speaker)[earlier:], [])
+        return bool(was_slow)
 
 
 class Spares(Takes):
