@@ -94,11 +94,11 @@ void check_succession(const ProcessOptions& options, const std::string& web_addr
   }
 }
 
-Inheritance::Inheritance(const ProcessOptions& options, Origin& origin)
-    : predecessor_(knock(options.plant.dir, options.name)) {
+Inheritance::Inheritance(const ProcessOptions& options, Origin& origin) {
   const runtime::Descriptor file(runtime::checked(memfd_create("relay", MFD_CLOEXEC), "cannot have memory"));
   runtime::checked(fallocate(file.get(), 0, 0, words::kRelayBytes), "cannot have memory for the hand-over");
   memory_ = std::make_unique<runtime::Mapping>(words::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
+  predecessor_.emplace(knock(options.plant.dir, options.name));  // only now: it hangs up on a silent caller
   predecessor_->send(words::say(words::kSucceed, std::to_string(Relay::kVersion)), file.get());
   while (auto message = predecessor_->receive(kTimeToWelcome)) {
     if (const auto cause = words::after(words::kRefused, message->text))

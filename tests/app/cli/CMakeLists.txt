@@ -12,7 +12,8 @@ add_test(NAME cli.Operations COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/opera
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
 add_test(NAME cli.HandOver COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
-set_tests_properties(cli.HandOver PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300 RUN_SERIAL ON)
+set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 RUN_SERIAL ON
+  ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;SLOW_MEMORY=$<TARGET_FILE:slow_memory>")
 
 foreach(suite Scripted OnAPlant WithAReplicaDown)
   add_test(NAME cli.TrueAnswers.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/true_answers.py ${suite})

@@ -168,6 +168,16 @@ class HandOver(unittest.TestCase):
         self.plant.up.kill()
         wait_until(lambda: not is_running(successor), "the successor ends with `up`")
 
+    def test_a_successor_may_be_slow_to_get_its_memory(self) -> None:
+        self.start()
+        slow = {"LD_PRELOAD": os.environ["SLOW_MEMORY"], "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        argv, log = self.plant.processes["gallery"]["argv"], self.folder / "successor.log"
+        with log.open("w") as output:
+            successor = subprocess.Popen([*argv, "--take-over"], stderr=output, env={**os.environ, **slow})
+        self.addCleanup(self.enterContext(successor).kill)
+        wait_until(lambda: "started" in log.read_text() or successor.poll() is not None, "it is answered")
+        self.assertIn("started, with HTTP", log.read_text())
+
     def test_another_link_key_is_refused(self) -> None:
         secrets = self.folder / "secrets"
         subprocess.run([FABRIC, "credentials", self.file, secrets], check=True, capture_output=True)

@@ -9,6 +9,8 @@ add_library(mock_kernel MODULE mock_kernel/adjtimex.cpp)
 target_compile_definitions(launch_test PRIVATE FABRIC_MOCK_KERNEL_LIBRARY="$<TARGET_FILE:mock_kernel>")
 add_dependencies(launch_test mock_kernel)
 
+add_library(slow_memory MODULE mock_kernel/slow_memory.cpp)
+
 add_library(small_buffers MODULE mock_kernel/small_buffers.cpp)
 target_compile_definitions(launch_test PRIVATE FABRIC_SMALL_BUFFERS_LIBRARY="$<TARGET_FILE:small_buffers>")
 add_dependencies(launch_test small_buffers)
