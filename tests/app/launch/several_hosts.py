@@ -3,13 +3,14 @@ import fcntl
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
-import time
 import unittest
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Optional
 from urllib.error import HTTPError
@@ -44,6 +45,12 @@ def with_cam0(text: str) -> str:
 
 def with_one_replica(text: str) -> str:
     return re.sub(r', { name = "r[23]"[^}]*}', "", text).replace("r2,r3,", "")
+
+
+def unanswered_calls(port: int) -> int:
+    """The connections that a listener on loopback has yet to accept."""
+    row = rf"0100007F:{port:04X} 00000000:0000 0A \w+:(\w+)"
+    return sum(int(count, 16) for count in re.findall(row, Path("/proc/net/tcp").read_text()))
 
 
 class Hosts(unittest.TestCase):
@@ -133,11 +140,20 @@ class Hosts(unittest.TestCase):
         edition: Optional[int] = self.get("/api/v1/admin/plant", name).get("edition")
         return edition
 
+    def children(self, host: str) -> list[int]:
+        up = self.running[host].pid
+        return [int(pid) for pid in Path(f"/proc/{up}/task/{up}/children").read_text().split()]
+
     def pid_of(self, name: str) -> int:
-        up = self.running["main"].pid
-        children = Path(f"/proc/{up}/task/{up}/children").read_text().split()
         word = f"\0{name}\0".encode()
-        return next(int(pid) for pid in children if word in Path(f"/proc/{pid}/cmdline").read_bytes())
+        return next(pid for pid in self.children("main") if word in Path(f"/proc/{pid}/cmdline").read_bytes())
+
+    def cut_power(self, host: str) -> None:
+        """Its processes die with `up`. They, and the janitor, hold the folder longer than the ports."""
+        children = [self.enterContext(open(os.pidfd_open(pid))) for pid in self.children(host)]
+        self.running[host].kill()
+        self.running.pop(host).wait()
+        wait_until(lambda: select.select(children, [], [], 0)[0] == children, "all have gone")
 
     def answers(self, name: str) -> bool:
         with socket.socket() as probe:
@@ -208,10 +224,19 @@ class MissedChange(Hosts):
         self.up("main")
         wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
 
-    def form_a_quorum(self) -> None:
+    def form_a_quorum(self, has_node: bool = False) -> None:
         self.must("lock", "mon1", "--reason", "it has a quorum")
         wait_until(lambda: self.get("/api/v1/admin/plant/lineage").get("confirmed_ns"), "it says so")
-        time.sleep(2)  # for its host to hear that
+        if has_node:
+            wait_until((self.folder / "away/edition.since").exists, "it takes its own quorum's word")
+            return
+        port = self.port + 3 * list(ROLES).index("hub")
+        with ExitStack() as silent_hub:
+            if "main" not in self.running:
+                silent_hub.enter_context(socket.create_server(("127.0.0.1", port)))
+            # Each time, it asks its replicas and then the hub. The first time may have begun earlier.
+            before = unanswered_calls(port)
+            wait_until(lambda: unanswered_calls(port) >= before + 2, "it has heard that, and asks on")
 
     def test_so_does_an_empty_one_with_all_replicas_and_a_router(self) -> None:
         self.replace_while_off("r1", "r2", "r3")
@@ -246,7 +271,7 @@ class MissedChange(Hosts):
             os.kill(pid, signal.SIGSTOP)
         try:
             self.up("away")
-            self.form_a_quorum()
+            self.form_a_quorum(has_node="in" in names)
         finally:
             for pid in rest:
                 os.kill(pid, signal.SIGCONT)
@@ -379,11 +404,8 @@ class ComingBack(Hosts):
         text = on_host("away", "out")
         self.file.write_text(text)
         self.up("main", "away")
-        node = self.listed("away")["out"]["pid"]
-        self.running["away"].send_signal(signal.SIGSTOP)
-        os.kill(node, signal.SIGKILL)
-        self.running["away"].kill()
-        self.running.pop("away").wait()
+        self.listed("away")
+        self.cut_power("away")
         for old, new in (("r1", "r4"), ("r2", "r5"), ("r3", "r6")):
             text = text.replace(old, new)
             self.file.write_text(text)
@@ -572,13 +594,7 @@ class PowerCut(Hosts):
         self.file.write_text(text.replace("cam{1..2}", "cam1"))
         self.assertNotEqual(self.fabric("apply", str(self.file)).returncode, 0)
 
-        children = [self.pid_of(name) for name in Crashes.NAMES]
-        self.running["main"].send_signal(signal.SIGSTOP)
-        for pid in children:
-            os.kill(pid, signal.SIGKILL)
-        self.running["main"].kill()
-        self.running.pop("main").wait()
-        wait_until(lambda: not any(self.answers(name) for name in Crashes.NAMES), "all have gone")
+        self.cut_power("main")
 
     def fail_to_start(self) -> None:
         with socket.create_server(("127.0.0.1", self.port)):
