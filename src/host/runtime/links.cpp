@@ -65,8 +65,9 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
     const auto& [address, set] = groups.emplace_back(group_of(port));
     for (const Traffic traffic : kTraffic) {
       const std::uint32_t dscp = traffic == Traffic::clock ? plant.dscp.clock : plant.dscp.media;
-      opened.push_back(
-          {Outlet({address, layout.udp_port(self, set, traffic)}, options_at(process, address, dscp))});
+      SocketOptions options = options_at(process, address, dscp);
+      options.receives_before_twins = true;
+      opened.push_back({Outlet({address, layout.udp_port(self, set, traffic)}, options)});
       UdpSocket& udp = opened.back().outlet.socket();
       if (traffic != Traffic::clock) udp.receive_batches();
       receive_limit_ = std::min(receive_limit_, udp.receive_limit());

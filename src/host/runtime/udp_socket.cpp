@@ -90,6 +90,12 @@ struct SendHeader {
   }
 };
 
+// Of the sockets that share its port.
+bool give_all_to_oldest(int number) {
+  sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
+  return set_option(number, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &oldest}) == 0;
+}
+
 }  // namespace
 
 msghdr ReceiveHeader::prepare(MutableBytes buffer) {
@@ -168,7 +174,13 @@ void UdpSocket::bind_to(int number, const Address& address) const {
   if (used != 0 && errno == ENODEV && options_.may_be_absent)
     used = set_option(number, SOL_SOCKET, SO_BINDTOIFINDEX, kNoInterface);
   checked(used, "cannot use the interface " + options_.interface);
-  if (is_twin()) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (is_twin()) {
+    set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
+  } else if (options_.receives_before_twins) {  // only an unbound socket can form a group with no twin
+    set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
+    give_all_to_oldest(number);
+    set_option(number, SOL_SOCKET, SO_REUSEPORT, 0);
+  }
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
   checked(bind(number, address.generic(), sizeof(sockaddr_in)),
           "cannot listen on UDP port " + address.text());
@@ -201,15 +213,14 @@ UdpSocket UdpSocket::twin() const {
   return {address(), options_, true};
 }
 
-// The port is shared only once it is bound, so a second copy of the process is still refused it. A first twin
-// forms the group, whose filter then gives all that arrives to the oldest member.
+// The port is shared only once it is bound, so a second copy of the process is still refused it. If it has no
+// group yet, a first twin forms one. That can take a datagram both as it comes and as it goes.
 void UdpSocket::expect_twins() const {
   if (std::exchange(shares_port_, true)) return;
   set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  if (give_all_to_oldest(socket_.get())) return;
   const UdpSocket first = twin();
-  sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
-  if (set_option(socket_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &oldest}) != 0)
-    set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 0);
+  if (!give_all_to_oldest(socket_.get())) set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 0);
 }
 
 void UdpSocket::share_with_twins(std::span<const sock_filter> filter) {

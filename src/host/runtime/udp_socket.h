@@ -69,6 +69,7 @@ struct SocketOptions {
   std::uint32_t dscp = 0;
   bool may_be_absent = false;  // the host need not have the address or the interface yet
   bool reports_drops = false;  // a send fails if the interface's queue is full, or an ICMP error came lately
+  bool receives_before_twins = false;  // or a datagram that comes as the first is made may be lost
   std::string membership;  // tells it from others at a group's address, which hear other senders or planes
 };
 
@@ -82,7 +83,7 @@ class UdpSocket {
   // Throws if there can be none.
   UdpSocket twin() const;
 
-  // Otherwise the first twin does this, and a datagram that comes in those microseconds may be lost.
+  // Otherwise the first twin does this.
   void expect_twins() const;
 
   // From now on `filter`, which sees a datagram's payload, says which receives it: 0 for this, then each twin

@@ -104,6 +104,21 @@ TEST_F(TwoCables, TwinsKeepThePortReceiveNothingAndGoWithTheTrouble) {
   EXPECT_EQ(sockets().size(), 1);
 }
 
+TEST_F(TwoCables, TheFirstTwinTakesNothingThatArrivesAsItIsMade) {
+  constexpr int kDatagrams = 100;
+  for (int round = 0; round < 200; ++round) {
+    UdpSocket socket({"127.0.0.1", 0}, {.receives_before_twins = true});
+    EXPECT_THROW(UdpSocket(socket.address(), {.receives_before_twins = true}), std::system_error);
+    const std::jthread sending([to = socket.address()] {
+      UdpSocket sender({"127.0.0.1", 0});
+      for (int sent = 0; sent < kDatagrams; ++sent) sender.send(to, {bytes_of("packet")});
+    });
+    ASSERT_TRUE(hears(socket));
+    const UdpSocket twin = socket.twin();
+    for (int heard = 1; heard < kDatagrams; ++heard) ASSERT_TRUE(hears(socket)) << "in round " << round;
+  }
+}
+
 TEST_F(TwoCables, APortThatNobodyListensOnCostsAnotherNothing) {
   Outlet outlet = with_debians_buffer({.reports_drops = true});
   UdpSocket healthy({"203.0.113.1", 0});
