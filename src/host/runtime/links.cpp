@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <thread>
 
 #include "base/wire/trunk.h"
 #include "host/runtime/host_network.h"
@@ -28,6 +29,11 @@ constexpr Nanos kTorrentFills = 20ms;
 constexpr Nanos kRateWindow = 40ms;
 constexpr Nanos kTorrentDrainPeriod = 500us;
 
+// A replica that vets a change binds an added process's ports for a moment, and may be vetting a resend of
+// it.
+constexpr Nanos kPortPatience = 2s;
+constexpr Nanos kPortLook = 10ms;
+
 constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
 
 static_assert(security::Seal::kBytes <= wire::kControlSpare && security::Seal::kChannels == kChannels);
@@ -49,7 +55,15 @@ Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, Fault
       relays_(plant.processes[self].role == Role::router),
       pool_(kPoolBytes),
       clock_batch_(kMaxClockBytes) {
-  take_edition(plant, self, layout);
+  for (Nanos waited{0};; waited += kPortLook) {
+    try {
+      take_edition(plant, self, layout);
+      return;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use || waited >= kPortPatience) throw;
+    }
+    std::this_thread::sleep_for(kPortLook);
+  }
 }
 
 void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& layout) {

@@ -122,6 +122,16 @@ TEST(EdgeSockets, OneDeliveryReadsThemAll) {
   EXPECT_EQ(heard, kSockets);
 }
 
+TEST_F(TwoRouters, APortThatIsOnlyBeingTriedIsWaitedFor) {
+  const ProcessId added = plant.replicas[0];
+  std::optional<UdpSocket> probe(Address("127.0.0.1", layout.udp_port(added, 0, Traffic::clock)));
+  const std::jthread vetting([&] {
+    std::this_thread::sleep_for(100ms);
+    probe.reset();
+  });
+  EXPECT_NO_THROW(Loop(plant, added, options));
+}
+
 TEST_F(TwoRouters, APortInUseIsNamed) {
   const std::string port = std::to_string(layout.udp_port(a.id, 0, Traffic::live));
   EXPECT_THAT(
