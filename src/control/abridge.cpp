@@ -25,6 +25,7 @@ class Checksum {
  public:
   void add(const Take& take) {
     add(take.key + static_cast<std::uint64_t>(take.frame.value));
+    add(take.named_by);
     for (const FlowId flow : take.flows) add(flow);
   }
   void add(const Withdrawal& withdrawal) { add(withdrawal.key + withdrawal.entry); }

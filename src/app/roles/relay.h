@@ -14,7 +14,7 @@ namespace fabric {
 // kVersion.
 class Relay {
  public:
-  static constexpr std::uint32_t kVersion = 4;
+  static constexpr std::uint32_t kVersion = 5;
 
   enum class Kind : std::uint32_t {
     wrap,

@@ -132,6 +132,9 @@ TEST(Abridged, ATimelineIsFilledOutOnlyFromTheSameTakes) {
     return whole.SerializeAsString();
   };
   EXPECT_EQ(bytes(fill_out(message, held).value_or(Timeline{})), bytes(next));
+  held.takes[2].named_by = 2;  // it has missed a push
+  EXPECT_FALSE(fill_out(message, held));
+  held.takes[2].named_by = 3;
   held.takes[2].flows = {2};
   EXPECT_FALSE(fill_out(message, held));
   held.takes.pop_back();
