@@ -22,5 +22,5 @@ reported a node only after 2 s of silence.
 
 **The second fix.** Replicas also report the nodes whose last proof of contact is over 0.75 s old. A leader that has been out of contact (1 s) with a node for 2 s
 hands over to one that does not report it, and hears the rest as well. The gap between the two measures keeps the lead from going round for a node that is late to all.
-A leader with a slow disk does not hand over to one that hears a node late, or the lead would come back. Contact that comes and goes, as at 0.3 to 0.5 s each way,
-moves no lead, and a take that meets a gap in it is rejected.
+A leader with a slow disk does not hand over to one that hears a node late, or the lead would come back. Contact that comes and goes was
+[mended later](far-node-stops-the-hand-over.md).

@@ -28,12 +28,17 @@ bool hears_as_well(const Context& context, ProcessId replica) {
 std::optional<ProcessId> Earshot::keener(const Context& context) {
   const SteadyTime now = context.steady();
   if (now - looked_ < kLookPeriod) return std::nullopt;
-  if (now - std::exchange(looked_, now) > kSureAfter) keener_since_.clear();
+  if (now - std::exchange(looked_, now) > kSureAfter) {
+    keener_since_.clear();
+    lapsed_.clear();
+  }
   const std::vector<ProcessId> silent = silent_nodes(context);
-  const std::vector<ProcessId> out_of_contact = silent_nodes(context, timing::kContact);
+  const std::vector<ProcessId> faint = faint_nodes(context);
+  std::erase_if(lapsed_, [&](ProcessId node) { return !std::ranges::binary_search(faint, node); });
+  for (const ProcessId node : silent_nodes(context, timing::kContact)) lapsed_.insert(node);
   const auto hears_more = [&](const Testimony& said) {
-    return is_fewer(said.faint, out_of_contact) ||
-           (is_fewer(said.silent, silent) && std::ranges::includes(out_of_contact, said.faint));
+    return std::ranges::includes(faint, said.lapsed) &&
+           (!std::ranges::includes(said.faint, lapsed_) || is_fewer(said.silent, silent));
   };
   const auto lacks = [&](ProcessId replica) {
     return std::pair(context.evidence.of(replica).faint.size(), context.evidence.of(replica).silent.size());

@@ -1,5 +1,5 @@
-// Takes need the leader's own contact with their nodes. So the lead goes to a replica that hears in good time
-// every node that the leader does, and more, or that also hears late some that the leader does not hear.
+// Takes need the leader's own contact with their nodes. So the lead goes to a replica that is in contact with
+// every node that the leader hears in good time, and is clearly better off with one that the leader is not.
 #pragma once
 
 #include "registry/planning/context.h"
@@ -20,6 +20,7 @@ class Earshot {
 
  private:
   SteadyTime looked_;
+  std::set<ProcessId> lapsed_;  // have been out of contact, and faint ever since
   std::map<ProcessId, SteadyTime> keener_since_;
 };
 

@@ -120,6 +120,7 @@ bool Replica::holds_later_edition() const {
 void Replica::add_to_report(pb::Report& report) const {
   for (const ProcessId node : silent_nodes(context)) report.add_silent(node);
   for (const ProcessId node : faint_nodes(context)) report.add_faint(node);
+  for (const ProcessId node : silent_nodes(context, timing::kContact)) report.add_lapsed(node);
   const auto [epoch, term, index] = log_end();
   pb::LogEnd& end = *report.mutable_log_end();
   end.set_epoch(epoch);

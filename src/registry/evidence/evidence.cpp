@@ -90,6 +90,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   testimony.unheard.assign(report.unheard().begin(), report.unheard().end());
   testimony.silent.assign(report.silent().begin(), report.silent().end());
   testimony.faint.assign(report.faint().begin(), report.faint().end());
+  testimony.lapsed.assign(report.lapsed().begin(), report.lapsed().end());
   if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);

@@ -35,6 +35,7 @@ struct Testimony {
   std::vector<ProcessId> unheard;  // sorted
   std::vector<ProcessId> silent;   // likewise, and at any time: the nodes that it does not hear
   std::vector<ProcessId> faint;    // and with those, the ones that it hears late
+  std::vector<ProcessId> lapsed;   // those of them whose takes it would reject
 
   struct Lag {  // of a node that runs an earlier edition than this replica
     SteadyTime since;

@@ -286,6 +286,34 @@ TEST_P(OneHearsAllLate, ItNeitherGetsNorKeepsTheLead) {
 
 INSTANTIATE_TEST_SUITE_P(LeadingOrNot, OneHearsAllLate, testing::Bool());
 
+TEST_F(PartlyCutOff, AFarNodeDoesNotStopTheHandOver) {
+  const ProcessId first = leader();
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+    if (from != process("out2") && to != process("out2"))
+      return std::minmax({from, to}) != std::minmax({first, process("out1")});
+    sim.at(sim.now() + 300ms, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+    return false;
+  };
+  run(7s);
+  const ProcessId second = leader();
+  EXPECT_NE(second, first);
+  for (int i = 0; i < 20; ++i, run(1s)) ASSERT_EQ(leader(), second) << i;
+}
+
+TEST_F(PartlyCutOff, ALeaderWhoseContactWithANodeComesAndGoesHandsOver) {
+  const ProcessId first = leader();
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+    if (std::minmax({from, to}) != std::minmax({first, process("out1")})) return true;
+    sim.at(sim.now() + 380ms, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+    return false;
+  };
+  run(10s);
+  int rejected = 0;
+  for (int i = 0; i < 30; ++i, run(330ms))
+    rejected += submit(leader(), by("ada", {route("mon1", "cam2")}))->outcome == Outcome::accepted ? 0 : 1;
+  EXPECT_EQ(rejected, 0);
+}
+
 TEST_F(PartlyCutOff, ANodeThatIsLateToEveryReplicaMovesNoLead) {
   const ProcessId first = leader();
   for (Nanos late = 150ms; late < 800ms; late += 50ms) {
