@@ -12,8 +12,10 @@ Another had reviewed that change with 1,848 random mixes of locks, overrides and
 | A lock split a saved salvo that was 5 s off, when the node was unheard and a replica died. | The lock waited for its closing take, which then stays undecided for as long as the node is silent. | The leader logs that it has left the take to its node, and the lock then stops the salvo whole. |
 
 **Cost.** The meaning of a push's `order` has changed, and an amendment has one more field, within rules 4. In the last case the salvo is stopped even if the
-closing take turns out to have missed. If the registry loses its quorum between a lock and its closing take's verdict, and until the salvo's frame, the salvo's other routes still cut. That was seen by reading only.
+closing take turns out to have missed. If the registry loses its quorum between a lock and its closing take's verdict, and until the salvo's frame, the salvo's other routes still cut. `SavedSalvo.KnownIssueIsStoppedWholeIfTheQuorumGoes…` shows that.
+The only cure in sight is to stop the salvo as the lock is made, which [was a bug too](restatements-trust-takes-that-have-not-cut.md), and a far likelier one.
 
 **Tests.** These fail on the code before: `registry.RestatedOverride.ThatIsCancelledLeavesALongRundownEasyToPush`, `LeavesTheSalvoItsFrameAfterASlowUnlock`,
 `ThatIsCancelledAfterAHarmlessCutStopsTheSalvoWhole` and `ThatIsCancelledBehindAnotherStopsTheSalvoWhole`; `registry.SlowLock.*`; and
 `registry.SavedSalvo.IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALockMetCut`.
+`agent.Takes.ASuccessorKnowsThatATakeHadFiredBeforeItWasBarred` was added later for the hand-over, and found no fault.

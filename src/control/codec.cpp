@@ -24,6 +24,7 @@ Take decode(const pb::Take& take) {
           .overdue = take.overdue(),
           .restates = take.restates(),
           .barred = take.barred(),
+          .rests = take.rests(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels};
@@ -267,6 +268,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_overdue(take.overdue);
   out.set_restates(take.restates);
   out.set_barred(take.barred);
+  out.set_rests(take.rests);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
 }

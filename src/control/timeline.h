@@ -44,6 +44,7 @@ struct Take {
   bool overdue = false;   // unless its cut was reported, or was due before the leader started
   bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
   bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
+  bool rests = false;     // it passed only by takes before it, and those have yet to cut
   bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
 
   std::uint16_t notice = 0;  // if set, its flows are joined no more than this many frames before `place`

@@ -31,7 +31,7 @@ inline constexpr std::uint32_t kStoredFormat = 2;
 // - a salvo that is cancelled while it waits pushes only others like it out of the history;
 // - a salvo that a lock lets pass does not keep that lock's id.
 // From 4:
-// - a saved salvo that passed a lock by restating a take is stopped whole if that take is cancelled or fails;
+// - a saved salvo that passed a lock only by another take is stopped whole if that is cancelled or fails;
 // - a setting's value says how it was asked for, and versions grow though the time has gone back;
 // - a receiver keeps its last four activations, whatever their times;
 // - a lock that reaches the log within a third party's lead does not stop that take;

@@ -72,6 +72,7 @@ class TakeChanges {
   void name_spoilt_by_cuts();
   void withdraw_barred(const pb::AmendEntry& entry, Record& record);
   void set_barred(DestinationId destination, std::size_t take, bool barred);
+  void set_rests(DestinationId destination, std::size_t take, bool rests);
   void name_spoilt(SalvoResult& cause);
   void name_spoilt_in_locks(const Record& withdrawn);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);

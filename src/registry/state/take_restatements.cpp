@@ -13,14 +13,18 @@ namespace {
 // What the takes so far may leave on a destination.
 class Forecast {
  public:
-  explicit Forecast(const Flows& base) : base_(base), expected_(base), without_closing_(base) {}
+  explicit Forecast(const Flows& base) : base_(base), expected_(base), without_closing_(base), kept_(base) {}
 
   void add(const Take& take) {
     const bool cancellable = !(take.immediate || take.closing || take.restates);
     for (std::size_t level = 0; level < base_.size(); ++level) {
       if (take.flows[level] == kKeepFlow) continue;
+      if (take.immediate && !take.closing) {
+        kept_[level] = take.flows[level];
+        std::erase_if(brought_, [&](const auto& each) { return each.first == level; });
+      }
       cancellable_[level] = cancellable_[level] || cancellable;
-      if (take.flows[level] != base_[level]) brought_.emplace(level, take.flows[level]);
+      if (take.flows[level] != kept_[level]) brought_.emplace(level, take.flows[level]);
     }
     overlay(expected_, take.flows);
     if (!take.closing) overlay(without_closing_, take.flows);
@@ -35,7 +39,7 @@ class Forecast {
   bool if_some_are_cancelled(const Take& take) const {
     for (std::size_t level = 0; level < base_.size(); ++level) {
       const FlowId flow = take.flows[level];
-      if (flow != kKeepFlow && flow != base_[level] && !brought_.contains({level, flow})) return false;
+      if (flow != kKeepFlow && flow != kept_[level] && !brought_.contains({level, flow})) return false;
     }
     return sets_any(take, cancellable_);
   }
@@ -55,10 +59,23 @@ class Forecast {
   Flows base_;
   Flows expected_;
   Flows without_closing_;
+  Flows kept_;  // by the base and unscheduled takes, which no cancel is awaited for
   Levels in_doubt_;
   Levels cancellable_;                                // set by a take that can yet be cancelled
-  std::set<std::pair<std::size_t, FlowId>> brought_;  // to each level, by any take
+  std::set<std::pair<std::size_t, FlowId>> brought_;  // to each level, by any take since
 };
+
+// Whether that entry has withdrawn a take which was to bring any of this one's sources first.
+bool has_lost_support(const Timeline& timeline, const Take& take, PlantTime due, Revision entry) {
+  for (auto lost = timeline.withdrawn.rbegin(); lost != timeline.withdrawn.rend() && lost->entry == entry;
+       ++lost) {
+    for (std::size_t level = 0; level < std::min(take.flows.size(), lost->flows.size()); ++level) {
+      if (lost->due <= due && take.flows[level] != kKeepFlow && take.flows[level] == lost->flows[level])
+        return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -116,11 +133,13 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
   for (std::size_t at = 0; at < schedule_[destination].takes.size(); ++at) {
     const Take& take = schedule_[destination].takes[at];
     const bool passes = take.restates || take.barred;
-    RouteResult* route =
-        passes && !forecast.if_all_cut(take) ? drafts_.take(take.key, destination, take.route) : nullptr;
+    const bool is_false = passes && (!forecast.if_all_cut(take) || (left_to_node_.contains(destination) &&
+                                                                    !forecast.if_closing_miss(take)));
+    RouteResult* route = is_false ? drafts_.take(take.key, destination, take.route) : nullptr;
     if (route == nullptr || !is_pending(route->state)) {
       const bool hangs = rules_ > 3 && passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
       if (!hangs) forecast.add(take);
+      set_rests(destination, at, hangs && (take.rests || take.entry == revision_ || follows_lock_));
       set_barred(destination, at, hangs);
       continue;
     }
@@ -129,13 +148,16 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     const bool awaits_closing = rules_ > 3 && forecast.if_closing_miss(take) &&
                                 !left_to_node_.contains(destination) &&
                                 (!by_lock || record.result.time > since + timing::kRequestLife);
-    const bool may_change = rules_ > 3 ? forecast.if_some_are_cancelled(take) : forecast.may_change();
+    // It passed the lock by a take that will now never cut.
+    const bool let_down = takes_away_ && take.rests;
+    const PlantTime due = schedule_.due(destination, take.place);
+    const bool may_change =
+        rules_ > 3 ? forecast.if_some_are_cancelled(take) &&
+                         !(let_down && has_lost_support(schedule_[destination], take, due, revision_))
+                   : forecast.may_change();
     if (rules_ > 1 && (may_change || awaits_closing) && !take.closing) {
       set_barred(destination, at, true);
     } else {
-      // It passed the lock by a take that will now never cut.
-      const bool let_down =
-          rules_ > 3 && takes_away_ && !changes_nothing(schedule_[destination].base, take.flows);
       spoil(record, *route, by_lock || let_down);
     }
   }
@@ -212,6 +234,11 @@ void TakeChanges::set_barred(DestinationId destination, std::size_t take, bool b
   changed_.push_back(destination);
 }
 
+void TakeChanges::set_rests(DestinationId destination, std::size_t take, bool rests) {
+  if (schedule_[destination].takes[take].rests != rests)
+    schedule_.edit(destination, [&](Timeline& timeline) { timeline.takes[take].rests = rests; });
+}
+
 Changed TakeChanges::unbar(const SalvoResult& unlock) {
   for (const RouteResult& route : unlock.routes) {
     if (route.destination == kNoDestination || schedule_[route.destination].lock) continue;
@@ -224,6 +251,7 @@ Changed TakeChanges::unbar(const SalvoResult& unlock) {
         withdraw(*drafts_.record(take.key), *own, "it was locked on its frame, and had other sources");
       } else {
         forecast.add(take);
+        set_rests(route.destination, at, false);
         set_barred(route.destination, at, false);
       }
     }

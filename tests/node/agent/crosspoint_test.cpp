@@ -7,6 +7,7 @@
 
 #include "control/abridge.h"
 #include "control/codec.h"
+#include "control/legacy.pb.h"
 
 namespace fabric {
 namespace {
@@ -304,6 +305,29 @@ TEST_F(Takes, OneThatARestartBeganOnAndThatIsWithdrawnNamesNothingAsBeforeIt) {
   const pb::TakeReport& word = *words.takes().rbegin();
   ASSERT_EQ(word.state(), static_cast<std::uint32_t>(TakeState::reverted));
   EXPECT_EQ(decode_flows(word.from()), (Flows{kKeep, kKeep}));
+}
+
+TEST_F(Takes, ASuccessorKnowsThatATakeHadFiredBeforeItWasBarred) {
+  push({take(1, 105, {2, 3})});
+  play_through(106);
+  push({});
+  pb::OutputLegacy legacy;
+  crosspoint.bequeath(legacy);
+  const auto word_after = [&](const Timeline& timeline) {
+    Crosspoint successor{0, spec, media(), counts};
+    successor.inherit(legacy);
+    successor.update(timeline);
+    pb::Report said;
+    successor.report(said);
+    return said.takes().empty() ? std::nullopt : std::optional(said.takes(0));
+  };
+  const auto word = word_after({.revision = 9, .base = {0, 1}, .withdrawn = {{1, due_at(spec, {105}), 9}}});
+  ASSERT_TRUE(word);
+  EXPECT_EQ(word->state(), static_cast<std::uint32_t>(TakeState::reverted));
+  EXPECT_EQ(word->frame(), 105);
+  EXPECT_EQ(decode_flows(word->from()), (Flows{0, 1}));
+  // Released, it is a plain cut, and no miss.
+  EXPECT_FALSE(word_after({.revision = 9, .base = {0, 1}, .takes = {take(1, 105, {2, 3})}}));
 }
 
 TEST_F(Takes, SaysNothingOfAPlainCutAndWhatAnyOtherAired) {

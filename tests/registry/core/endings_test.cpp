@@ -427,6 +427,54 @@ TEST_F(RestatedOverride, ThatIsCancelledBehindAnotherStopsTheSalvoWhole) {
   EXPECT_EQ(playing("mon2"), "cam1 cam1");
 }
 
+TEST_F(RestatedOverride, ThatWouldHaveGoneBackStopsTheSalvoWholeIfItIsCancelled) {
+  for (const Nanos wait : {0ms, 1500ms}) {
+    override_in(1s, "cam3");
+    const std::string back = override_in(3s, "cam1");
+    const std::string salvo = fire_in(4s, "cam1");
+    run(wait);
+    cancel(back);
+    run(5s);
+    EXPECT_EQ(playing("mon2"), "cam1 cam1") << wait.count();
+    EXPECT_EQ(state(salvo, 1), cancelled) << wait.count();
+    override_in(500ms, "cam1");
+    run(1s);
+  }
+}
+
+TEST_F(RestatedOverride, ThatTheSalvoNeverNeededLeavesTheRestIfItIsCancelled) {
+  const std::string salvo = fire_in(4s, "cam1");
+  override_in(1s, "cam3");
+  const std::string back = override_in(3s, "cam1");
+  run(1500ms);
+  cancel(back);
+  run(4s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+  EXPECT_EQ(state(salvo, 0), cancelled);
+}
+
+TEST_F(RestatedOverride, ThatIsCancelledAfterItsTwinStopsTheSalvoWhole) {
+  const std::string first = override_in(2s, "cam4");
+  const std::string salvo = fire_in(4s, "cam4");
+  const std::string twin = override_in(3s, "cam4");
+  cancel(first);
+  EXPECT_EQ(state(salvo, 1), accepted);
+  cancel(twin);
+  expect_stopped_whole(salvo);
+}
+
+TEST_F(RestatedOverride, OfAnotherLevelDoesNotKeepAnUnscheduledOneFromNamingTheSalvo) {
+  const std::string salvo = fire_in(600s, "cam1");
+  SalvoRequest sound = overriding(by("bob", {route("mon1", "cam1")}));
+  sound.routes[0].flows[0] = kKeepFlow;
+  sound.frame = frame_in(300s);
+  submit(sound);
+  SalvoRequest picture = overriding(by("bob", {route("mon1", "cam4")}));
+  picture.routes[0].flows[1] = kKeepFlow;
+  EXPECT_EQ(std::ranges::count(submit(picture)->stopped, salvo, &Stoppage::salvo), 1);
+}
+
 TEST_F(RestatedOverride, ThatIsCancelledLeavesALongRundownEasyToPush) {
   for (int cue = 0; cue < 16; ++cue) fire_in(2s + cue * 1s, "cam1");
   cancel(override_in(1s, "cam4"));
@@ -506,6 +554,36 @@ TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALock
   heal();
   run(3s);
   EXPECT_EQ(std::ranges::count(lookup(locking.id)->stopped, salvo.id, &Stoppage::salvo), 1);
+}
+
+TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatItRestatesCut) {
+  SalvoRequest salvo = fire("cam4");
+  salvo.frame = frame_in(5s);
+  salvo.routes[1] = route("far1", "cam2");
+  submit(salvo);
+  cut_off("out1");
+  take("cam4");
+  post(lock("bob", "mon1"));
+  run(300ms);
+  sim.kill(follower(), false);
+  sim.at(sim.now() + 7s, [this] { sim.start(follower()); });
+  run(6s);
+  heal();
+  run(3s);
+  EXPECT_EQ(playing("mon1") == "cam4 cam4", playing("far1") == "cam2 cam2");
+}
+
+TEST_F(SavedSalvo, KnownIssueIsStoppedWholeIfTheQuorumGoesBeforeTheTakeThatALockMetIsDecided) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  take("cam4");
+  post(lock("bob", "mon1"));
+  run(300ms);
+  for (const ProcessId id : plant.replicas) sim.kill(id, false);
+  run(6s);
+  EXPECT_EQ(playing("mon1") == "cam1 cam1", playing("mon2") == "cam2 cam2");
 }
 
 TEST_F(SavedSalvo, OutlastsALockThatStopsAMissingTakeBeforeIt) {
