@@ -66,6 +66,16 @@ def in_force_by(lock: Span, locks: list[Span], met: list[Call]) -> int:
     return min([lock.opening.done, *(call.done for call in sure)])
 
 
+def is_under_way(record: Record, name: str, take: Take, lock: Call, in_force: int) -> bool:
+    """Whether the lock's reply let it stand, on a near first frame for which its node was back."""
+    destination = record.destinations[name]
+    due = destination.due(take.place)
+    met = [each for route in lock.reply.get("routes", []) for each in route.get("withdrew", [])]
+    stands = take.replaced or any(each["salvo"] == take.salvo and each["state"] == "accepted" for each in met)
+    is_back = not is_unheard(record, destination.node, take.sent, due)
+    return stands and is_back and take.frame == take.place and due < in_force + SECOND
+
+
 def check_locks(
     record: Record, name: str, take: Take, locks: list[tuple[Call, int]], verdict: Verdict
 ) -> None:
@@ -73,7 +83,7 @@ def check_locks(
     due = destination.due(take.frame)
     for lock, in_force in (pair for pair in locks if take.acknowledged < pair[0].sent):
         if is_unheard(record, destination.node, take.sent, in_force):
-            right = take.state == "cancelled"
+            right = take.state == "cancelled" or is_under_way(record, name, take, lock, in_force)
         elif take.frame != take.place and lock.sent < due + CLOCK_SLACK:
             right = take.state != "accepted" or take.replaced or due < in_force + SECOND
         else:

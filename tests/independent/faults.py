@@ -19,6 +19,7 @@ Episode = tuple[float, list[Step]]
 
 JUMPS_MS = (-4000, -1500, -200, -30, -3, 3, 30, 200, 1500, 4000)
 STEPS_US = (-700, -60, -30, 30, 60, 700)
+BLIPS = (8 * MS, 10 * MS, 20 * MS, 50 * MS, LONGEST_BLIP)  # by docs/clocks.md, a shorter one may go unseen
 OF_PLANT_TOML = ("drain", "lossy", "late", "link_cut", "replace")  # these rely on its names
 KILLS = ("kill", "old_disk")
 # The record's name for each injected fault, and its fields.
@@ -284,7 +285,7 @@ class Faults:
             elif kind in ("clock_blip", "joint_step"):
                 event["amount_us"] = self.draw.choice(STEPS_US)
             if kind == "clock_blip":
-                back = start + LONGEST_BLIP // self.draw.choice([30, 10, 5, 2, 1])
+                back = start + self.draw.choice(BLIPS)
                 events.append(event | {"target": names, "start_ns": back, "amount_us": -event["amount_us"]})
             self.coming.put(Fault(kind, seats, start, start, end, end))
             if kind == "essence_loss":

@@ -1,10 +1,11 @@
-"""What excuses a saved salvo from a lock. The stored record that the forgeries start from fires none."""
+"""What excuses a take from a lock. The stored record that the forgeries start from has no such take."""
 
 import unittest
 from dataclasses import replace
 
+from .check_withdrawals import is_under_way
 from .history import Take, may_restate
-from .record import Destination
+from .record import Call, Destination, Fault, Record
 
 MONITOR = Destination("node", 0)
 LOCKED = MONITOR.due(500)
@@ -33,3 +34,24 @@ class MayRestate(unittest.TestCase):
 
     def test_not_what_is_to_play_after_it(self) -> None:
         self.assertFalse(passes(replace(cut("cam1", 700), sent=0, acknowledged=0)))
+
+
+def stands(frame: int = 520, back: int = 510, said: str = "accepted", moved: int = 0) -> bool:
+    """The node is dead from before the take until frame `back`."""
+    end = MONITOR.due(back)
+    record = Record({}, {}, {"monitor": MONITOR}, faults=[Fault("kill", ["node"], 0, 0, end, end)])
+    take = replace(cut("cam1", frame), sent=LOCKED - 1, frame=frame + moved)
+    reply = {"routes": [{"withdrew": [{"salvo": "cam1", "state": said}]}]}
+    lock = Call("lock", "lock", {}, "", LOCKED, LOCKED, 200, reply)
+    return is_under_way(record, "monitor", take, lock, LOCKED)
+
+
+class UnderWay(unittest.TestCase):
+    def test_a_near_take_whose_node_is_back_for_it(self) -> None:
+        self.assertTrue(stands())
+
+    def test_no_other(self) -> None:
+        self.assertFalse(stands(back=520))
+        self.assertFalse(stands(frame=525))
+        self.assertFalse(stands(moved=1))
+        self.assertFalse(stands(said="cancelled"))
