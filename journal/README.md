@@ -109,6 +109,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trials for the kinds of bug that it missed](independent-trials.md)
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
+- [Unsteady tests of NMOS and the console](unsteady-web-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
 - [What CI costs](ci-cost.md)

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Callable, Optional, Sequence
 from urllib.parse import urlsplit
@@ -161,6 +161,17 @@ class RunningPlant:
         except AssertionError as error:
             error.add_note(self.fabric("why", name).stdout + self.fabric("history").stdout)
             raise
+
+    def slow_down_disks(self, by_ms: int, seconds: float) -> None:
+        """Of every replica, in a plant of 25 frames a second that allows faults."""
+        for name, each in self.processes.items():
+            if each["role"] != "registry":
+                continue
+            now = self.get("/api/v1/plant")["frame"] * 40_000_000
+            fault = dict(kind="disk_slow", target=name, amount_ms=by_ms, start_ns=now, duration_s=seconds)
+            with closing(http.client.HTTPConnection(urlsplit(each["url"]).netloc, timeout=PATIENCE_S)) as to:
+                to.request("POST", "/debug/faults", json.dumps(fault))
+                assert to.getresponse().status < 300
 
     def fabric(self, *arguments: str, stdin: str = "") -> "subprocess.CompletedProcess[str]":
         environment = {key: value for key, value in os.environ.items() if key != "FABRIC_URL"}

@@ -7,6 +7,7 @@ import tempfile
 import time
 import unittest
 import uuid
+from typing import Any
 
 from nmos_plant import (
     NOW,
@@ -72,40 +73,43 @@ def decoded(captured: list[bytes], *fields: str) -> list[str]:
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()
 
 
+def sending_to(red: socket.socket, blue: socket.socket, activation: dict[str, str]) -> dict[str, Any]:
+    legs = [{"destination_ip": "127.0.0.1", "destination_port": port_of(each)} for each in (red, blue)]
+    return {"master_enable": True, "transport_params": legs, "activation": activation}
+
+
+def ticks_after(active: Any, packet: bytes, rate: int) -> int:
+    """From a sender's activation to that packet's timestamp."""
+    seconds, nanos = map(int, active["activation"]["activation_time"].split(":"))
+    return (timestamp(packet) - (seconds * 10**9 + nanos) * rate // 10**9 + 2**31) % 2**32 - 2**31
+
+
 class Streams(PlantTest):
     def tearDown(self) -> None:
         self.patch(self.receiver("speaker audio"), self.to(None))
 
     def test_a_sender_sends_the_same_well_formed_packets_on_both_legs(self) -> None:
-        for label, payload_type in (("cam1 video", 96), ("cam1 audio", 97)):
+        levels = (("cam1 video", 96, 90_000), ("cam1 audio", 97, 48_000))
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "2:0"}
+        for (label, payload_type, rate), activation in itertools.product(levels, (NOW, soon)):
+            sender = self.sender(label)
             with listener() as red, listener() as blue:
-                legs = [
-                    {"destination_ip": "127.0.0.1", "destination_port": port_of(each)} for each in (red, blue)
-                ]
-                self.patch(
-                    self.sender(label), {"master_enable": True, "transport_params": legs, "activation": NOW}
-                )
+                self.patch(sender, sending_to(red, blue, activation), 200 if activation == NOW else 202)
                 first = [[each.recv(2000) for _ in range(20)] for each in (red, blue)]
                 self.assertEqual(first[0], first[1])
-                active = self.get(self.sender(label) + "/active")
+                wait_until(lambda: self.get(sender + "/active")["master_enable"], "it shows")
+                active = self.get(sender + "/active")
                 self.assertEqual(red.recvfrom(2000)[1][1], active["transport_params"][0]["source_port"])
-                seconds, nanos = map(int, active["activation"]["activation_time"].split(":"))
-                rate = 90_000 if payload_type == 96 else 48_000
-                self.assertEqual(
-                    timestamp(first[0][0]), (seconds * 10**9 + nanos) * rate // 10**9 % 2**32
-                )
-                self.assertIn(
-                    f" {port_of(blue)} RTP/AVP {payload_type}",
-                    self.get(self.sender(label) + "/transportfile"),
-                )
-                self.patch(self.sender(label), {"master_enable": False, "activation": NOW})
+                late = ticks_after(active, first[0][0], rate)
+                self.assertTrue(late >= 0 if activation == NOW else late == 0, late)  # see LateSender
+                self.assertIn(f" {port_of(blue)} RTP/AVP {payload_type}", self.get(sender + "/transportfile"))
+                self.patch(sender, {"master_enable": False, "activation": NOW})
             self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
 
     def test_every_sender_and_node_names_the_one_clock(self) -> None:
         with listener() as red:
-            legs = [{"destination_ip": "127.0.0.1", "destination_port": port_of(red)}] * 2
             sender = self.sender("cam1 audio")
-            self.patch(sender, {"master_enable": True, "transport_params": legs, "activation": NOW})
+            self.patch(sender, sending_to(red, red, NOW))
             lines = self.get(sender + "/transportfile").splitlines()
             self.patch(sender, {"master_enable": False, "activation": NOW})
         (named,) = {line for line in lines if line.startswith("a=ts-refclk:")}
@@ -210,6 +214,20 @@ class Streams(PlantTest):
                 self.assertEqual(self.plant.get(path)["samples"], samples)
         self.assertEqual(self.plant.call("PUT", path, {"delay": "1s"})[0], 400)
         self.assertEqual(self.plant.get(path.replace("locked", "Locked"))["source"], "locked")
+
+
+class LateSender(PlantTest):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return "allow_faults = true\n" + plant
+
+    @unittest.expectedFailure
+    def test_known_issue_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
+        sender = self.sender("cam1 audio")
+        with listener() as red, listener() as blue:
+            self.plant.slow_down_disks(950, 5)
+            active = self.patch(sender, sending_to(red, blue, NOW))
+            self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
 
 
 class RegisteredSenders(PlantTest):

@@ -2,6 +2,7 @@
 import http.client
 import json
 import threading
+import time
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
@@ -92,6 +93,7 @@ class Box(ThreadingHTTPServer):
         super().__init__((address, 0), BoxHandler)
         self.url = f"http://{address}:{self.server_port}"
         self.requests: list[tuple[str, Any]] = []
+        self.times: list[float] = []  # of its answers
         self.refusals: list[int] = []
         self.status_of_get = 200
         self.may_answer = threading.Event()  # a GET
@@ -109,6 +111,7 @@ class BoxHandler(BaseHTTPRequestHandler):
 
     def answer(self, status: int, text: str) -> None:
         self.server.authorizations.update(self.headers.get_all("Authorization", []))
+        self.server.times.append(time.time())
         self.send_response(status)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()

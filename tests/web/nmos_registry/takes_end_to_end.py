@@ -8,6 +8,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -118,17 +119,24 @@ class Waiting(Takes):
         self.assertRegex(self.routes_of(salvo)[1]["reason"], "another was refused$")
         self.assertNotIn("alarm", self.row("other"))
 
-    def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
-        self.box.refusals = [500] * 1000
+    def is_stopped_by_a_lasting_refusal(self) -> bool:
+        """False if a stall, which can change the leader, parted the refusals so that they did not last."""
         salvo = self.take("mic", frame=self.frame_in(3), require="all")
         self.failure_of(salvo)
-        self.assertIn(self.routes_of(salvo)[1]["state"], ("cancelled", "withdrawn"))
+        if self.routes_of(salvo)[1]["state"] in ("cancelled", "withdrawn"):
+            return True
+        due = salvo["time_ns"] / 1e9 - 37
+        calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
+        self.assertGreater(max(later - each for each, later in pairwise(calls)), 0.06, "it was not stopped")
+        return False
+
+    def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.refusals = [500] * 10_000
+        wait_until(self.is_stopped_by_a_lasting_refusal, "the refusals come without a pause")
 
     def test_a_lasting_503_for_the_sdp_stops_a_salvo_that_requires_all(self) -> None:
         self.box.status_of_get = 503
-        salvo = self.take("mic", frame=self.frame_in(3), require="all")
-        self.failure_of(salvo)
-        self.assertIn(self.routes_of(salvo)[1]["state"], ("cancelled", "withdrawn"))
+        wait_until(self.is_stopped_by_a_lasting_refusal, "the refusals come without a pause")
 
     def take_and_stopped_salvo(self) -> tuple[Json, Json]:
         """Both name the speaker, and one frame."""
@@ -453,10 +461,7 @@ class SlowDisks(Takes):
         earlier = len(self.box.patches(self.speaker))
         salvo = self.take("mic", frame=self.frame_in(5))
         wait_until(lambda: self.frame_in(0) > salvo["frame"] - 68, "it is 2.7 s off")
-        for name in ("reg1", "reg2", "reg3"):
-            at = self.frame_in(0) * 40_000_000
-            fault = {"kind": "disk_slow", "target": name, "amount_ms": 950, "start_ns": at, "duration_s": 1.5}
-            self.assertLess(call("POST", self.plant.processes[name]["url"] + "/debug/faults", fault)[0], 300)
+        self.plant.slow_down_disks(950, 1.5)
         wait_until(lambda: self.frame_in(0) > salvo["frame"] - 58, "it is 2.3 s off")
         with ThreadPoolExecutor() as pool:
             pool.submit(self.lock, "mon2")  # the next write waits behind this one
