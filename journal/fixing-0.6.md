@@ -46,8 +46,28 @@ It began from the expected-to-fail tests, with new testers beside the fixers, an
 
 At its end 145 of the 147 scripts hold, the four AMWA suites have 57, 74, 62 and 56 passes and no failure, and [9 of 100,000 fresh seeds](bugs/nine-fresh-seeds.md) fail.
 
+## The third pass
+
+Eight testers found about 70 bugs, about 20 of them made by that pass's fixes. The simulator now prunes plants, and the last wide excuses were narrowed.
+At its end 146 of the 147 scripts held, the AMWA suites had 57, 74, 61 and 56 passes, and none of 30,000 fresh seeds failed.
+
+## The fourth pass
+
+| Testers | Bugs | Absent before this pass |
+|---|---|---|
+| Three, on the third pass's code | 24 | |
+| One, on the first fixes | 7 | 4 |
+| Three, on those and the next | 26 | many; not counted |
+| Four, on the fixes of those | 32 | 12 |
+
+- **The number of finds never fell.** What changed is what they need: at first one plain request, and at the end mostly two or three features at once, such as a lock, a
+  scheduled saved salvo and a cancelled override; or a recovery, an absent node and a repeated cancel.
+- **Four places gave nearly all the late finds:** saved salvos beside locks, adoption after a recovery, spares that are given another stream, and inputs with two legs.
+  Each has to infer what happened from what is left. Each fix added a case to the inference, and the next tester found the case beside it. A new design should record the fact instead.
+- **CI refused the pass once, and did not keep the name of the test.** The suite passed when it was run again. Running every test with real processes over and over on a busy host
+  then showed [a real loss of packets](bugs/first-big-picture-loses-packets.md) behind a failure in one run of twenty, and faults in the tests themselves
+  ([of the web](unsteady-web-tests.md), [of hosts](unsteady-host-tests.md)). One green run of 2,000 tests says little about the next. `.ci/run` now ends with the names of the tests that failed.
+
 ## Not reached
 
-- The simulator does not prune plants, and has no third-party devices.
-- Two excuses are still wider than a second reader would like: the clock rig's timing, and a put-back near a cancel under weather or on few CPUs.
-- Host clocks, DNS-SD, systemd and the package have had no tester.
+- The simulator has no third-party devices. Only tests with real processes, and the independent check, have them.
