@@ -114,7 +114,8 @@ class UdpSocket {
   // bursts. This runs `send` clear of them.
   int past_icmp_errors(const auto& send) {
     hear_errors(false);
-    const int error = send();
+    int error = send();
+    if (error != 0) error = send();  // another CPU may just have been noting one
     hear_errors(true);
     return error;
   }
