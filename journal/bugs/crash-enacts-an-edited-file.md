@@ -48,3 +48,11 @@ The first and last were found by models that tested them and had written none of
 **Cost.** A start after a crash, with an edited file, waits for those answers: a few seconds if hosts are unreachable.
 
 **Tests.** Four more cases in `PowerCut`, and two in `ComingBack`. All failed without the fixes.
+
+## A crashed host that starts first
+
+A model that tested the operator's tools found that it asked only once. If the plant did not answer just then, the host stayed black, since it went on asking only
+replicas that had gone. Now, until it has joined, it asks the other processes too, and starts again once one shows that the plant has run its file. A host that had stopped cleanly
+does the same. With a file that was never applied, the plant must still answer at its start.
+
+**Test.** `test_so_it_does_if_it_starts_before_them` in `ComingBack`, which failed without the fix.

@@ -21,6 +21,15 @@ bool is_on_course(const Edition& own, const Lineage& theirs) {
   return theirs.digests == own.digests || follows(theirs.digests, own);
 }
 
+// After a crash, it has taken its file for an edit.
+bool ignores_file(const Standing& own) { return std::ranges::count(own.edition.digests, own.file) == 0; }
+
+// The file was applied while this host was down. That may have replaced every replica that it knows.
+bool has_missed_its_file(const Standing& own, const Lineage& theirs) {
+  return !own.joined && ignores_file(own) && std::ranges::count(theirs.digests, own.file) != 0 &&
+         (theirs.confirmed || theirs.made > own.last_restart);
+}
+
 // Its quorum does not show that the plant was restarted on a file which this host has run, or runs now.
 bool may_be_a_second_plant(const Standing& own, const Lineage& theirs) {
   if (theirs.digests == own.edition.digests) return theirs.untried && theirs.name == own.name;
@@ -31,7 +40,8 @@ bool may_be_a_second_plant(const Standing& own, const Lineage& theirs) {
 
 bool must_move(const Standing& own, const Lineage& theirs) {
   // A plant may be named after its file, which hosts may have under different names. NMOS ids come from it.
-  if (is_on_course(own.edition, theirs)) return theirs.confirmed && !own.joined && theirs.name != own.name;
+  if (is_on_course(own.edition, theirs))
+    return (theirs.confirmed && !own.joined && theirs.name != own.name) || has_missed_its_file(own, theirs);
   const bool same_origin = theirs.digests.front() == own.edition.digests.front();
   const std::array file{own.file, own.edition.number() == 0 ? own.edition.verbatim_digest : own.file};
   const bool has_run_file = std::ranges::find_first_of(theirs.digests, file) != theirs.digests.end();
@@ -73,7 +83,7 @@ Lookout::Sighting Lookout::look(const Plant& running, Later later) {
   if (!options_.join.empty() && !joined_) replicas.push_back(options_.join);
   for (const ProcessId replica : running.replicas) replicas.push_back(layout.url(running, replica, tls_));
   Sighting sighting = ask(replicas, own, later);
-  const bool may_be_a_guess = !joined_ && running.edition.number() == 0;
+  const bool may_be_a_guess = !joined_ && (running.edition.number() == 0 || ignores_file(own));
   // If the file is a first edition after all, the replicas judge which later ones still stand.
   if (!sighting.confirmed && sighting.record.empty() && may_be_a_guess)
     sighting = ask(next_others(running), own, std::min(later, Later::confirmed));

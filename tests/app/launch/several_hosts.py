@@ -418,6 +418,14 @@ class ComingBack(Hosts):
         self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
         self.assertNotIn("are ignored", self.said("away"))
 
+    def test_so_it_does_if_it_starts_before_them(self) -> None:
+        self.crash_and_miss_every_replicas_replacement()
+        self.stop("main")
+        self.up("away")
+        wait_until(lambda: "are ignored" in self.said("away"), "it has asked in vain")
+        self.up("main")
+        self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
+
     def test_or_by_join_though_its_file_is_a_draft(self) -> None:
         self.crash_and_miss_every_replicas_replacement()
         self.file.write_text(with_cam0(self.file.read_text()))
