@@ -9,4 +9,6 @@ Under `--require any` the rows below it were still taken, with picture and sound
 
 **Fix.** A row that reads as a header, and names no real destination, is skipped if it has the same columns in any spelling. With other columns it stops the salvo before anything is sent.
 
+**What it missed.** A model that tested the clients joined two files with `cat`. The second's byte-order mark hid its header. Every such mark is now dropped.
+
 **Tests.** `Sheet.NamesTheCause` and `Sheet.ReadsEveryWayOfSavingAlike`.

@@ -4,6 +4,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
@@ -27,6 +28,18 @@ const char* encoding_of(std::string_view bytes) {
   return utf8_characters(bytes) >= 0 ? "UTF-8" : "CP1252";
 }
 
+// Up to where a string or comment may begin or end. An apostrophe within a word is neither.
+std::string_view first_piece(std::string_view bytes) {
+  constexpr std::string_view kEnds = "\n#\"'";
+  const auto is_letter = [&](std::size_t at) {
+    return at < bytes.size() && std::isalpha(unsigned_bytes(bytes)[at]) != 0;
+  };
+  std::size_t end = bytes.find_first_of(kEnds);
+  while (is_letter(end - 1) && is_letter(end + 1) && bytes[end] == '\'')
+    end = bytes.find_first_of(kEnds, end + 1);
+  return bytes.substr(0, end);
+}
+
 }  // namespace
 
 std::optional<std::string> decode_text(std::string_view bytes) {
@@ -47,7 +60,7 @@ std::optional<std::string> decode_text(std::string_view bytes) {
 bool mixes_encodings(std::string_view bytes) {
   if (std::string_view(encoding_of(bytes)) != "CP1252") return false;
   while (!bytes.empty()) {
-    const std::string_view piece = bytes.substr(0, bytes.find_first_of("\n#\"'"));
+    const std::string_view piece = first_piece(bytes);
     if (const auto count = utf8_characters(piece); count > 0 && count < std::ssize(piece)) return true;
     bytes.remove_prefix(std::min(piece.size() + 1, bytes.size()));
   }

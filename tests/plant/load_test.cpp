@@ -150,7 +150,8 @@ TEST(Load, RefusesAFileThatIsOnlyPartlyUtf8) {
 TEST(Load, ReadsWindows1252WhosePunctuationSpellsUtf8ByChance) {
   const std::filesystem::path file = testing::TempDir() + std::to_string(getpid()) + "-quoted.toml";
   std::ofstream(file)
-      << "name = '\204Gro\337\223'\nregistry = [{ name = 'reg' }]\n# \253\240t\351l\351\240\273";
+      << "name = '\204Gro\337\223'\nregistry = [{ name = 'reg' }]\n# \253\240t\351l\351\240\273\n"
+      << "# \253\240l'invit\351\240\273";
   EXPECT_EQ(load_plant(file).name, "„Groß“");
   std::ofstream(file) << "registry = [{ name = 'reg' }]\nname = 'Régie' # v\351rifi\351";
   EXPECT_THROW(load_plant(file), PlantError);

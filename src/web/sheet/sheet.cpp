@@ -148,10 +148,11 @@ std::string level_cell(const json::object& wanted, std::string_view level) {
 
 // The separator is the one under which a header appears.
 Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination) {
-  const auto text = decode_text(bytes);
+  auto text = decode_text(bytes);
   if (!text) throw SheetError("it is not text; save the sheet as CSV");
+  boost::algorithm::erase_all(*text, "\uFEFF");  // each of several files that were joined has such a mark
   for (const char separator : kSeparators) {
-    const Table table = split_cells(api::without_byte_order_mark(*text), separator);
+    const Table table = split_cells(*text, separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
     if (header != table.rows.end())
       return read_table(table, header - table.rows.begin(), separator, is_destination);

@@ -68,6 +68,8 @@ TEST(Sheet, NamesTheCause) {
       {"destination,source\nmon1,cam1,cam2\n", "row 2: column 3 has a value but no heading"},
       {"destination,video,audio\nmon1,a,b\ndestination,audio,video\nmon2,b,a\n",
        "row 3: it is a second header"},
+      {"\uFEFFdestination,video,audio\nmon1,a,b\n\uFEFFdestination,audio,video\nmon2,b,a\n",
+       "row 3: it is a second header"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
