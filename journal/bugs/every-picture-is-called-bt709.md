@@ -19,7 +19,10 @@ inputs outright, so the version could stand still or go back. It now takes one, 
 **Cost.** Each new stream on a spare picture is one more log entry, once the Query API is in use. A destination's SDP waits up to 1 s for a quorum if a spare could feed its picture.
 A saved salvo takes a stream whose colour has changed for another stream.
 
-**What is left.** The registry takes no new input for a spare that another node or a third party plays, or that a take waits for, so that keeps its first colour. Storing the colour in a second salvo was
+**A bug of that fix.** A model that tested the clients found that an activation scheduled an hour ahead relabelled the stream on air at once. A cancel left it so, and saved salvos were refused the spare.
+An input holds at once and outlasts a cancel. So only an immediate activation now stores a new colour for a spare that plays.
+
+**What is left.** A scheduled activation leaves such a spare its colour even once it has cut: an input has one value, and nothing is logged at the cut. The registry takes no new input for a spare that another node or a third party plays, or that a take waits for, so that keeps its first colour. Storing the colour in a second salvo was
 set aside: if that came late, it would put the old stream back on a spare that had been given another. Mixed ranges cannot be stated at all.
 
-**Tests.** The three tests of colour in `nmos_node.Claims`, and `nmos_node.SpareColour`, whose `test_known_issue_*` is expected to fail.
+**Tests.** The three tests of colour in `nmos_node.Claims`, and `nmos_node.SpareColour`, whose `test_known_issue_*` are expected to fail.

@@ -47,6 +47,7 @@ class Crosspoint {
 
   DestinationId id() const { return id_; }
   const Route* active() const { return active_.empty() ? nullptr : &active_; }
+  Flows expected() const;  // what it should play: active(), unless it is to be put back
   const Timeline& timeline() const { return timeline_; }
   bool has_fired(std::size_t take) const { return take < runs_.size() && is_over(runs_[take].state); }
   bool awaits_vouching() const { return awaits_vouching_; }
@@ -124,7 +125,6 @@ class Crosspoint {
   bool superseded(std::size_t take, FrameNumber before = {}) const;
   pb::TakeReport& add_word(SalvoKey key, const Run& run, pb::Report& report) const;
   void explain_miss(std::size_t take, pb::Miss& miss) const;
-  Flows expected() const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);
 

@@ -129,11 +129,20 @@ void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revi
   settings.put(std::move(dated));
 }
 
+// Takes of a spare wait for its last stream to pass, from when it was given another.
+void date_input(pb::Setting& restored, const Settings& before, PlantTime now) {
+  const SettingPtr old = find_setting(before.of(restored.node()).by_key, restored.key());
+  if (!old || old->values().empty()) return;
+  for (pb::Setting::Value& value : *restored.mutable_values())
+    value.set_asked(value.content() == old->values(0).content() ? old->values(0).asked() : epoch_ns(now));
+}
+
 void replace_settings(State& state, const std::vector<pb::Setting>& restored, PlantTime now) {
   state.skip_revision();
   Settings settings;
   for (pb::Setting setting : restored) {
     setting.set_revision(state.revision());
+    if (is_input(setting)) date_input(setting, state.settings(), now);
     settings.put(std::move(setting));
   }
   for (const SettingPtr& old : state.settings().all()) {

@@ -281,6 +281,8 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
                          describe_flow(plant_, flow));
     if (is_awaited(context_, flow))
       return fmt::format("another destination has just taken {}; ask again", describe_flow(plant_, flow));
+    if (is_owed(context_, flow))
+      return fmt::format("a destination is being put back on {}; ask again", describe_flow(plant_, flow));
   }
   return {};
 }

@@ -24,10 +24,20 @@ bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> a
   return false;
 }
 
+// From when a spare is given a stream, until none of its last is left for the destination to play.
+Nanos time_to_pass(const Destination& destination) {
+  constexpr Nanos kToBind = 60ms;
+  return kToBind + 2 * frame_period(destination.rate) + destination.link_offset;
+}
+
+SettingPtr input_setting(const Plant& plant, const State& state, FlowId flow) {
+  return find_setting(state.settings().of(plant.processes[plant.flows[flow].node].name).by_key,
+                      input_key(plant, flow));
+}
+
 // Null if it has never been given a stream.
 const pb::Setting::Value* input_of(const Plant& plant, const State& state, FlowId flow) {
-  const SettingPtr input = find_setting(
-      state.settings().of(plant.processes[plant.flows[flow].node].name).by_key, input_key(plant, flow));
+  const SettingPtr input = input_setting(plant, state, flow);
   return input && input->values_size() > 0 ? &input->values(0) : nullptr;
 }
 
@@ -54,6 +64,7 @@ std::set<FlowId> lent_to_nodes(const Plant& plant, const State& state) {
     };
     note(state.timeline(id).base);
     for (const Take& take : state.timeline(id).takes) note(take.flows);
+    for (const Withdrawal& each : state.timeline(id).withdrawn) note(each.flows);  // its node may yet fire it
   }
   return lent;
 }
@@ -83,6 +94,14 @@ Loans::Together lent_together(const Plant& plant, const State& state) {
 
 bool has_third_party(const Context& context, FlowId spare) {
   return context.annex != nullptr && context.annex->borrows(spare);
+}
+
+// Whether its node may have fired a take that does not stand.
+bool may_be_astray(const Context& context, DestinationId id) {
+  const Timeline& timeline = context.state.timeline(id);
+  return std::ranges::any_of(timeline.withdrawn,
+                             [&](const Withdrawal& each) { return each.due <= context.time(); }) ||
+         std::ranges::any_of(timeline.takes, [](const Take& take) { return take.repair; });
 }
 
 }  // namespace
@@ -131,12 +150,31 @@ Nanos time_to_wake(const Context& context, FlowId flow, const Destination& desti
 }
 
 PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination) {
-  constexpr Nanos kToBind = 60ms;
   if (!context.plant.is_open_spare(flow)) return {};
   const pb::Setting::Value* input = input_of(context.plant, context.state, flow);
   if (input == nullptr || input->asked() > epoch_ns(context.time())) return {};  // time has gone back
-  return PlantTime{Nanos{input->asked()}} + kToBind + 2 * frame_period(destination.rate) +
-         destination.link_offset;
+  return PlantTime{Nanos{input->asked()}} + time_to_pass(destination);
+}
+
+Nanos wait_to_put_back(const Context& context, DestinationId id) {
+  const Plant& plant = context.plant;
+  const Timeline& timeline = context.state.timeline(id);
+  const auto is_restored = [&](FlowId flow) {
+    if (!is_flow(flow) || !plant.flows[flow].spare) return false;
+    const SettingPtr input = input_setting(plant, context.state, flow);
+    return input && input->revision() > timeline.revision;
+  };
+  return std::ranges::any_of(timeline.base, is_restored) ? time_to_pass(plant.destinations[id]) : 0ns;
+}
+
+bool is_owed(const Context& context, FlowId spare) {
+  const Plant& plant = context.plant;
+  return std::ranges::any_of(plant.processes[plant.flows[spare].node].destinations, [&](DestinationId id) {
+    if (!may_be_astray(context, id)) return false;
+    const FrameNumber next = first_due(plant.destinations[id], context.time());
+    const Flows wanted = wanted_at(context.state.timeline(id), next);
+    return std::ranges::count(wanted, spare) != 0;
+  });
 }
 
 bool is_awaited(const Context& context, FlowId spare) {

@@ -11,7 +11,8 @@ inline bool is_loan(const Plant& plant, DestinationId destination, FlowId flow) 
          plant.flows[flow].node != plant.destinations[destination].node;
 }
 
-// Now, or by a take that waits. The state's ids must be the plant's.
+// Now, or by a take that waits, or one whose withdrawal its node has yet to confirm.
+// The state's ids must be the plant's.
 bool is_lent(const Context& context, FlowId spare);
 
 // A node stops listening to a spare that nothing is routed to. So one that still has its stream is absent
@@ -22,6 +23,13 @@ Nanos time_to_wake(const Context& context, FlowId flow, const Destination& desti
 // A destination plays what was captured a link offset ago. Before this time, that may be the stream which
 // an open spare had before its present one.
 PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination);
+
+// Likewise, from now, for a destination that a restore has routed to a spare. Its node may only just have
+// heard of the spare's stream.
+Nanos wait_to_put_back(const Context& context, DestinationId id);
+
+// Whether a destination of its own node may have to be put back on it, which that node may not yet know.
+bool is_owed(const Context& context, FlowId spare);
 
 // Whether an operator's take waits for it, of which its node may not yet have heard.
 bool is_awaited(const Context& context, FlowId spare);

@@ -334,8 +334,10 @@ bool Mirror::awaits(FlowId flow) const {
   const auto needs = [&](const TakeView& take) {
     return !take.fired && std::ranges::count(take.flows, flow) != 0;
   };
-  return std::ranges::any_of(views_,
-                             [&](const auto& each) { return std::ranges::any_of(each.second.takes, needs); });
+  return std::ranges::any_of(views_, [&](const auto& each) {
+    return std::ranges::any_of(each.second.takes, needs) ||
+           std::ranges::count(each.second.put_back, flow) != 0;
+  });
 }
 
 boost::json::object Mirror::resource(const End& end) const {

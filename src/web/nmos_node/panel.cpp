@@ -12,6 +12,15 @@ namespace {
 constexpr Nanos kBindAgain = 1s;
 constexpr Nanos kPairAhead = 3s;  // of a take, for its streams to have settled
 
+Flows put_back_of(const Crosspoint& crosspoint) {
+  if (crosspoint.active() == nullptr) return {};
+  Flows flows = crosspoint.expected();
+  for (std::size_t level = 0; level < flows.size(); ++level) {
+    if (flows[level] == (*crosspoint.active())[level]) flows[level] = kKeepFlow;
+  }
+  return flows;
+}
+
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
   DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
   for (const Take& take : crosspoint.timeline().takes) {
@@ -19,6 +28,7 @@ DestinationView view_of(const Crosspoint& crosspoint, const Destination& destina
         {take.key, take.flows, due_at(destination, take.frame), crosspoint.has_fired(view.takes.size())});
     if (view.takes.back().fired) view.cut = cut_after(view.cut, view.takes.back().due);
   }
+  view.put_back = put_back_of(crosspoint);
   return view;
 }
 
@@ -42,6 +52,7 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
   const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
   std::erase_if(delays_, removed);
   std::erase_if(spares_, removed);
+  std::erase_if(last_streams_, removed);
   std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
   uses_.clear();
   for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
@@ -160,12 +171,23 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
 }
 
 // A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
+// A restore can give a spare another stream before a destination has been put back off it. Until then it
+// keeps its last, or has none if others want the next.
+edge::Binding Panel::stream_for(FlowId flow, const edge::Binding& stored) {
+  const bool wanted = is_wanted(flow);
+  const bool astray = is_played_astray(flow);
+  edge::Binding& last = last_streams_[flow];
+  if (astray && !last.empty() && last != stored) return wanted ? edge::Binding{} : last;
+  if (!wanted && !astray && plant_->source_of(flow).sender.empty()) return {};
+  if (agent_.is_informed()) last = stored;  // a restore's settings can come a moment before its routes
+  return stored;
+}
+
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
   for (const auto& [flow, binding] : spares_) {
-    const bool wanted = !plant_->source_of(flow).sender.empty() || is_routed(flow);
     try {
-      edges_.inputs().bind(flow, wanted ? binding : edge::Binding{});
+      edges_.inputs().bind(flow, stream_for(flow, binding));
     } catch (const std::system_error&) {
       ++binds_failed_;
       next_binding_ = now + kBindAgain;
@@ -221,7 +243,7 @@ void Panel::keep_spares_in_step(PlantTime now) {
   }
 }
 
-bool Panel::is_routed(FlowId flow) const {
+bool Panel::is_wanted(FlowId flow) const {
   const auto has_flow = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
   if (has_flow(agent_.lent())) return true;
   return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
@@ -230,7 +252,18 @@ bool Panel::is_routed(FlowId flow) const {
     for (std::size_t take = 0; take < takes.size(); ++take) {
       if (!crosspoint.has_fired(take) && has_flow(takes[take].flows)) return true;
     }
-    return crosspoint.active() != nullptr && has_flow(*crosspoint.active());
+    return crosspoint.active() != nullptr && has_flow(crosspoint.expected());
+  });
+}
+
+bool Panel::is_played_astray(FlowId flow) const {
+  return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
+    const Crosspoint& crosspoint = agent_.crosspoint(destination);
+    const Flows put_back = put_back_of(crosspoint);
+    for (std::size_t level = 0; level < put_back.size(); ++level) {
+      if (put_back[level] != kKeepFlow && (*crosspoint.active())[level] == flow) return true;
+    }
+    return false;
   });
 }
 

@@ -25,6 +25,7 @@ struct DestinationView {
   Route active;
   PlantTime cut;  // of the last take that has fired
   std::vector<TakeView> takes;
+  Flows put_back;  // what it is to be put back on, with kKeepFlow where it plays what it should
 };
 
 // What changed in one wake-up. The first has everything.
@@ -87,7 +88,9 @@ class Panel final : private AgentWatcher {
   void set_delay(FlowId flow, const pb::Setting& setting);
   void bind_spares(PlantTime now);
   void keep_spares_in_step(PlantTime now);
-  bool is_routed(FlowId flow) const;
+  edge::Binding stream_for(FlowId flow, const edge::Binding& stored);
+  bool is_wanted(FlowId flow) const;
+  bool is_played_astray(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();
   void publish(PlantTime now);
@@ -106,6 +109,7 @@ class Panel final : private AgentWatcher {
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
   std::map<FlowId, edge::Binding> spares_;
+  std::map<FlowId, edge::Binding> last_streams_;  // that they have listened to
   Leaders leaders_;
   PlantTime next_binding_ = PlantTime::max();
   std::uint64_t binds_failed_ = 0;

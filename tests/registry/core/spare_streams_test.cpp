@@ -12,19 +12,32 @@ class SpareStreams : public testing::Test, protected Rig {
       : Rig(R"(
     source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
     destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" },
-                   { name = "slow", node = "out1", route = "cam1", link_offset = "1s" }]
+                   { name = "slow", node = "out1", route = "cam1", link_offset = "1s" },
+                   { name = "far", node = "out2", route = "cam1" }]
   )") {
     start();
     connect("mon1", "one");
   }
 
-  void connect(const std::string& destination, const std::string& stream, Nanos then = 2s) {
+  RouteResult connect(const std::string& destination, const std::string& stream, Nanos then = 2s) {
     const RouteRequest to = route(destination, "spare");
-    submit({.id = stream,
-            .force = true,
-            .routes = {to},
-            .settings = {{"out1", input_key(plant, to.flows[0]), stream, 0}}});
+    const Answer answer = submit({.id = stream,
+                                  .force = true,
+                                  .routes = {to},
+                                  .settings = {{"out1", input_key(plant, to.flows[0]), stream, 0}}});
     run(then);
+    return answer->routes.at(0);
+  }
+
+  // The destination's node is left cut off.
+  void cancel_unheard(const RouteRequest& to) {
+    submit({.id = "cancelled", .frame = frame_in(3s), .force = true, .routes = {to}});
+    run(500ms);
+    tap = [node = plant.destinations[to.destination].node](ProcessId from, ProcessId at, std::string_view) {
+      return from != node && at != node;
+    };
+    run(1500ms);
+    cancel("cancelled");
   }
 
   RouteResult try_to(const Intent& intent, std::vector<RouteRequest> routes = {}) {
@@ -65,6 +78,44 @@ TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
   EXPECT_NE(soon->routes.at(1).state, TakeState::rejected);
   const auto taken = submit({.id = "second", .force = true, .routes = {route("slow", "spare")}});
   EXPECT_EQ(taken->outcome, Outcome::accepted);
+  EXPECT_GT(taken->frame, captured_before);
+}
+
+TEST_F(SpareStreams, OneKeepsItsStreamWhileAnotherNodeMayFireACancelledTakeOfIt) {
+  cancel_unheard(route("far", "spare"));
+  EXPECT_THAT(connect("mon2", "two").reason, testing::HasSubstr("another node"));
+  EXPECT_THAT(agent(process("out1")).lent(), testing::Not(testing::IsEmpty()));
+  tap = {};
+  run(3s);
+  EXPECT_EQ(connect("mon2", "three").state, TakeState::accepted);
+}
+
+TEST_F(SpareStreams, OneKeepsItsStreamUntilADestinationHasBeenPutBackOnIt) {
+  cancel_unheard(route("mon1", "cam1"));
+  run(2s);
+  tap = {};
+  for (int tries = 0; playing("mon1") == "cam1 cam1"; ++tries) {
+    ASSERT_LT(tries, 1000);
+    const RouteResult tried = connect("mon2", "next" + std::to_string(tries), 0s);
+    ASSERT_TRUE(tried.state != TakeState::accepted || playing("mon1") == "spare spare");
+    run(20ms);
+  }
+  EXPECT_EQ(playing("mon1"), "spare spare");
+}
+
+TEST_F(SpareStreams, ATakeJustAfterARestoreWaitsForTheLastStreamToPass) {
+  const std::string key = input_key(plant, route("mon1", "spare").flows[0]);
+  const pb::Setting first = *agent(process("out1")).settings().at(key);
+  connect("mon1", "two");
+  on(leader(), [&, id = leader()](LocalTime now) {
+    const registry::Restored backup{.routes = registry(id).held_routes(now).routes,
+                                    .settings = std::vector{first}};
+    registry(id).start_epoch(now, &backup, [](bool) {});
+  });
+  const FrameNumber captured_before = frame_in(1s);
+  run(500ms);
+  const auto taken = submit({.id = "soon", .force = true, .routes = {route("slow", "spare")}});
+  EXPECT_EQ(taken->outcome, Outcome::accepted) << taken->reason;
   EXPECT_GT(taken->frame, captured_before);
 }
 

@@ -175,9 +175,12 @@ class SpareColour(Registering):
         self.port = free_port()
         self.addCleanup(self.patch, self.receiver("mon1 video"), self.to(None))
 
-    def connect(self, colour: str) -> None:
+    def coloured(self, colour: str, activation: Any) -> Any:
         sdp = VIDEO_SDP.format(self.port).replace("interlace", f"colorimetry={colour}; interlace")
-        body = with_file(sdp, activation=NOW)
+        return with_file(sdp, activation=activation)
+
+    def connect(self, colour: str) -> None:
+        body = self.coloured(colour, NOW)
         staged = self.receiver("mon1 video") + "/staged"
         wait_until(lambda: request("PATCH", staged, body)[0] == 200, "the spare is free")
 
@@ -204,6 +207,25 @@ class SpareColour(Registering):
         wait_until(lambda: self.plant.fabric("restore", backup, "--confirm").returncode == 0, "it is back")
         versions.append(self.expect("BT709", "BT709"))
         self.assertEqual(versions, sorted(set(versions)))
+
+    def test_a_scheduled_activation_and_its_cancel_leave_the_colour_on_air(self) -> None:
+        self.connect("BT709")
+        version = self.expect("BT709", "BT709")
+        receiver = self.receiver("mon1 video")
+        later = {"mode": "activate_scheduled_relative", "requested_time": "3600:0"}
+        self.patch(receiver, self.coloured("BT2020", later), 202)
+        self.patch(receiver, {"activation": {"mode": None}})
+        self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
+        self.assertEqual(self.expect("BT709", "BT709"), version)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_scheduled_activation_leaves_the_colour_once_it_has_cut(self) -> None:
+        self.connect("BT709")
+        receiver = self.receiver("mon1 video")
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "1:0"}
+        self.patch(receiver, self.coloured("BT2020", soon), 202)
+        wait_until(lambda: self.get(receiver + "/staged")["activation"]["mode"] is None, "it has cut")
+        self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT2020")
 
     @unittest.expectedFailure
     def test_known_issue_a_spare_that_another_node_plays_keeps_its_first_colour(self) -> None:
