@@ -12,6 +12,7 @@ their processes stopped for 0.1 to 0.3 s at random, or their syncs held up. Whic
 | `console.Typing` | once | It read live text twice. | One read. |
 | `console.Log` | once, and always with a forced miss | The take was rescheduled, and the test kept to the first reply. | It looks the frame up after the cut. |
 | `console.Overrides` | 3 times, at loads over 100 | Presumably a second passed between two keys of a word. | The keys state their times. |
+| `console.LongNames` | once, and again with a delay of 20 s put in | The link that it had cut was back before the browser showed the alarms. | It cuts the link again if there is no alarm. |
 
 `Crowd` counted takes, which rests on the host's speed: it saw as few as 6 where it needed 3. It now counts log entries. `SlowDisks` and `LateActivation` could pass without reaching their case, and now go on until they do.
 

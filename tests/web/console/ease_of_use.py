@@ -16,6 +16,11 @@ return [...controls].filter((each) => !each.closest(".grid, .paths")).filter((ea
     || corners.some((point) => !each.contains(document.elementFromPoint(...point)));
 }).map((each) => each.outerHTML);
 """
+# A cut link soon comes back, and a slow browser may have missed it.
+HAS_ALARM = """
+if (document.querySelector(".alarms li")) return true;
+[...document.querySelectorAll(".banner button")].find((each) => each.textContent === "Cut a link")?.click();
+"""
 
 
 class Typing(WithConsole):
@@ -106,7 +111,7 @@ class LongNames(WithConsole):
                 self.page.click(".salvo-row")
                 self.page.see(".preset-row")
             if part == "wall":
-                self.page.see(".alarms li")
+                wait_until(lambda: self.page.run(HAS_ALARM), "there is an alarm")
                 self.page.see(".why small")
             if folder := os.environ.get("FABRIC_SCREENSHOTS"):
                 self.page.driver.save_screenshot(f"{folder}/{part}.png")
