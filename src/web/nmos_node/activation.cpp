@@ -102,7 +102,7 @@ class Job : public std::enable_shared_from_this<Job> {
  private:
   void prepare(Item& item, const boost::json::value& params) {
     End& end = *item.target;
-    if (end.busy) throw BadRequest("another change is on its way to it", 423);
+    if (end.busy) throw BadRequest(std::string(kChangeOnItsWay), 423);
     item.patched = apply_patch(service_.mirror(), end, params);
     if (end.pending && (!item.patched.activation.given || item.activates()))
       throw BadRequest("an activation is scheduled; cancel it first, with an activation mode of null", 423);

@@ -5,6 +5,8 @@
 
 namespace fabric::nmos_node {
 
+inline constexpr std::string_view kChangeOnItsWay = "another change is on its way to it";
+
 struct Patch {
   std::string id;
   boost::json::value params;

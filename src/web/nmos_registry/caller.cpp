@@ -9,6 +9,7 @@
 #include "plant/sdp.h"
 #include "web/api/json_text.h"
 #include "web/nmos/ids.h"
+#include "web/nmos_node/activation.h"
 
 namespace fabric::nmos {
 namespace {
@@ -149,7 +150,11 @@ void Caller::hand_over(const Errand& errand) {
 void Caller::start_sender(const Errand& errand) {
   const std::string sender = errand.order.manifest().substr(0, errand.order.manifest().rfind('/'));
   const auto go_on = [this, errand](const http::Result& result) {
-    succeeded(result) ? fetch_sdp(errand) : errand.done(failure_of("the source's node", result));
+    if (succeeded(result)) return fetch_sdp(errand);
+    Called failed = failure_of("the source's node", result);
+    // The call for another receiver may be enabling it.
+    if (failed.failure.ends_with(nmos_node::kChangeOnItsWay)) failed.refused = false;
+    errand.done(failed);
   };
   send(errand, sender + "/active", {.method = "GET"}, true,
        [this, errand, sender, go_on](const http::Result& result) {

@@ -16,7 +16,7 @@ struct Called {
   bool may_have_it = false;        // the receiver was sent the take, and did not answer
   bool displaced_earlier = false;  // the take before was still pending there, and has been cancelled
   bool taken_back = false;         // the order was withdrawn, and the receiver does not have it
-  bool refused = false;  // either end answered with an error, and not for the sake of the take before
+  bool refused = false;            // either end answered with an error, and not for the sake of another take
 };
 
 // The take that the receiver was given last.

@@ -6,6 +6,7 @@
 
 #include "plant/load.h"
 #include "web/http/server.h"
+#include "web/nmos_node/activation.h"
 #include "web/nmos_registry/caller.h"
 #include "web/nmos_registry/receiver_rows.h"
 
@@ -531,6 +532,30 @@ TEST_F(Calls, DoNotLeaveOnceTheLeadIsInDoubt) {
   EXPECT_TRUE(called.worth_repeating);
   EXPECT_FALSE(called.may_have_it);
   EXPECT_EQ(patches, 0);
+}
+
+TEST(OwnSender, RefusesATakeWithA423UnlessItIsOnlyBusy) {
+  for (const std::string_view error : {nmos_node::kChangeOnItsWay, {"an activation is scheduled"}}) {
+    const auto answer = [error](const web::Request& request, const web::Reply& reply) {
+      const web::Response locked{.status = 423,
+                                 .body = fmt::format(R"({{"code": 423, "error": "{}"}})", error)};
+      reply(web::Ready{request.method == "GET" ? web::Response{.body = "{}"} : locked});
+    };
+    runtime::Worker node("node");
+    const http::Server server(node.context(), {}, answer);
+    stored::Order order;
+    order.set_sender("cam");
+    order.set_own_sender(true);
+    order.set_manifest(fmt::format("http://127.0.0.1:{}/cam/transportfile", server.port()));
+    std::promise<Called> promise;
+    Caller caller({});
+    caller.allow_for(60s);
+    caller.call("", order, {}, 60s, [&](Called result) { promise.set_value(std::move(result)); });
+    const Called called = promise.get_future().get();
+    node.stop();
+    EXPECT_TRUE(called.worth_repeating);
+    EXPECT_EQ(called.refused, error != nmos_node::kChangeOnItsWay);
+  }
 }
 
 }  // namespace
