@@ -8,7 +8,7 @@ Found by a model that tested the clients and had written none of them.
 
 **Fix.** From rules 4 a receiver keeps its last four values, whatever their times, and the node and the replicas count only the last two that have had their time. So what counts changes only with a cut, which changes the version.
 
-**Limits.** Two activations that fail in a row, or one and then two that wait together, still push the older of those two out.
+**What it missed.** [Activations that failed](failed-activations-erase-connection.md) still pushed the older of those two out.
 
 **Cost.** Up to two more stored values for each receiver.
 

@@ -46,6 +46,18 @@ std::span<const Activation> those_that_count(const std::vector<Activation>& past
   return std::span(past).last(std::min<std::size_t>(past.size(), 2));
 }
 
+// What a backup or a restore keeps of a setting, oldest first.
+template <class InForce>
+std::vector<const pb::Setting::Value*> standing_values(const pb::Setting& setting, InForce in_force) {
+  std::vector<const pb::Setting::Value*> past;
+  for (const pb::Setting::Value& value : setting.values()) {
+    if (is_input(setting) || in_force(value)) past.push_back(&value);
+  }
+  const std::size_t kept = is_receiver(setting) ? those_that_count(past).size() : 1;
+  if (past.size() > kept) past.erase(past.begin(), past.end() - static_cast<std::ptrdiff_t>(kept));
+  return past;
+}
+
 // In samples.
 inline std::int64_t delay_of(const pb::Setting::Value& value) {
   std::uint16_t samples = 0;

@@ -73,6 +73,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
       timeline.failed_on = take->frame;
       route.levels = foresee(timeline, *take);
       timeline.takes.erase(take);
+      if (rules_ >= 4) drop_activations(*record, destination);
       const auto is_later = [&](const Take& other) { return other.entry > record->entry; };
       if (entry.node_behind() && std::ranges::any_of(timeline.takes, is_later)) return;
       timeline.failed = true;

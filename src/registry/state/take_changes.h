@@ -79,6 +79,7 @@ class TakeChanges {
   void stop_for_refusal(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(Record& record, const std::string& cause = "its routes were stopped");
+  void drop_activations(const Record& record, DestinationId destination);
   void drop_setting(Record& record, const SettingPtr& setting, const std::string& cause);
   void update_locks(std::span<Record* const> salvos);
 

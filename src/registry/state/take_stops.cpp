@@ -294,6 +294,17 @@ void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause
     drop_setting(record, find_setting(settings_.of(was->second->node()).by_key, was->second->key()), cause);
 }
 
+// Of a take that has failed. They would push out those that its receivers still play.
+void TakeChanges::drop_activations(const Record& record, DestinationId destination) {
+  const pb::Catalog& catalog = *schedule_.catalog();
+  const auto& item = catalog.destinations(static_cast<int>(destination));
+  if (std::cmp_greater_equal(item.node(), catalog.processes_size())) return;
+  const SettingsByKey& held = settings_.of(catalog.processes(static_cast<int>(item.node()))).by_key;
+  for (const pb::Catalog::Level& level : catalog.shapes(static_cast<int>(item.shape())).levels())
+    settings_.cancel(record.key, revision_,
+                     find_setting(held, setting_key::receiver(item.name(), level.name())));
+}
+
 void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const std::string& cause) {
   if (settings_.cancel(record.key, revision_, setting) && rules_ >= 3 && !is_receiver(*setting))
     record.result.called_off.push_back({setting->key(), cause});

@@ -15,10 +15,9 @@ class Restoring {
   Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
       : plant_(plant), held_(held), now_(now), backup_(backup) {
     for (const SettingPtr& setting : held.settings) {
-      for (const pb::Setting::Value& value : setting->values()) {
-        if (is_input(*setting) || value.time() <= epoch_ns(now))
-          in_force_[{setting->node(), setting->key()}] = &value;
-      }
+      auto values =
+          standing_values(*setting, [now](const auto& value) { return value.time() <= epoch_ns(now); });
+      if (!values.empty()) in_force_[{setting->node(), setting->key()}] = std::move(values);
     }
     for (const RouteRequest& route : backup.routes)
       overlay(restored_.try_emplace(route.destination, held.routes[route.destination]).first->second,
@@ -98,7 +97,7 @@ class Restoring {
       pb::Setting& setting = settings.emplace_back();
       setting.set_node(name.first);
       setting.set_key(name.second);
-      *setting.add_values() = *in_force_.at(name);
+      for (const pb::Setting::Value* value : in_force_.at(name)) *setting.add_values() = *value;
       // To the backup's saved salvos it is a new stream.
       if (is_input(setting)) setting.mutable_values(0)->set_time(epoch_ns(now_));
     }
@@ -128,7 +127,7 @@ class Restoring {
 
   bool is_changed(const SettingName& name) {
     const auto now = in_force_.find(name);
-    return backed_up_[name] != (now == in_force_.end() ? std::string_view() : now->second->content());
+    return backed_up_[name] != (now == in_force_.end() ? std::string_view() : now->second.back()->content());
   }
 
   void keep_stream(FlowId flow) {
@@ -150,7 +149,7 @@ class Restoring {
   const registry::Salvaged& held_;
   PlantTime now_;
   Backup& backup_;
-  std::map<SettingName, const pb::Setting::Value*> in_force_;
+  std::map<SettingName, std::vector<const pb::Setting::Value*>> in_force_;
   std::map<SettingName, std::string_view> backed_up_;
   std::map<DestinationId, Route> restored_;
   std::set<FlowId> changing_;  // spare inputs to which the backup gives another stream

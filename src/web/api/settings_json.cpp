@@ -55,6 +55,12 @@ pb::Setting read_setting(const Field& given) try {
   throw BadRequest("a setting's \"value\" must be hexadecimal");
 }
 
+// A receiver is listed once for each activation that counts, the earlier first.
+bool is_next_activation(const pb::Setting& read, const pb::Setting& before) {
+  return is_receiver(read) && read.key() == before.key() && before.values_size() == 1 &&
+         before.values(0).time() <= read.values(0).time();
+}
+
 // Whether it is of a source or a destination.
 bool has_owner(const pb::Setting& setting) {
   return is_delay(setting) || is_input(setting) || is_sender(setting) || is_receiver(setting);
@@ -88,13 +94,12 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
   };
   json.open('[');
   for (const SettingPtr& setting : settings) {
-    const auto& values = setting->values();
-    const auto value =
-        is_input(*setting) ? values.rbegin() : std::find_if(values.rbegin(), values.rend(), in_force);
-    if (value == values.rend() || (is_sender(*setting) && value->content().empty())) continue;
-    json.open('{').key("node").text(setting->node()).key("key").text(setting->key());
-    json.key("since").plain(time_text(decode_time(value->time())));
-    json.key("value").plain(boost::algorithm::hex(value->content())).close('}');
+    for (const pb::Setting::Value* value : standing_values(*setting, in_force)) {
+      if (is_sender(*setting) && value->content().empty()) continue;
+      json.open('{').key("node").text(setting->node()).key("key").text(setting->key());
+      json.key("since").plain(time_text(decode_time(value->time())));
+      json.key("value").plain(boost::algorithm::hex(value->content())).close('}');
+    }
   }
   return json.close(']');
 }
@@ -114,8 +119,14 @@ std::vector<pb::Setting> read_settings(const boost::json::value& list, const Pla
                (node == nodes.end() || plant.processes[node->second].name != setting.node())) {
       misfit = fmt::format("{} no longer has what it is for", quote(setting.node()));
     }
-    misfit.empty() ? settings.push_back(std::move(setting))
-                   : skipped.push_back(fmt::format("the setting {}: {}", quote(setting.key()), misfit));
+    if (!misfit.empty()) {
+      std::string line = fmt::format("the setting {}: {}", quote(setting.key()), misfit);
+      if (skipped.empty() || skipped.back() != line) skipped.push_back(std::move(line));
+    } else if (!settings.empty() && is_next_activation(setting, settings.back())) {
+      *settings.back().add_values() = setting.values(0);
+    } else {
+      settings.push_back(std::move(setting));
+    }
   }
   return settings;
 }
@@ -132,7 +143,8 @@ JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::ve
   json.open('[');
   for (const auto& [name, pair] : all) {
     const auto [was, restored] = pair;
-    if (was != nullptr && restored != nullptr && stays_at(*was, now, restored->values(0).content())) continue;
+    if (was != nullptr && restored != nullptr && stays_at(*was, now, restored->values().rbegin()->content()))
+      continue;
     json.open('{').key("node").text(name.first).key("key").text(name.second).key("change");
     json.plain(was == nullptr ? "added" : restored == nullptr ? "removed" : "changed").close('}');
   }

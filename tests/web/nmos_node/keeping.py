@@ -273,6 +273,23 @@ class Revived(Keeping):
             self.assertEqual(schedule_and_cancel(camera), self.resource("senders", spare + " audio")["id"])
 
 
+class RevivedInBackup(Keeping):
+    def test_a_restore_leaves_an_earlier_activation_that_a_take_went_back_to(self) -> None:
+        speaker, foreign = self.receiver("speaker audio"), str(uuid.uuid4())
+        leg = ("127.0.0.1", free_port())
+        self.enterContext(tone(0x11, leg))
+        self.patch(speaker, with_file(audio_sdp(leg), sender_id=foreign, activation=NOW))
+        (spare,) = self.spares()
+        self.patch(speaker, self.to("cam2 audio"))
+        self.take("speaker", spare)
+        backup = self.backup()
+        self.patch(speaker, self.to("cam1 audio"))
+        self.restore(backup)
+        wait_until(lambda: self.get(speaker + "/active")["sender_id"] == foreign, "it names its sender again")
+        self.assertEqual(self.get(speaker + "/active")["transport_file"]["data"], audio_sdp(leg))
+        self.assertEqual(self.agreed("receivers", "speaker audio")["subscription"]["sender_id"], foreign)
+
+
 class ActivationTimes(Keeping):
     @classmethod
     def edited(cls, plant: str) -> str:
