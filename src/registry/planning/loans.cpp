@@ -150,7 +150,7 @@ Nanos time_to_wake(const Context& context, FlowId flow, const Destination& desti
 }
 
 PlantTime rid_of_last_stream(const Context& context, FlowId flow, const Destination& destination) {
-  if (!context.plant.is_open_spare(flow)) return {};
+  if (!context.plant.is_open_spare(flow) && context.plant.source_of(flow).sender != kAnySender) return {};
   const pb::Setting::Value* input = input_of(context.plant, context.state, flow);
   if (input == nullptr || input->asked() > epoch_ns(context.time())) return {};  // time has gone back
   return PlantTime{Nanos{input->asked()}} + time_to_pass(destination);
