@@ -46,17 +46,21 @@ bool KeptGroups::is_anothers(FlowId flow, const std::string& group) const {
   return kept != keepers_.end() && !kept->second.contains(flow);
 }
 
-// Only the last can be free. One that shares its own group goes past those of all the flows, since the other
-// sender may be on its way home.
+// Only the last can be free. One that shares the group that it is due goes past those of all the flows, since
+// the other sender may be on its way home.
 std::vector<std::string> KeptGroups::tried(const Plant& plant, FlowId flow, std::size_t leg) const {
   std::vector groups{own_group(plant, flow, leg)};
-  const auto own = keepers_.find(groups.front());
-  if (own != keepers_.end() && own->second.size() > 1 && own->second.contains(flow)) {
+  const auto exchange = [&] {
+    while (groups.size() <= keepers_.size() && is_anothers(flow, groups.back()))
+      groups.push_back(own_group(plant, *keepers_.at(groups.back()).begin(), leg));
+  };
+  exchange();
+  const auto last = keepers_.find(groups.back());
+  if (last != keepers_.end() && last->second.size() > 1 && last->second.contains(flow)) {
     std::string beyond = own_group(plant, flow + plant.flows.size(), leg);
     if (!beyond.empty()) groups.push_back(std::move(beyond));
+    exchange();
   }
-  while (groups.size() <= keepers_.size() && is_anothers(flow, groups.back()))
-    groups.push_back(own_group(plant, *keepers_.at(groups.back()).begin(), leg));
   return groups;
 }
 
