@@ -13,6 +13,6 @@ source filter between them. That is stored, and where the newcomer is taken it i
 
 **Cost.** A device that comes back with new ids is another device to a `"*"` source, which is now silent where it went on playing by luck.
 
-**Limits.** The node knows a sender only by its registration. One that sends before it registers, or while the first is still registered, is heard. If no source takes the newcomer, the node may need 30 s to see that the first has left.
+**Limits.** The node knows a sender only by its registration. One that sends before it registers, or while the first is still registered, is heard. [A later fix](stranger-airs-under-departed-senders-name.md) made the node see sooner that the first has left.
 
 **Test.** `nmos_node.NextDevice`.

@@ -160,6 +160,10 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   }
   for (auto& [flow, connection] : chosen) {
     connection.set_sought(source.sender);
+    // The SDP is kept only for its colour. Any other edit of it must not look like a new stream.
+    const pb::Connection& stored = mirror.input(flow);
+    if (!is_spare_picture(mirror.plant().flows[flow]) || colour_of(connection) == colour_of(stored))
+      connection.set_sdp(stored.sdp());
     if (std::string value = connection.SerializeAsString(); value != mirror.input(flow).SerializeAsString())
       order.request.settings.push_back(
           {mirror.node().name, input_key(mirror.plant(), flow), std::move(value)});
@@ -167,16 +171,31 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   return !chosen.empty();
 }
 
-// A sender that has left the registry may still be sending. But once another is registered as sending to the
-// same place, what comes there is no longer its own. It gets its legs back when it returns.
+// Whether its SDP has been read, and has no stream that the input would hear.
+bool Adopter::has_moved(const RegisteredSender& sender, const pb::Connection& input) {
+  if (sdp_of(sender) == nullptr) return false;
+  const std::vector<SdpMedia>& streams = manifests_[sender.id].streams;
+  for (const SdpMedia& stream : streams) {
+    for (int leg = 0; leg < input.legs_size(); ++leg) {
+      if (would_hear(input, leg, service_.mirror().node(), stream)) return false;
+    }
+  }
+  return !streams.empty();
+}
+
+// A sender that has left the registry, or has moved where the node cannot follow, may still be sending. But
+// once another is registered as sending to the same place, what comes there is no longer its own. It gets its
+// legs back when it returns.
 void Adopter::close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                                    Order& order) {
   const Mirror& mirror = service_.mirror();
   const pb::Connection& kept = mirror.input(flow);
   const std::string key = input_key(mirror.plant(), flow);
-  if (senders.contains(kept.peer()) || binding_of(kept, mirror.node()).empty() ||
+  if (binding_of(kept, mirror.node()).empty() ||
       std::ranges::count(order.request.settings, key, &SettingChange::key) != 0)
     return;
+  if (const auto own = senders.find(kept.peer()); own != senders.end() && !has_moved(own->second, kept))
+    return watch_.check_on(own->first);
   pb::Connection connection = kept;
   for (const auto& [id, sender] : senders) {
     const bool is_meant =
@@ -199,6 +218,7 @@ std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sen
   pb::Connection connection =
       read_transport_file(manifests_[sender.id].sdp.value_or(""), format, &service_.mirror().node());
   connection.set_enabled(true);
+  connection.set_sdp(manifests_[sender.id].sdp.value_or(""));
   connection.set_format(format_tag(format));
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);

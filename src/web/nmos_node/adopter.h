@@ -35,6 +35,7 @@ class Adopter {
   void on_round(const SenderWatch::Senders& senders);
   void fill(const Source& source, const SenderWatch::Senders& senders, Held& held, Order& order);
   bool take(const Source& source, Group group, Order& order);
+  bool has_moved(const RegisteredSender& sender, const pb::Connection& input);
   void close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                             Order& order);
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);

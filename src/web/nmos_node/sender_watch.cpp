@@ -12,6 +12,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
+constexpr std::size_t kChecksPerRound = 16;
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -68,11 +69,12 @@ void SenderWatch::ask() {
       return rest();
     }
     if (read_page(*result.response)) return ask();
+    checked_.clear();
     on_round_(senders_);
     if (std::exchange(scan_next_, false) || ++rounds_ == kRoundsPerScan || hurried_) {
-      rounds_ = 0;
-      senders_.clear();
-      cursor_.clear();
+      start_scan();
+    } else {
+      check(std::min(checked_.size(), kChecksPerRound));
     }
     std::exchange(hurried_, false) ? ask() : rest();
   });
@@ -93,10 +95,31 @@ bool SenderWatch::read_page(const web::Response& page) {
   return std::exchange(cursor_, until->second) != until->second;
 }
 
+// One by one. If there are many, they take turns.
+void SenderWatch::check(std::size_t left) {
+  if (left == 0 || checked_.empty()) return;
+  const auto next = checked_.upper_bound(checked_last_);
+  checked_last_ = next != checked_.end() ? *next : *checked_.begin();
+  const std::string target = fmt::format("/x-nmos/query/v1.3/senders/{}?query.downgrade=v1.0", checked_last_);
+  replicas_[current_].send({"GET", target}, [this, left](const http::Result& result) {
+    if (!result.response) return;
+    if (result.response->status == 404) one_has_gone_ = true;
+    if (result.response->status == 200) check(left - 1);
+  });
+}
+
+void SenderWatch::start_scan() {
+  rounds_ = 0;
+  senders_.clear();
+  cursor_.clear();
+}
+
 void SenderWatch::rest() {
   timer_.expires_after(1s);
   timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) ask();
+    if (error) return;
+    if (std::exchange(one_has_gone_, false)) start_scan();
+    ask();
   });
 }
 

@@ -27,12 +27,15 @@ class SenderWatch {
   // For `on_round`. Only a scan shows which senders have gone.
   bool has_just_scanned() const { return rounds_ == 0; }
   void scan_now() { hurried_ = true; }
-  void scan_next() { scan_next_ = true; }  // after the usual rest
+  void scan_next() { scan_next_ = true; }                        // after the usual rest
+  void check_on(const std::string& id) { checked_.insert(id); }  // a scan follows soon if it has gone
 
  private:
   void list_replicas();
   void ask();
   bool read_page(const web::Response& page);
+  void check(std::size_t left);
+  void start_scan();
   void rest();
 
   Service& service_;
@@ -45,6 +48,9 @@ class SenderWatch {
   bool hurried_ = false;
   bool scan_next_ = false;
   Senders senders_;
+  std::set<std::string> checked_;  // as this round has asked
+  std::string checked_last_;
+  bool one_has_gone_ = false;
 };
 
 }  // namespace fabric::nmos_node

@@ -1,0 +1,80 @@
+"""A source that names its sender, on a node where no other source makes it read the whole registry."""
+import itertools
+import time
+import unittest
+from typing import Any
+
+from following import WithBox
+from nmos_plant import Device, free_port
+from running_plant import wait_until
+from streams import VIDEO_SDP
+
+
+class Named(WithBox):
+    versions = itertools.count(int(time.time()) + 3600)
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return plant.replace('name = "guest", sender = "*", video', 'name = "guest", sender = "Guest", audio')
+
+    def edit(self, sender: str, label: str, group: str) -> None:
+        self.add_sender(self.owner, self.box, label, group, id=sender, version=f"{next(self.versions)}:0")
+
+
+class WithStranger(Named):
+    def listens(self) -> bool:
+        return any(each["legs"] for each in self.plant.get("/api/v1/inputs") if each["source"] == "booth")
+
+    def add_own(self) -> str:
+        own = self.add_sender(self.owner, self.box, "A", "Booth")
+        wait_until(lambda: self.inputs_at(self.legs["/A"][1]), "it listens to its own")
+        self.legs["/B"] = self.legs["/A"]
+        return own
+
+    def inputs_at(self, port: int) -> list[Any]:
+        return [each for each in self.plant.get("/api/v1/inputs") if each["legs"] == [f"127.0.0.1:{port}"]]
+
+
+class DepartedSender(WithStranger):
+    def test_it_soon_leaves_the_port_of_a_sender_that_has_gone_to_another(self) -> None:
+        own = self.add_own()
+        began = time.monotonic()
+        self.add_sender(self.owner, self.box, "B", "Talkback")
+        self.call("DELETE", f"resource/senders/{own}")
+        wait_until(lambda: not self.listens(), "it has left the port")
+        self.assertLess(time.monotonic() - began, 28)  # it scans every 30 s anyway
+
+
+class MovedSender(WithStranger):
+    def test_it_leaves_the_port_of_a_sender_that_has_moved_to_another_host(self) -> None:
+        own = self.add_own()
+        self.legs["/C"] = ("127.0.0.9", self.legs["/A"][1])
+        self.edit(own, "C", "Booth")
+        self.add_sender(self.owner, self.box, "B", "Talkback")
+        wait_until(lambda: not self.listens(), "it has left the port")
+        self.edit(own, "D", "Booth")
+        wait_until(lambda: self.inputs_at(self.legs["/D"][1]), "it follows its own again")
+
+
+class SenderColour(Named):
+    def test_its_sender_and_flow_follow_the_colour_of_its_sdp(self) -> None:
+        sdp = VIDEO_SDP.format(free_port())
+        hdr = "colorimetry=BT2100; TCS=PQ; "
+        sdps = {"/hdr": sdp.replace("interlace", hdr + "interlace"), "/sdr": sdp}
+        self.box = self.enterContext(Device(lambda _, path: (200, sdps[path]))).url
+
+        def expect(colour: str, transfer: str) -> None:
+            def is_stated() -> bool:
+                return bool(self.resource("flows", "guest video")["transfer_characteristic"] == transfer)
+
+            wait_until(is_stated, f"its flow says {transfer}")
+            self.assertIn(f"colorimetry={colour}", self.get(self.sender("guest video") + "/transportfile"))
+
+        sender = self.add_sender(self.owner, self.box, "hdr", "Guest")
+        expect("BT2100", "PQ")
+        self.edit(sender, "sdr", "Guest")
+        expect("BT709", "SDR")
+
+
+if __name__ == "__main__":
+    unittest.main()
