@@ -36,8 +36,14 @@ std::optional<ProcessId> Earshot::keener(const Context& context) {
   const std::vector<ProcessId> faint = faint_nodes(context);
   std::erase_if(lapsed_, [&](ProcessId node) { return !std::ranges::binary_search(faint, node); });
   for (const ProcessId node : silent_nodes(context, timing::kContact)) lapsed_.insert(node);
+  // A replica's report may be from when this one had lost the same node.
+  for (const ProcessId node : lapsed_) last_lapsed_[node] = now;
+  std::erase_if(last_lapsed_, [&](const auto& each) { return now - each.second > timing::kEvidenceAge; });
+  const auto is_no_loss = [&](ProcessId node) {
+    return std::ranges::binary_search(faint, node) || last_lapsed_.contains(node);
+  };
   const auto hears_more = [&](const Testimony& said) {
-    return std::ranges::includes(faint, said.lapsed) &&
+    return std::ranges::all_of(said.lapsed, is_no_loss) &&
            (!std::ranges::includes(said.faint, lapsed_) || is_fewer(said.silent, silent));
   };
   const auto lacks = [&](ProcessId replica) {

@@ -20,7 +20,8 @@ class Earshot {
 
  private:
   SteadyTime looked_;
-  std::set<ProcessId> lapsed_;  // have been out of contact, and faint ever since
+  std::set<ProcessId> lapsed_;                   // have been out of contact, and faint ever since
+  std::map<ProcessId, SteadyTime> last_lapsed_;  // when each was last among those, if lately
   std::map<ProcessId, SteadyTime> keener_since_;
 };
 

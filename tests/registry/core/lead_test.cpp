@@ -300,6 +300,24 @@ TEST_F(PartlyCutOff, AFarNodeDoesNotStopTheHandOver) {
   for (int i = 0; i < 20; ++i, run(1s)) ASSERT_EQ(leader(), second) << i;
 }
 
+// The parameter is how far into its round of 2 s that node is, in quarters of a second.
+class OneNodeFlaps : public Life, public testing::WithParamInterface<int> {};
+
+TEST_P(OneNodeFlaps, TheLeadIsHandedOverOnceForAnother) {
+  const ProcessId first = leader();
+  const auto start = sim.now() - GetParam() * 250ms;
+  tap = [=, this](ProcessId from, ProcessId to, std::string_view) {
+    if (from == process("out2") || to == process("out2")) return (sim.now() - start) % 2s > 1500ms;
+    return std::minmax({from, to}) != std::minmax({first, process("out1")});
+  };
+  run(7s);
+  const ProcessId second = leader();
+  EXPECT_NE(second, first);
+  for (int i = 0; i < 20; ++i, run(1s)) ASSERT_EQ(leader(), second) << i;
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, OneNodeFlaps, testing::Range(0, 8));
+
 TEST_F(PartlyCutOff, ALeaderWhoseContactWithANodeComesAndGoesHandsOver) {
   const ProcessId first = leader();
   tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
