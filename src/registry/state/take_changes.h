@@ -111,7 +111,7 @@ class TakeChanges {
   PlantTime leader_started_;                                // from a cancel or lock
   bool has_gaps_ = false;
   bool follows_lock_ = false;  // so a salvo that is spoilt goes whole
-  bool takes_away_ = false;    // a cancel or amendment, which puts no new source on any destination
+  bool takes_away_ = false;    // a cancel, lock or amendment, which puts no new source on any destination
 };
 
 }  // namespace fabric::registry

@@ -26,6 +26,7 @@ class Forecast {
       cancellable_[level] = cancellable_[level] || cancellable;
       if (take.flows[level] != kept_[level]) brought_.emplace(level, take.flows[level]);
     }
+    added_.emplace(take.entry, std::pair(added_.size(), take.flows));
     overlay(expected_, take.flows);
     if (!take.closing) overlay(without_closing_, take.flows);
     for (std::size_t level = 0; level < base_.size(); ++level)
@@ -42,6 +43,31 @@ class Forecast {
       if (flow != kKeepFlow && flow != kept_[level] && !brought_.contains({level, flow})) return false;
     }
     return sets_any(take, cancellable_);
+  }
+
+  // The same, if the takes that were asked for last are left out: any number of those that came after it.
+  bool but_for_newer(const Take& take) const {
+    Flows flows = base_;
+    std::array<std::size_t, kMaxLevels> set_at{};
+    for (const auto& [entry, added] : added_) {
+      if (entry > take.entry && changes_nothing(flows, take.flows)) return true;
+      const auto& [at, changes] = added;
+      for (std::size_t level = 0; level < flows.size(); ++level) {
+        if (changes[level] == kKeepFlow || at < set_at[level]) continue;
+        flows[level] = changes[level];
+        set_at[level] = at;
+      }
+    }
+    return changes_nothing(flows, take.flows);
+  }
+  // And whichever cut, of the takes that were asked for before it.
+  bool whichever_older_cut(const Take& take) const {
+    Flows flows = base_;
+    for (const auto& [entry, added] : added_) {
+      if (entry > take.entry || !changes_nothing(flows, take.flows)) break;
+      overlay(flows, added.second);
+    }
+    return changes_nothing(flows, take.flows);
   }
 
   bool may_change() const { return cancellable_.any(); }
@@ -61,21 +87,10 @@ class Forecast {
   Flows without_closing_;
   Flows kept_;  // by the base and unscheduled takes, which no cancel is awaited for
   Levels in_doubt_;
-  Levels cancellable_;                                // set by a take that can yet be cancelled
-  std::set<std::pair<std::size_t, FlowId>> brought_;  // to each level, by any take since
+  Levels cancellable_;                                            // set by a take that can yet be cancelled
+  std::set<std::pair<std::size_t, FlowId>> brought_;              // to each level, by any take since
+  std::multimap<Revision, std::pair<std::size_t, Flows>> added_;  // by entry, each with its turn to cut
 };
-
-// Whether that entry has withdrawn a take which was to bring any of this one's sources first.
-bool has_lost_support(const Timeline& timeline, const Take& take, PlantTime due, Revision entry) {
-  for (auto lost = timeline.withdrawn.rbegin(); lost != timeline.withdrawn.rend() && lost->entry == entry;
-       ++lost) {
-    for (std::size_t level = 0; level < std::min(take.flows.size(), lost->flows.size()); ++level) {
-      if (lost->due <= due && take.flows[level] != kKeepFlow && take.flows[level] == lost->flows[level])
-        return true;
-    }
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -136,10 +151,11 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     const bool is_false = passes && (!forecast.if_all_cut(take) || (left_to_node_.contains(destination) &&
                                                                     !forecast.if_closing_miss(take)));
     RouteResult* route = is_false ? drafts_.take(take.key, destination, take.route) : nullptr;
+    const bool rests = take.rests && !forecast.whichever_older_cut(take);
     if (route == nullptr || !is_pending(route->state)) {
       const bool hangs = rules_ > 3 && passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
       if (!hangs) forecast.add(take);
-      set_rests(destination, at, hangs && (take.rests || take.entry == revision_ || follows_lock_));
+      set_rests(destination, at, hangs && (rests || take.entry == revision_ || follows_lock_));
       set_barred(destination, at, hangs);
       continue;
     }
@@ -149,13 +165,11 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
                                 !left_to_node_.contains(destination) &&
                                 (!by_lock || record.result.time > since + timing::kRequestLife);
     // It passed the lock by a take that will now never cut.
-    const bool let_down = takes_away_ && take.rests;
-    const PlantTime due = schedule_.due(destination, take.place);
+    const bool let_down = takes_away_ && rests && !forecast.but_for_newer(take);
     const bool may_change =
-        rules_ > 3 ? forecast.if_some_are_cancelled(take) &&
-                         !(let_down && has_lost_support(schedule_[destination], take, due, revision_))
-                   : forecast.may_change();
+        rules_ > 3 ? forecast.if_some_are_cancelled(take) && !let_down : forecast.may_change();
     if (rules_ > 1 && (may_change || awaits_closing) && !take.closing) {
+      set_rests(destination, at, rests);
       set_barred(destination, at, true);
     } else {
       spoil(record, *route, by_lock || let_down);

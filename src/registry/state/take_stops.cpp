@@ -148,7 +148,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   // A device may hold a nearer one already. The lock may have waited since it was asked for.
   const PlantTime relays_from =
       std::max(result.asked + 2 * timing::kRelayLead, rules_ >= 4 ? from + timing::kRelayLead : PlantTime{});
-  follows_lock_ = true;
+  follows_lock_ = takes_away_ = true;
   leader_started_ = decode_time(entry.leader_started());
   const std::vector<Waiting> waiting = find_waiting(entry, result);
   const std::string locked_by = describe(lock);

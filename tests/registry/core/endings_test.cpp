@@ -1,4 +1,6 @@
 // An acknowledged take cuts, or ends with its true cause, and the right source plays in the end.
+#include <random>
+
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -464,6 +466,124 @@ TEST_F(RestatedOverride, ThatIsCancelledAfterItsTwinStopsTheSalvoWhole) {
   expect_stopped_whole(salvo);
 }
 
+TEST_F(RestatedOverride, ThatStandsKeepsTheSalvoThoughADetourIsCancelled) {
+  override_in(1s, "cam4");
+  const std::string salvo = fire_in(4s, "cam4");
+  const std::string away = override_in(2s, "cam3");
+  cancel(override_in(3s, "cam4"));
+  cancel(away);
+  run(5s);
+  EXPECT_EQ(state(salvo, 0), cut);
+  EXPECT_EQ(state(salvo, 1), cut);
+}
+
+TEST_F(RestatedOverride, ThatStandsKeepsTheRestThoughOneThatSharesALevelIsCancelled) {
+  override_in(1s, "cam4");
+  const std::string salvo = fire_in(4s, "cam4");
+  SalvoRequest other = overriding(by("bob", {route("mon1", "cam3")}));
+  other.routes[0].flows[1] = route("mon1", "cam4").flows[1];
+  other.frame = frame_in(2s);
+  submit(other);
+  override_in(3s, "cam3");
+  cancel(other.id);
+  run(5s);
+  EXPECT_EQ(state(salvo, 0), cancelled);
+  EXPECT_EQ(state(salvo, 1), cut);
+}
+
+TEST_F(RestatedOverride, ThatALockElsewhereStopsStopsTheSalvoWhole) {
+  override_in(2s, "cam3");
+  SalvoRequest back = overriding(by("bob", {route("mon1", "cam1"), route("far1", "cam2")}));
+  back.frame = frame_in(3s);
+  back.require_all = true;
+  submit(back);
+  const std::string salvo = fire_in(4s, "cam1");
+  submit(lock("bob", "far1"));
+  run(5s);
+  EXPECT_EQ(state(salvo, 0), cancelled);
+  EXPECT_EQ(state(salvo, 1), cancelled);
+}
+
+TEST_F(RestatedOverride, KnownIssueOfOneLevelKeepsTheRestThoughTheReturnOfAnotherIsCancelled) {
+  const auto override_level = [&](Nanos time, std::size_t level, const std::string& source) {
+    SalvoRequest request = overriding(by("bob", {route("mon1", source)}));
+    request.routes[0].flows[1 - level] = kKeepFlow;
+    request.frame = frame_in(time);
+    submit(request);
+    return request.id;
+  };
+  override_level(3s, 0, "cam4");
+  SalvoRequest salvo = fire("cam4");
+  salvo.routes[0].flows[1] = route("mon1", "cam1").flows[1];
+  salvo.frame = frame_in(5s);
+  submit(salvo);
+  override_level(1s, 1, "cam3");
+  const std::string back = override_level(4s, 1, "cam1");
+  run(2s);
+  cancel(back);
+  run(4s);
+  EXPECT_EQ(state(salvo.id, 1), cut);
+}
+
+// Overrides are scheduled and cancelled at random, each in a second of its own, around one saved salvo.
+class OverrideStory : public RestatedOverride, public testing::WithParamInterface<unsigned> {
+ protected:
+  static constexpr int kSalvoSecond = 8;
+  struct Override {
+    std::string id;
+    std::string source;
+  };
+
+  int draw(int below) { return static_cast<int>(dice_() % static_cast<unsigned>(below)); }
+  Nanos until(int second) { return start_ + second * 1s - sim.now(); }
+  std::string last_source() const { return standing.empty() ? "cam1" : standing.rbegin()->second.source; }
+
+  void start() { start_ = sim.now(); }
+  void schedule(int second) {
+    const std::string source = std::array{"cam1", "cam3", "cam4"}.at(draw(3));
+    standing[second] = {override_in(until(second), source), source};
+    ++asked_for[source];
+  }
+
+  std::map<int, Override> standing;
+  std::map<std::string, int> asked_for{{"cam1", 1}};
+
+ private:
+  std::mt19937 dice_{GetParam()};
+  decltype(sim.now()) start_;
+};
+
+TEST_P(OverrideStory, TheSalvoIsStoppedWholeOnlyForTheOverrideThatItPassedBy) {
+  start();
+  for (int second = 2; second < kSalvoSecond; ++second) {
+    if (draw(3) == 0) schedule(second);
+  }
+  const std::string wanted = last_source();
+  const std::string support = standing.empty() ? "" : standing.rbegin()->second.id;
+  const std::string salvo = fire_in(until(kSalvoSecond), wanted);
+  bool support_stands = true;
+  for (int now = 0; now < kSalvoSecond - 2; run(until(++now) + 300ms)) {
+    for (int step = draw(5); step > 0; --step) {
+      const int second = now + 2 + draw(kSalvoSecond - now - 2);
+      if (!standing.contains(second)) {
+        schedule(second);
+        continue;
+      }
+      support_stands = support_stands && standing[second].id != support;
+      cancel(standing.extract(second).mapped().id);
+    }
+  }
+  run(4s);
+  EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", last_source()));
+  EXPECT_EQ(playing("mon2"), state(salvo, 1) == cut ? "cam2 cam2" : "cam1 cam1");
+  EXPECT_TRUE(state(salvo, 0) == cancelled || (last_source() == wanted && state(salvo, 1) == cut));
+  if (support_stands || asked_for[wanted] == 1) {
+    EXPECT_EQ(state(salvo, 1), support_stands ? cut : cancelled);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverrideStory, testing::Range(0U, 60U));
+
 TEST_F(RestatedOverride, OfAnotherLevelDoesNotKeepAnUnscheduledOneFromNamingTheSalvo) {
   const std::string salvo = fire_in(600s, "cam1");
   SalvoRequest sound = overriding(by("bob", {route("mon1", "cam1")}));
@@ -571,6 +691,23 @@ TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatItRes
   heal();
   run(3s);
   EXPECT_EQ(playing("mon1") == "cam4 cam4", playing("far1") == "cam2 cam2");
+}
+
+TEST_F(SavedSalvo, KnownIssueFarOffOutlastsALockWhoseTakeOnlyASilentNodeKnowsToHaveCut) {
+  SalvoRequest salvo = fire("cam4");
+  salvo.frame = frame_in(600s);
+  submit(salvo);
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  take("cam4");
+  post(lock("bob", "mon1"));
+  run(300ms);
+  sim.kill(follower(), false);
+  sim.at(sim.now() + 4s, [this] { sim.start(follower()); });
+  run(3s);
+  heal();
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(state(salvo.id, 1), accepted);
 }
 
 TEST_F(SavedSalvo, KnownIssueIsStoppedWholeIfTheQuorumGoesBeforeTheTakeThatALockMetIsDecided) {
