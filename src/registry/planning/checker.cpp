@@ -18,6 +18,18 @@ constexpr const char* kListedTwice = "the salvo has an earlier route to this des
 constexpr std::size_t kFetchedTogether = 8;  // routes
 constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 
+// One frame of a slow destination spans several instants, and its takes go in the order of those.
+Flows wanted_before(const State& state, DestinationId destination, FrameNumber frame, PlantTime instant) {
+  Timeline timeline = state.timeline(destination);
+  const auto comes_after = [&](const Take& take) {
+    const auto salvo = take.place == frame && !take.immediate ? state.history().record(take.key) : nullptr;
+    return salvo && salvo->result.time > instant;
+  };
+  auto& takes = timeline.takes;
+  takes.erase(std::remove_if(takes.begin(), takes.end(), comes_after), takes.end());
+  return wanted_at(timeline, frame);
+}
+
 }  // namespace
 
 void Checker::expect_moves(Nanos extra_move_time) {
@@ -240,7 +252,9 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
   const bool overrides = request.override_locks && is_seen(request.seen_locks, timeline.lock->since());
   return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
          !under_way_.is_changing(id) &&
-         changes_nothing(wanted_at(timeline, frame_at_instant(id)), route.flows) &&
+         changes_nothing(request.frame ? wanted_before(context_.state, id, frame_at_instant(id), instant_)
+                                       : wanted_at(timeline, frame_at_instant(id)),
+                         route.flows) &&
          (request.frame || !hangs_on_open_take(route) || is_soon_decided(id));
 }
 

@@ -74,6 +74,32 @@ TEST(SlowerDestination, EndsOnTheLaterCueWhicheverWasSentFirst) {
   }
 }
 
+TEST(SlowerDestination, ASavedSalvoDoesNotPassALockByALaterOverrideOfTheSameFrame) {
+  Rig rig(R"(source = [{ name = "cam{1..3}", rate = 25 }]
+             destination = [{ name = "mon", node = "out1", route = "cam1", rate = 25, link_offset = "80ms" }])");
+  rig.start();
+  rig.submit(
+      {.id = "lock", .routes = {{rig.plant.destination_ids.at("mon")}}, .intent = ask::Lock{"on air"}});
+  rig.submit({.id = "save", .intent = ask::Save{.name = "wall", .routes = "[]"}});
+  rig.run(20ms);
+  const ask::Fire fire{"wall", rig.registry(rig.leader()).library()->find("wall")->revision()};
+  for (int phase = 0; phase < 2; ++phase) {
+    const FrameNumber frame{rig.frame_in(1s).value / 2 * 2 + phase};
+    const std::vector routes{rig.route("mon", phase == 0 ? "cam2" : "cam3")};
+    SalvoRequest override{.id = fmt::format("override{}", phase), .frame = frame + 1, .routes = routes};
+    override.override_locks = true;
+    rig.submit(override);
+    for (const int after : {0, 1}) {
+      const Answer answer = rig.submit({.id = fmt::format("cue{}{}", phase, after),
+                                        .frame = frame + after,
+                                        .routes = routes,
+                                        .intent = fire});
+      EXPECT_EQ(answer->outcome, after == 0 ? Outcome::rejected : Outcome::accepted) << phase;
+    }
+    rig.run(2s);
+  }
+}
+
 TEST_F(Ending, AFailureIsClearedByAScheduledTakeThatCutsAfterIt) {
   const std::string first = take("cam2", 500ms);
   take("cam3", 3s);
