@@ -110,6 +110,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
 - [Unsteady tests of NMOS and the console](unsteady-web-tests.md)
+- [Unsteady tests of hosts](unsteady-host-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
 - [What CI costs](ci-cost.md)
