@@ -22,5 +22,6 @@ Those counts are now 0, 6 and 2. In 12,000 runs where both legs step together, w
 **Still open.** Each of these has a `Legs.KnownIssue` test, which is expected to fail.
 
 - A locked sound's step forward is believed at once, and its picture's after three frames, so a frame or two can be out.
-- Pictures that are stamped 10 to 30 ms off can be filed under another frame, so the legs seem to differ. If a first leg that is on trial then takes over, the step passes for a change of phase.
 - A leg that was just out is taken to have stepped too.
+
+A first leg on trial that took over with its pictures 10 to 30 ms off was a third, until [a later fix](second-step-on-two-legs.md).

@@ -26,7 +26,7 @@ auto precedence(const Spare& spare) {
 std::optional<LipSync::Gap> gap_between(const Spare& one, const Spare& other) {
   if (one.stream == other.stream || !wait_alike(one.stream->flow(), other.stream->flow()))
     return std::nullopt;
-  return LipSync::gap(*one.stream, *other.stream);
+  return LipSync::gap(*one.stream, *other.stream, one.stepped - other.stepped);
 }
 
 // For two of one family, though only others relate them.
@@ -38,6 +38,24 @@ bool is_in_step(const Spare& spare, const LipSync::Gap& gap) {
   return abs(gap.later) <= (is_data(spare) ? frame_period(spare.stream->flow().format.rate) / 2
                             : gap.exact    ? Nanos{kNanosPerSecond / kSampleRate}
                                            : kReportTolerance);
+}
+
+// A step that was taken off has moved no content. But a stream that has since been placed by the new
+// timestamps must be judged by them.
+void discount_steps(std::span<Spare> spares) {
+  for (Spare& spare : spares) {
+    if (spare.stream->bridged() == 0ns) continue;
+    const auto refutes = [&](const Spare& other) {
+      return LipSync::refutes_steps(*spare.stream, *other.stream);
+    };
+    const auto believes = [&](const Spare& other) {
+      if (other.leader != spare.leader || other.stream->bridged() != 0ns || is_data(other)) return false;
+      const auto gap = gap_between(spare, other);
+      return gap && gap->exact && is_in_step(spare, *gap);
+    };
+    if (std::ranges::any_of(spares, refutes) && std::ranges::none_of(spares, believes))
+      spare.stepped = spare.stream->bridged();
+  }
 }
 
 // Streams are of one family if evidence relates them, though only through others. The first is its head.
@@ -152,6 +170,7 @@ void sort_into_cohorts(PlantTime now, std::vector<Spare> spares) {
   std::set<Cohort> used;  // frames with the old ones are still on their way
   for (const Spare& spare : spares) used.insert(spare.stream->placement().cohort());
   std::ranges::stable_sort(spares, {}, precedence);
+  discount_steps(spares);
   find_families(spares);
   find_mixed(spares);
   for (std::size_t index = 0; index < spares.size(); ++index)

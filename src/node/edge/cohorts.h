@@ -12,6 +12,7 @@ struct Spare {
   Cohort cohort{};
   std::size_t head = 0;  // of its family, while they are sorted
   Nanos later{0};        // how much later than that head it plays
+  Nanos stepped{0};      // of its timestamps, which is not believed
   bool mixed = false;    // those placed with it differ, so no other is in step with them all
 };
 

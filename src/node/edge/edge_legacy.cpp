@@ -37,6 +37,7 @@ void ForeignStream::bequeath(PlantTime now, pb::InputLegacy& out) const {
     to.set_failed(epoch_ns(leg.failed));
     to.set_behind(leg.behind.count());
     to.set_passed_step(leg.passed_step);
+    to.set_apart(leg.apart);
   }
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
@@ -81,9 +82,10 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputLegacy& legacy)
     const pb::InputLegacy::Leg& from = old.legs(index++);
     leg.failed = PlantTime{Nanos{from.failed()}};
     leg.behind = Nanos{from.behind()};
-    if (!from.passed_step()) continue;
+    if (!from.passed_step() && from.apart() == 0) continue;
     leg.first_timestamp = from.first_timestamp();
-    leg.passed_step = true;
+    leg.passed_step = from.passed_step();
+    leg.apart = from.apart();
   }
   excused_ = Nanos{old.excused()};
   bridged_ = old.bridged();

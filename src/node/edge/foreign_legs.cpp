@@ -24,10 +24,22 @@ void ForeignStream::watch_for_step(Leg& leg, const Piece& piece) const {
     return abs(time_of(off_grid(place.ticks - phase_ticks_ - ticks_in(less)))) <= kRounding;
   };
   const bool keeps_phase = !framed() || is_on_grid(0ns) || (piece.second_field && is_on_grid(frame() / 2));
-  if (!is_counted || !keeps_phase || abs(time_of(piece.jump)) > kRounding) leg.broke_at = place.ticks;
-  if (leg.first_timestamp != first_timestamp_ && place.ticks >= bridged_at_ &&
+  if (leg.sequence.is_next(place.sequence)) leg.broke_before = leg.broke_at;
+  if (leg.sequence.is_next(place.sequence) && catches_up(leg, piece)) return;
+  if (!is_counted || !keeps_phase || abs(time_of(piece.jump)) > kRounding)
+    leg.broke_at = place.ticks - ticks_in(piece.earliness);
+  if (missed_by(leg) != 0 && place.ticks >= bridged_at_ &&
       leg.broke_at < bridged_at_ - std::abs(last_step_) - ticks_in(kFarJump))
     leg.passed_step = true;
+}
+
+bool ForeignStream::has_legs_apart() const {
+  return std::ranges::any_of(legs_, [](const Leg& leg) { return leg.apart != 0 || leg.passed_step; });
+}
+
+bool ForeignStream::catches_up(const Leg& leg, const Piece& piece) const {
+  return abs(time_of(missed_by(leg))) > 2 * kRounding &&
+         abs(time_of(piece.jump - missed_by(leg))) <= kRounding;
 }
 
 // A leg takes up the other's timeline when it is new, or comes to a step that the other has bridged.
@@ -35,15 +47,11 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
   if (legs_.size() == 1) return false;
   const Leg& other = legs_[&leg == legs_.data() ? 1 : 0];
   const bool own = leg.sender == piece.sender;
-  if (own &&
-      (leg.first_timestamp == first_timestamp_ || (piece.place.ticks < bridged_at_ && !is_step(piece))))
-    return false;
-  if (own && leg.passed_step &&
-      abs(time_of(piece.jump - wrapped_lead(first_timestamp_, leg.first_timestamp))) > kRounding)
-    return false;
+  if (own && (missed_by(leg) == 0 || (piece.place.ticks < bridged_at_ && !is_step(piece)))) return false;
+  if (own && leg.passed_step && abs(time_of(piece.jump - missed_by(leg))) > kRounding) return false;
   if (!own && ((leg.sender && !leg.dead) || !other.sender || other.dead)) return false;
   Piece joined = piece;
-  locate(joined, {.first_timestamp = first_timestamp_});
+  locate(joined, {.first_timestamp = own ? first_timestamp_for(leg) : first_timestamp_});
   const bool vouched =
       other.has_ssrc(piece.sender.ssrc) && (flow_.format.essence == Essence::data || echoes(piece.sender));
   return abs(joined.punctual_origin - arrival_origin_) < (own || vouched ? kFarJump : patience());
@@ -89,9 +97,10 @@ void ForeignStream::join(Leg& leg, const Identity& sender) {
     likeness_ = {};
     echo_.reset();
     leg.origin.reset();
+    leg.apart = 0;
     leg.on_grid_at = leg.off_grid_from = std::nullopt;
   }
-  leg.first_timestamp = first_timestamp_;
+  leg.first_timestamp = first_timestamp_for(leg);
   leg.passed_step = false;
   leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }

@@ -12,8 +12,7 @@ constexpr Nanos kWindow = 500ms;
 // A locked picture that is captured off the grid plays on it, and its sound goes with it. Steps that the two
 // took together leave them in step by their timestamps, whatever each made of its own.
 PlantTime locked_place(const ForeignStream& sound, const ForeignStream& leader) {
-  const bool alike = abs(sound.disturbed() - leader.disturbed()) < kWindow && sound.has_stepped() &&
-                     leader.has_stepped() &&
+  const bool alike = sound.has_stepped() && may_have_stepped_as_one(sound, leader, kWindow) &&
                      abs(sound.bridged() - leader.bridged()) < frame_period(leader.flow().format.rate);
   return sound.stamped_origin() - leader.phase() - (alike ? leader : sound).bridged();
 }

@@ -98,6 +98,22 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece co
   return event != Event::none ? event : next;
 }
 
+// The other leg may yet make this step, but no longer one that it has run past.
+void ForeignStream::take_off(Leg& leg, std::int64_t step) {
+  for (Leg& each : legs_) {
+    if (std::exchange(each.passed_step, false)) each.apart = each.first_timestamp - first_timestamp_;
+  }
+  const std::int64_t change = step - missed_by(leg);
+  leg.first_timestamp += static_cast<std::uint32_t>(step);
+  first_timestamp_ += static_cast<std::uint32_t>(change);
+  bridged_ += change;
+}
+
+void ForeignStream::take_off_alone(Leg& leg, std::int64_t step) {
+  take_off(leg, step);
+  for (Leg& each : legs_) each.passed_step = &each != &leg;
+}
+
 bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
   const Nanos tolerance = piece.counted ? patience() : kInCadence;
   const Nanos lateness = time_of(piece.jump) - piece.earliness;
@@ -106,10 +122,9 @@ bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
   const bool returns =
       !leg.sequence.is_next(piece.place.sequence) && abs(time_of(piece.jump + last_step_)) < frame();
   const std::int64_t step = returns && piece.arrived - disturbed_ < kFarJump ? -last_step_ : piece.jump;
-  bridged_ += wrapped_lead(leg.first_timestamp, first_timestamp_) + step;
-  first_timestamp_ = leg.first_timestamp += static_cast<std::uint32_t>(step);
+  take_off(leg, step);
   last_step_ = step;
-  for (Leg& each : legs_) each.passed_step = false;
+  if (leg.sequence.is_next(piece.place.sequence)) leg.broke_at = leg.broke_before;
   Piece first = piece;
   locate(first, leg);
   withheld_ = bridged_at_ = first.place.ticks;
@@ -161,6 +176,17 @@ bool ForeignStream::is_only_stamped_apart(const Leg& leg) const {
   });
 }
 
+// Such a step of the leg that is not believed is taken off too, as that of its sound is.
+bool ForeignStream::follow_lone_step(Leg& leg, const Piece& piece, std::int64_t change) {
+  if (!leg.on_grid_at || !is_only_stamped_apart(leg) || !may_bridge(change)) return false;
+  const std::int64_t since = piece.place.ticks - leg.off_grid_from.value_or(0);
+  if (std::abs(off_grid(since)) > 2 || frame_index(flow_.format, since) + 1 < kSureOfPhase) return false;
+  take_off_alone(leg, change);
+  leg.off_grid_from.reset();
+  note_step(piece.arrived);
+  return true;
+}
+
 // Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
 // before, only the timestamps have stepped. Otherwise they are captured at another phase.
 bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
@@ -171,10 +197,11 @@ bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
   if (on_grid) leg.on_grid_at = ticks;
   leg.off_grid_from =
       on_grid || ticks <= withheld_ ? std::nullopt : std::optional(leg.off_grid_from.value_or(ticks));
+  const Leg& believed = legs_[trial_ ? legs_.size() - 1 : 0];
+  if (&leg != &believed && follow_lone_step(leg, piece, change)) return true;
   if (ticks <= drifted_.ticks) return false;
   // Where the legs disagree, the phase is that of the one whose sound would be believed.
-  if (const Leg& believed = legs_[trial_ ? legs_.size() - 1 : 0];
-      &leg != &believed && !believed.dead && (is_only_stamped_apart(leg) || is_only_stamped_apart(believed)))
+  if (&leg != &believed && !believed.dead && (is_only_stamped_apart(leg) || is_only_stamped_apart(believed)))
     return false;
   if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2) {
     drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min()};
@@ -193,7 +220,9 @@ bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
   const bool same_capture = is_only_stamped_apart(leg) && !is_put_right;
   const bool stepped =
       may_bridge(change) && shown && (same_capture || abs(earliness - time_of(change)) < abs(earliness));
-  if (stepped) {
+  if (stepped && same_capture) {
+    take_off_alone(leg, change);
+  } else if (stepped) {
     for (Leg& each : legs_) each.first_timestamp += static_cast<std::uint32_t>(change);
     first_timestamp_ += static_cast<std::uint32_t>(change);
     bridged_ += change;

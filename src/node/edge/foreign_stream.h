@@ -93,6 +93,7 @@ class ForeignStream final : public Input {
   PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
   bool has_stepped() const { return has_stepped_; }
   Nanos bridged() const { return time_of(bridged_); }  // all its steps together
+  bool has_legs_apart() const;                         // by a step that only one made
 
   // For a hand-over. The second returns whether it had the old process's place already.
   void bequeath(PlantTime now, pb::InputLegacy& out) const;
@@ -112,6 +113,13 @@ class ForeignStream final : public Input {
   void watch_for_step(Leg& leg, const Piece& piece) const;
   bool may_join(const Leg& leg, const Piece& piece) const;
   void join(Leg& leg, const Identity& sender);
+  std::uint32_t first_timestamp_for(const Leg& leg) const { return first_timestamp_ + leg.apart; }
+  std::int64_t missed_by(const Leg& leg) const {  // of the other leg's steps
+    return wrapped_lead(first_timestamp_for(leg), leg.first_timestamp);
+  }
+  bool catches_up(const Leg& leg, const Piece& piece) const;
+  void take_off(Leg& leg, std::int64_t step);
+  void take_off_alone(Leg& leg, std::int64_t step);
   bool is_step(const Piece& piece) const;
   bool is_plausible(const Piece& piece) const;
   bool is_leap(const Piece& piece) const;
@@ -142,6 +150,7 @@ class ForeignStream final : public Input {
   bool take(Leg& leg, const Piece& piece);
   void account(Leg& leg, const Piece& piece);
   bool is_only_stamped_apart(const Leg& leg) const;
+  bool follow_lone_step(Leg& leg, const Piece& piece, std::int64_t change);
   bool follow_phase(Leg& leg, const Piece& piece);
   void note_step(PlantTime now);
   void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);

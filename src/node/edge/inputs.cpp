@@ -267,7 +267,11 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived);
     } else if (!claimed || is_for(*each)) {
-      if (foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from)) review_cohorts(arrived);
+      const bool was_active = foreign->stream->active(arrived);
+      const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
+      const bool is_back = !was_active && foreign->stream->active(arrived);  // and has lost its cohort
+      if (is_back) cohorts_reviewed_ = {};
+      if (is_due || is_back) review_cohorts(arrived);
     }
   }
 }

@@ -33,11 +33,16 @@ struct Leg {
   LegAddress address;
 
   std::optional<Identity> sender;
-  std::uint32_t first_timestamp = 0;  // the stream's, until one leg has stepped and the other has yet to
+  std::uint32_t first_timestamp =
+      0;                    // the stream's, and `apart`, unless the other has stepped and this has not
+  std::uint32_t apart = 0;  // from the stream's timestamps, by earlier steps that only one leg made
   Sequence sequence;
 
-  std::optional<std::int64_t> broke_at;  // the last packet whose timestamp may not have followed on
-  bool passed_step = false;              // it ran on evenly where the other leg last stepped
+  // Where arrival puts the last packet whose timestamp may not have followed on. One that proves to be a step
+  // of known size leaves no doubt, so the break before it counts again.
+  std::optional<std::int64_t> broke_at;
+  std::optional<std::int64_t> broke_before;
+  bool passed_step = false;  // it ran on evenly where the other leg last stepped
 
   // Of its pictures: the last that was on the stream's grid, and the first since then.
   std::optional<std::int64_t> on_grid_at;

@@ -38,14 +38,31 @@ bool wait_alike(const Flow& flow, const Flow& other) {
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
 }
 
-std::optional<LipSync::Gap> LipSync::gap(const ForeignStream& stream, const ForeignStream& other) {
-  const Evidence best = LipSync().best_evidence(stream, other);
+bool may_have_stepped_as_one(const ForeignStream& stream, const ForeignStream& other, Nanos within) {
+  return abs(stream.disturbed() - other.disturbed()) < within &&
+         stream.has_stepped() == other.has_stepped() && !stream.has_legs_apart() && !other.has_legs_apart();
+}
+
+std::optional<LipSync::Gap> LipSync::gap(const ForeignStream& stream, const ForeignStream& other,
+                                         Nanos stepped) {
+  const Evidence best = LipSync().best_evidence(stream, other, stepped);
   if (best.basis == Basis::arrival) return std::nullopt;
   return Gap{stream.origin() + stream.waits() - best.origin - other.waits(), best.basis != Basis::reports};
 }
 
-LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) const {
-  const PlantTime stamped = leader.origin() + (stream.stamped_origin() - leader.stamped_origin());
+bool LipSync::refutes_steps(const ForeignStream& stream, const ForeignStream& other) {
+  if (other.bridged() != 0ns || other.started() >= stream.disturbed()) return false;
+  const Evidence before = LipSync().best_evidence(stream, other, stream.bridged());
+  const Evidence after = LipSync().best_evidence(stream, other);
+  const auto misfit = [&](const Evidence& each) { return abs(parted(stream, other, each.origin)); };
+  if (before.basis == Basis::arrival || before.basis == Basis::reports) return false;
+  return after.basis == Basis::arrival ||
+         misfit(after) + frame_period(stream.flow().format.rate) >= misfit(before);
+}
+
+LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader,
+                                         Nanos stepped) const {
+  const PlantTime stamped = leader.origin() + (stream.stamped_origin() - stepped - leader.stamped_origin());
   const Nanos apart = parted(stream, leader, stamped);
   if (!two_clocks_ && std::max(from_plant_time(stream), from_plant_time(leader)) < kNearPlantTime &&
       abs(apart) < kMostApartByEpoch)
@@ -119,7 +136,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
 
   // Two streams that stepped alike belong together by their timestamps, whatever each made of the step.
   const Nanos unlike = stream.bridged() - leader.bridged() - bridged_;
-  const bool both_stepped = together && stream.has_stepped() == leader.has_stepped();
+  const bool both_stepped = may_have_stepped_as_one(stream, leader, kTogether);
   const bool alike = both_stepped && abs(unlike) < frame * 3 / 2;
   if (alike && abs(unlike) > 1s / double{kSampleRate}) here += unlike;
   if (alike || calm) bridged_ += unlike;

@@ -14,6 +14,9 @@ Nanos holdable(const Flow& flow);
 // Whether their input buffers are the same but for being rounded to frames.
 bool wait_alike(const Flow& flow, const Flow& other);
 
+// Whether one clock may have disturbed both. Legs that have stepped apart are on two clocks.
+bool may_have_stepped_as_one(const ForeignStream& stream, const ForeignStream& other, Nanos within);
+
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {
@@ -26,7 +29,12 @@ class LipSync {
     Nanos later{0};
     bool exact = false;  // or as good as reports are
   };
-  static std::optional<Gap> gap(const ForeignStream& stream, const ForeignStream& other);
+  // `stepped` is how far steps that are not believed have put its timestamps ahead of the other's.
+  static std::optional<Gap> gap(const ForeignStream& stream, const ForeignStream& other, Nanos stepped = 0ns);
+
+  // Whether the other shows its steps to be of the timestamps alone: it ran on through them, and the new
+  // timestamps fit their arrival no better, by a frame.
+  static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
 
@@ -63,7 +71,7 @@ class LipSync {
 
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
-  Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader) const;
+  Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
   PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                    const Evidence& best);
   bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);

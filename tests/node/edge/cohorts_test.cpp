@@ -282,6 +282,63 @@ TEST(SharedSound, IsMarkedThoughARowOfNearTimingsLiesBetween) {
   for (FlowId flow = 5; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
 }
 
+// The sound is placed by the first camera, and is in step with the second. The third comes a frame later.
+class ThreeCameras : public Spares {
+ public:
+  ThreeCameras() : Spares({Essence::video, Essence::video}) { edges.inputs().pair(1, 0, false); }
+
+  // One stream stops at 2 s, and goes on like this.
+  void send_all(FlowId changed, Nanos resumes, Nanos step) {
+    for (const FlowId flow : {0, 1, 3, 4}) {
+      const Nanos delay = flow == 4 ? 41ms : 1ms;
+      send(flow, {.until = flow == changed ? 2s : 6s, .delay = delay});
+      if (flow == changed) send(flow, {.from = resumes, .clock = step, .delay = delay});
+    }
+  }
+
+  void expect_marked_beside_the_third_alone(Nanos from) {
+    for (Nanos time = from; time < 5900ms; time += 40ms) {
+      expect_nothing_wrong(play(time));
+      ASSERT_FALSE(are_kept_apart(1, 0)) << time / 1ms;
+      ASSERT_FALSE(are_kept_apart(1, 3)) << time / 1ms;
+      ASSERT_TRUE(are_kept_apart(1, 4)) << time / 1ms;
+    }
+  }
+};
+
+TEST(SharedSound, IsMarkedBesideTheSameCamerasAfterAStepOfAnyOneStream) {
+  for (const FlowId flow : {0, 1, 3, 4}) {
+    for (const Nanos step : {-37'000ms, -40ms, -10ms, 10ms, 30ms, 400ms}) {
+      SCOPED_TRACE(testing::Message() << "flow " << flow << ", " << step / 1ms << " ms");
+      ThreeCameras studio;
+      studio.send_all(flow, 2s, step);
+      studio.expect_marked_beside_the_third_alone(1s);
+    }
+  }
+}
+
+TEST(SharedSound, IsMarkedAgainAsSoonAsItOrTheCameraIsBackFromADropout) {
+  for (const FlowId flow : {1, 4}) {
+    for (Nanos back = 3500ms; back < 4s; back += 80ms) {
+      SCOPED_TRACE(testing::Message() << "flow " << flow << ", " << back / 1ms << " ms");
+      ThreeCameras studio;
+      studio.send_all(flow, back, 0ns);
+      studio.expect_marked_beside_the_third_alone(back + 160ms);
+    }
+  }
+}
+
+TEST(SharedSound, ThatIsPlacedByACamerasNewTimestampsIsJudgedByThem) {
+  Spares studio({Essence::video});
+  studio.edges.inputs().pair(1, 0, false);
+  studio.video({.until = 2s});
+  studio.both({.from = 2s, .clock = 40ms});
+  studio.send(3, {});
+  studio.play(4s);
+  EXPECT_FALSE(studio.are_kept_apart(1, 0));
+  EXPECT_TRUE(studio.are_kept_apart(1, 3));
+}
+
 // Each of the flows from 3 on has a timing of its own.
 void send_lone_streams(Spares& studio, FlowId end) {
   for (FlowId flow = 3; flow < end; ++flow)

@@ -78,6 +78,23 @@ TEST(HandOver, KeepsALegThatDidNotStepWithTheOther) {
   EXPECT_EQ(marked(frames), 0);
 }
 
+TEST(HandOver, KeepsLegsApartThatHaveSinceSteppedAlike) {
+  Studio old;
+  Studio successor;
+  bind_two_legs(old);
+  bind_two_legs(successor);
+  old.both({.until = 4s, .delay = 1ms});
+  old.both({.from = 4s, .until = 9s, .clock = 80ms, .delay = 1ms});
+  send_second(old, {.until = 2s});
+  send_second(old, {.from = 2s, .until = 4s, .clock = 10ms});
+  send_second(old, {.from = 4s, .until = 9s, .clock = 90ms});
+  EXPECT_TRUE(rehearse(old, successor, 5s));
+  expect_play_alike(old, successor, 8s);
+  const std::vector<Played> frames = successor.play(8900ms);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
 TEST(HandOver, GoesAheadOnTheSlowerLegAlone) {
   for (Nanos skew = 40ms; skew <= 90ms; skew += 10ms) {
     SCOPED_TRACE(skew / 1ms);

@@ -293,15 +293,103 @@ TEST(Legs, ASmallStepForwardOfOneThatIsLockedLeavesNoLastingShift) {
   }
 }
 
+// Of the timestamps on some legs.
+struct Step {
+  Nanos at;
+  std::vector<int> legs;
+  Nanos picture;
+  Nanos sound;
+};
+
+// Each leg in turn is the faster, and each stops at 8 s.
+void expect_twins_keep_lip_sync(const std::vector<Step>& steps) {
+  for (int variant = 0; variant < 4; ++variant) {
+    SCOPED_TRACE(variant);
+    Studio studio;
+    bind_two_legs(studio);
+    for (const int leg : {0, 1}) {
+      Stretch picture{.delay = leg == variant % 2 ? 1ms : 25ms,
+                      .ssrc = 1U + leg,
+                      .socket = Studio::kVideo + leg * kSecond};
+      Stretch sound = picture;
+      sound.socket = Studio::kAudio + leg * kSecond;
+      const auto send_until = [&](Nanos until) {
+        picture.until = sound.until = until;
+        studio.video(picture);
+        studio.audio(sound);
+        picture.from = sound.from = until;
+      };
+      for (const Step& step : steps) {
+        if (std::ranges::count(step.legs, leg) == 0) continue;
+        send_until(step.at);
+        picture.clock += step.picture;
+        sound.clock += step.sound;
+      }
+      send_until(leg == variant / 2 ? 8s : 10s);
+    }
+    expect_nothing_wrong(studio.play(8500ms));
+    const std::vector<Played> frames = studio.play(9900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, AStepOfOneLongAfterALargeStepOfBothShiftsNoLipSync) {
+  for (const int leg : {0, 1})
+    expect_twins_keep_lip_sync({{2200ms, {0, 1}, 37s, 37s}, {6s, {leg}, 10ms, 10ms}});
+}
+
+TEST(Legs, AStepOfBothAfterAStepOfOneShiftsNoLipSync) {
+  for (const int leg : {0, 1}) {
+    expect_twins_keep_lip_sync({{2400ms, {leg}, 0ms, -30ms}, {6s, {0, 1}, -80ms, -80ms}});
+    expect_twins_keep_lip_sync({{2400ms, {leg}, -10ms, -10ms}, {6s, {0, 1}, -80ms, -80ms}});
+    expect_twins_keep_lip_sync({{2400ms, {leg}, 130ms, 130ms}, {6s, {0, 1}, 80ms, 80ms}});
+  }
+}
+
+TEST(Legs, AStepOfBothByJustWhatOneHadSteppedShiftsNoLipSync) {
+  for (const Nanos step : {-40ms, 40ms})
+    expect_twins_keep_lip_sync({{2400ms, {0}, 0ms, 40ms}, {6s, {0, 1}, step, step}});
+}
+
+TEST(Legs, AStepOfOneAfterASmallStepOfEithersPicturesShiftsNoLipSync) {
+  for (const int leg : {0, 1})
+    expect_twins_keep_lip_sync({{2460ms, {leg}, -10ms, 0ms}, {5460ms, {0}, -30ms, -30ms}});
+}
+
+TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
+  Studio studio;
+  studio.video({.until = 2600ms});
+  studio.video({.from = 2600ms, .clock = -40ms});
+  studio.audio({.until = 2200ms, .offset = 1'234'567'890});
+  studio.audio({.from = 2200ms, .clock = 10ms, .offset = 1'234'567'890});
+  const int before = studio.play(2s).back().sync_error();
+  EXPECT_EQ(studio.play(5s).back().sync_error(), before);
+}
+
+TEST(Steps, KnownIssueALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
+  Studio studio(kLocked);
+  studio.video({.until = 4s});
+  studio.audio({.until = 2s});
+  studio.audio({.from = 2s, .until = 4s, .clock = -10ms});
+  studio.video({.from = 4s, .clock = -10ms});
+  studio.audio({.from = 4s, .clock = -20ms});
+  expect_nothing_wrong(studio.play(5900ms));
+}
+
 TEST(Legs, KnownIssueAStepOfTwoThatAreLockedMisalignsNoFrameThoughOneIsLater) {
   Studio studio(kLocked);
   expect_nothing_wrong(play_twins(studio, {.step = 10ms, .steps_at = {3600ms, 3s}, .skew = -1ms}));
 }
 
-TEST(Legs, KnownIssueAnInterlacedFirstOnTrialTakesOverInStepAfterAStepOfItsOwn) {
-  Studio studio("", "25", ", interlaced = true");
-  expect_nothing_wrong(
-      play_twins(studio, {.step = -14ms, .steps_at = {3s, 8s}, .stops = 1, .first_returns = true}));
+TEST(Legs, AnInterlacedFirstOnTrialTakesOverInStepAfterAStepOfItsOwn) {
+  for (Nanos step = -30ms; step <= 30ms; step += 4ms) {
+    for (const Nanos skew : {1ms, -30ms}) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, skew " << skew / 1ms);
+      Studio studio("", "25", ", interlaced = true");
+      if (abs(step) > 2ms) expect_nothing_wrong(play_twins(studio, {step, {3s, 8s}, skew, 1, true}));
+    }
+  }
 }
 
 TEST(Legs, KnownIssueAStepOfOneJustAfterTheOtherWasOutShiftsNoLipSync) {
