@@ -19,6 +19,8 @@ constexpr Nanos kCommonNoise = 17us;
 // Beyond the round trip: a message's wait for the next one back, and for the next out, with some to spare.
 constexpr Nanos kUnanswered = 5 * kShortestBlip / 2;
 
+constexpr Nanos kOldPathMatters = 5 * kShortestBlip;  // after a reroute
+
 // Less than this is not taken for a step, unless a message was early.
 double least_step(const LinkFilter& link) { return std::max(to_double(kCommonNoise), 2 * link.blind_spot()); }
 
@@ -156,6 +158,11 @@ void Vigil::look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Dire
     excesses_ = {};
     return;
   }
+  // A message from the old path shares no blip with one from so much later. A second reroute would match it.
+  if (!alike(link) || abs(ways_[inward].at - through_) < kOldPathMatters) return;
+  for (auto& each : excesses_)
+    each.erase(std::ranges::remove_if(each, [&](double old) { return std::abs(old) <= tolerance; }).begin(),
+               each.end());
 }
 
 std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) const {
