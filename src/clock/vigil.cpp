@@ -160,9 +160,11 @@ void Vigil::look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Dire
   }
   // A message from the old path shares no blip with one from so much later. A second reroute would match it.
   if (!alike(link) || abs(ways_[inward].at - through_) < kOldPathMatters) return;
-  for (auto& each : excesses_)
-    each.erase(std::ranges::remove_if(each, [&](double old) { return std::abs(old) <= tolerance; }).begin(),
-               each.end());
+  const auto is_old = [&](double each) { return std::abs(each) <= tolerance; };
+  for (auto& way : excesses_) {
+    const auto end = std::remove_if(way.begin(), way.end(), is_old);
+    way.erase(end, way.end());
+  }
 }
 
 std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link, bool dense) const {
