@@ -12,5 +12,5 @@ It did so in 16 of 16 reroutes, and in 8 of 16 before [the fix for a blip that m
 **Test.** `drills.two-stage-reroute` muted 39 frames and now mutes 8. It muted 7 before the earlier fix.
 In 1,042 drawn runs with four blips each, 25 to 140 ms after a reroute or its end, no frame was misaligned, with this fix or without.
 
-**Open.** A second move before the new path has been measured is taken for a step, as it was before, since a blip shows in no other way then. We left that rule alone: without it frames play misaligned.
+**Open.** The finder's own case, on real processes and a busy host, still muted 8 to 10 frames in each of 8 reroutes. We did not trace it, and infer this older rule: a second move before the new path has been measured is taken for a step, as it was before, since a blip shows in no other way then. We left that rule alone: without it frames play misaligned.
 `drills.KnownIssue.quick-two-stage-reroute` is expected to fail. Its stages are 30 ms apart, and it mutes 24 frames, where 14 were muted before the earlier fix.
