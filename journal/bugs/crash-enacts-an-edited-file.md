@@ -56,3 +56,6 @@ replicas that had gone. Now, until it has joined, it asks the other processes to
 does the same. With a file that was never applied, the plant must still answer at its start.
 
 **Test.** `test_so_it_does_if_it_starts_before_them` in `ComingBack`, which failed without the fix.
+
+The next tester started such a host with `--join` while the plant was paused. `up` stored the edition that it then learnt, but its node knew none of the new replicas, and stayed black.
+Now `up` starts again if the first edition that it learns keeps none of its replicas (`test_or_by_a_join_that_answers_only_later`). A process that runs without `up` was not tried.

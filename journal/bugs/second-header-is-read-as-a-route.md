@@ -10,5 +10,7 @@ Under `--require any` the rows below it were still taken, with picture and sound
 **Fix.** A row that reads as a header, and names no real destination, is skipped if it has the same columns in any spelling. With other columns it stops the salvo before anything is sent.
 
 **What it missed.** A model that tested the clients joined two files with `cat`. The second's byte-order mark hid its header. Every such mark is now dropped.
+Another then joined files with different separators, or UTF-8 and then Windows-1252. The whole first sheet was skipped as rows above the header, with exit 0. The first case
+is now refused. In the second, the mark is dropped as Windows-1252 reads it.
 
 **Tests.** `Sheet.NamesTheCause` and `Sheet.ReadsEveryWayOfSavingAlike`.

@@ -53,6 +53,13 @@ bool must_move(const Standing& own, const Lineage& theirs) {
   return same_origin && std::max(theirs.made, theirs.recovered) > own.edition.made;
 }
 
+bool keeps_a_replica(const Plant& running, const Plant& later) {
+  return std::ranges::any_of(later.replicas, [&](ProcessId replica) {
+    return std::ranges::count(running.replicas, later.processes[replica].name,
+                              [&](ProcessId known) { return running.processes[known].name; }) != 0;
+  });
+}
+
 PlantTime last_restart(const std::filesystem::path& dir) {
   std::int64_t time = 0;
   std::ifstream(restart_path(dir)) >> time;

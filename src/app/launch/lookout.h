@@ -20,6 +20,9 @@ struct Standing {
 // Whether the host must start again, on the other's edition.
 bool must_move(const Standing& own, const Lineage& theirs);
 
+// Otherwise processes that run the first have no way to learn of the second.
+bool keeps_a_replica(const Plant& running, const Plant& later);
+
 // When a quorum last confirmed, to this host, that the plant ran its first edition. Older editions have
 // ended. Zero until the host has joined a plant.
 PlantTime last_restart(const std::filesystem::path& dir);
@@ -40,6 +43,7 @@ class Lookout {
   // It may block for a second or two. `Later::any` is for a host that has yet to start.
   Sighting look(const Plant& running, Later later);
 
+  bool has_joined() const { return joined_; }
   Nanos pause() const { return joined_ ? 5s : Nanos{250ms}; }  // between looks
 
  private:

@@ -222,11 +222,12 @@ class Supervisor {
     if (!spans_hosts_) return false;
     const Nanos pause = children_.empty() ? kPauseWhenEmpty : lookout_.pause();
     if (true_now() < last_look_ + std::max(pause, look_interval_)) return false;
+    const bool had_joined = lookout_.has_joined();
     const Lookout::Sighting sighting = lookout_.look(*plant_, Lookout::Later::confirmed);
     last_look_ = true_now();
     if (sighting.record.empty()) return false;
     const std::shared_ptr<Plant> edition = read_record(sighting.record, options_.seed);
-    if (!sighting.must_move) {
+    if (!sighting.must_move && (had_joined || keeps_a_replica(*plant_, *edition))) {
       keep_edition(options_.dir, *edition);
       return false;
     }

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/json/value.hpp>
+#include <span>
 
 #include "plant/level_names.h"
 #include "plant/names.h"
@@ -138,6 +139,17 @@ Sheet read_table(const Table& table, std::size_t header, char separator,
   return sheet;
 }
 
+// Rows above the header are skipped, so they must not be a sheet with another separator.
+void check_for_earlier_sheet(std::string_view text, std::size_t header, const IsDestination& is_destination) {
+  for (const char separator : kSeparators) {
+    const Table table = split_cells(text, separator);
+    const std::span above = std::span(table.rows).first(std::min(header, table.rows.size()));
+    const auto is_route = [&](const Row& row) { return std::ranges::any_of(row, is_destination); };
+    if (std::any_of(std::ranges::find_if(above, is_header), above.end(), is_route))
+      fail(header, "it is a second header, with another separator; save the sheet as one");
+  }
+}
+
 std::string level_cell(const json::object& wanted, std::string_view level) {
   const json::value* source = wanted.if_contains(level);
   if (source == nullptr) return {};
@@ -150,12 +162,14 @@ std::string level_cell(const json::object& wanted, std::string_view level) {
 Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination) {
   auto text = decode_text(bytes);
   if (!text) throw SheetError("it is not text; save the sheet as CSV");
-  boost::algorithm::erase_all(*text, "\uFEFF");  // each of several files that were joined has such a mark
+  // Each of several files that were joined has such a mark. Beside Windows-1252 it reads as three characters.
+  for (const char* mark : {"\uFEFF", "\u00EF\u00BB\u00BF"}) boost::algorithm::erase_all(*text, mark);
   for (const char separator : kSeparators) {
     const Table table = split_cells(*text, separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
-    if (header != table.rows.end())
-      return read_table(table, header - table.rows.begin(), separator, is_destination);
+    if (header == table.rows.end()) continue;
+    check_for_earlier_sheet(*text, header - table.rows.begin(), is_destination);
+    return read_table(table, header - table.rows.begin(), separator, is_destination);
   }
   throw SheetError(
       "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");

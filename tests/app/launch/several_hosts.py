@@ -433,6 +433,18 @@ class ComingBack(Hosts):
         self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
         self.assertIn("are ignored", self.said("away"))
 
+    def test_or_by_a_join_that_answers_only_later(self) -> None:
+        self.crash_and_miss_every_replicas_replacement()
+        url = self.listed()["r4"]["url"]
+        self.stop("main")
+        applied = self.file.read_text()
+        self.file.write_text(with_cam0(applied))
+        self.launch("away", "away", "up", "--host", "away", "--join", url)
+        wait_until(lambda: "Waiting" in self.said("away"), "it has asked in vain")
+        self.file.write_text(applied)
+        self.up("main")
+        self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
+
 
 class Restarts(Hosts):
     def restart_alone(self, text: str) -> None:

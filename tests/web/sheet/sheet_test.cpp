@@ -29,6 +29,9 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
       "Final, 2\nsep=;\n;;\n\ndestination;source;audio\n\nmon1;cam, left\n;;\nmon2;cam2;(none)\n\n",
       ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
       "No.;destination;source;audio\n1;mon1;cam, left\n2;mon2;cam2;(none)\n3;;;\n",
+      "Destination | Source\ndestination;source;audio\nmon1;cam, left\nmon2;cam2;(none)\n",
+      "\uFEFFdestination;source;audio;note\nmon1;cam, left\ndestination;source;audio;note\n"
+      "mon2;cam2;(none);\xE9\n",
       "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\nDestination;Source;Audio 1;\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
@@ -70,6 +73,7 @@ TEST(Sheet, NamesTheCause) {
        "row 3: it is a second header"},
       {"\uFEFFdestination,video,audio\nmon1,a,b\n\uFEFFdestination,audio,video\nmon2,b,a\n",
        "row 3: it is a second header"},
+      {"destination;source\nmon1;a\ndestination,source\nmon2,b\n", "row 3: it is a second header"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
