@@ -634,6 +634,7 @@ components:
       required: [fabric_backup, routes]
       properties:
         fabric_backup: {const: 1}
+        lineage: {type: string, description: "Which life of the plant it is from, in digits"}
         plant: {type: string}
         time: {type: string}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}

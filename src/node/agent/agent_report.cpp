@@ -45,6 +45,13 @@ void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
   encode(era_, *holdings.mutable_era());
   holdings.set_settings_revision(settings_revision());
   for (const auto& [key, setting] : settings_) *holdings.add_settings() = *setting;
+  if (asked.takes()) holdings.set_revision(revision_);
+  for (const Crosspoint& each : crosspoints_) {
+    if (!asked.takes() || each.timeline().takes.empty()) continue;
+    pb::Holdings::Takes& held = *holdings.add_takes();
+    held.set_destination(each.id());
+    for (const Take& take : each.timeline().takes) held.add_keys(take.key);
+  }
   channel_.send(to, message);
 }
 

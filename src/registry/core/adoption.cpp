@@ -29,6 +29,7 @@ struct Witness {
   DestinationId id;
   Revision last;
   bool same_log = true;
+  const Gleanings::Takes* held = nullptr;  // on its timelines, if it has said
 
   template <class Item>
   TakeState word_on(const Item& item) const {
@@ -46,9 +47,16 @@ struct Witness {
     return take.repair && same_log && take.entry <= last && !is_over(word_on(take));
   }
 
+  // An entry that is lost may have stopped it long ago. Before this epoch, one may also have settled it.
+  bool may_have_had(const Withdrawal& withdrawal) const {
+    if (context.evidence.takes().has_yet_to_cut(context.plant, id, withdrawal.key)) return false;
+    return held == nullptr || held->contains({id, withdrawal.key}) ||
+           withdrawal.due < start_of_epoch(context.log->epoch());
+  }
+
   bool may_have_cut(const Withdrawal& withdrawal) const {
     if (withdrawal.due > context.time() + timing::kReportPeriod) return false;  // frames are written ahead
-    if (withdrawal.entry > last) return true;
+    if (withdrawal.entry > last) return may_have_had(withdrawal);
     return same_log && (word_on(withdrawal) != TakeState::cancelled ||
                         context.evidence.takes().is_astray(context.plant, id));
   }
@@ -85,6 +93,44 @@ Flows without_cancelled(const Timeline& timeline, const Witness& node, Flows act
     }
   }
   return active;
+}
+
+// What to adopt in place of a timeline. Nothing, if a put-back on it is yet to cut.
+Flows to_adopt(const State& state, const Witness& node, Flows active) {
+  if (node.id >= state.destinations()) return active;
+  const Timeline& timeline = state.timeline(node.id);
+  if (std::ranges::any_of(timeline.takes, std::bind_front(&Witness::awaits_put_back, node))) return {};
+  return without_cancelled(timeline, node, std::move(active));
+}
+
+// The takes that are still to be given a new frame, and those behind them whose levels they must not win.
+std::vector<Revision> still_open(const Timeline& timeline, const Witness& node, const Flows& active) {
+  const Context& context = node.context;
+  std::vector<Revision> entries;
+  for (const Take& take : timeline.takes) {
+    if (take.repair) continue;
+    if (context.evidence.takes().has_yet_to_cut(context.plant, node.id, take.key) ||
+        (!entries.empty() && node.has_passed(take) && changes_nothing(active, take.flows)))
+      entries.push_back(take.entry);
+  }
+  return entries;
+}
+
+void add_destination(pb::AdoptEntry& entry, const Witness& node, const Flows& active) {
+  entry.add_destinations(node.id);
+  append_flows(*entry.mutable_flows(), active);
+  for (const Revision open : still_open(node.context.state.timeline(node.id), node, active)) {
+    pb::AdoptEntry::Kept& kept = *entry.add_kept();
+    kept.set_destination(node.id);
+    kept.set_entry(open);
+  }
+}
+
+// Then no take of this log can send it astray.
+bool has_stopped_nothing(const Timeline& timeline) {
+  return timeline.withdrawn.empty() && std::ranges::none_of(timeline.takes, [](const Take& take) {
+           return take.repair || take.barred || take.closing;
+         });
 }
 
 // When it played what it has reported. It may have cut the takes that have come due since.
@@ -144,19 +190,21 @@ void Adoption::compare(const State& state) {
     const Process& process = context_.plant.processes[node];
     Differences& found = compared_[node];
     for (const DestinationId id : process.destinations) {
-      if (!explains(state, {context_, id, state.revision()}, seen_[id]->active))
-        found.destinations.insert(id);
+      const Witness witness{context_, id, state.revision()};
+      const Flows active = to_adopt(state, witness, seen_[id]->active);
+      if (!active.empty() && !explains(state, witness, active)) found.destinations.insert(id);
     }
     if (const SettingsByKey* held = context_.gleanings.settings_of(node))
       found.settings = differing_keys(*held, state.settings().of(process.name).by_key);
   }
 }
 
-void Adoption::apply_to(State& state) const {
+std::vector<DestinationId> Adoption::apply_to(State& state) const {
   const Plant& plant = context_.plant;
   const Era era{state.lineage(), context_.log->epoch()};
   UnheardNodes unheard = state.unheard();
-  std::map<PlantTime, std::map<DestinationId, Flows>> playing;
+  std::vector<Playing> nodes;
+  std::vector<DestinationId> open;
   Settings settings = state.settings();
   for (const ProcessId node : present(plant.processes)) {
     const Era said = context_.evidence.of(node).era;
@@ -172,15 +220,22 @@ void Adoption::apply_to(State& state) const {
     if (said != era && !shuns(said, era)) continue;
     if (heard) unheard.erase(name);
     const Differences* only = said == era && compared_.contains(node) ? &compared_.at(node) : nullptr;
+    Playing& playing = nodes.emplace_back(Playing{.as_of = time_of_report(context_, node)});
     for (const DestinationId id : plant.processes[node].destinations) {
-      if (seen_[id]->active.empty() || (only != nullptr && !only->destinations.contains(id))) continue;
-      playing[time_of_report(context_, node)][id] = without_removed(plant, seen_[id]->active);
+      const Witness witness{context_, id, state.revision(), said == era};
+      const Flows active = to_adopt(state, witness, without_removed(plant, seen_[id]->active));
+      if (active.empty() || (only != nullptr && !only->destinations.contains(id))) continue;
+      playing.routes[id] = active;
+      if (heard && has_stopped_nothing(state.timeline(id)) && active == seen_[id]->active) open.push_back(id);
+      for (const Revision entry : still_open(state.timeline(id), witness, active))
+        playing.kept.emplace(id, entry);
     }
     adopt_settings(state, node, only, settings);
   }
   state.set_unheard(std::move(unheard));
-  for (const auto& [as_of, routes] : playing) state.rebase(routes, as_of);
+  for (const Playing& playing : nodes) state.rebase(playing);
   state.set_settings(std::move(settings), context_.time());
+  return open;
 }
 
 void Adoption::adopt_settings(const State& state, ProcessId node, const Differences* only,
@@ -209,30 +264,32 @@ UnheardNodes left_to_adopt(const Plant& plant, const UnheardNodes& unheard, cons
   return still;
 }
 
+bool needs_takes(const Context& context, ProcessId node) {
+  return context.awaits_adoption(node) &&
+         std::ranges::any_of(context.plant.processes[node].destinations,
+                             [&](DestinationId id) { return context.state.in_doubt().contains(id); });
+}
+
 std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, const pb::Unheard& unheard) {
   if (context.evidence.age(node) > timing::kContact || context.is_estranged(node)) return std::nullopt;
   pb::AdoptEntry entry;
   entry.set_node(unheard.node());
   if (!context.awaits_adoption(node)) return entry;
   const SettingsByKey* held = context.gleanings.settings_of(node);
-  if (held == nullptr) return std::nullopt;
+  if (held == nullptr || (needs_takes(context, node) && context.gleanings.takes_of(node) == nullptr))
+    return std::nullopt;
 
   entry.set_as_of(epoch_ns(time_of_report(context, node)));
   const State& state = context.state;
   const bool same_log = context.has_followed(node, unheard);
   const Observations seen = context.evidence.freeze_observations();
   for (const DestinationId id : context.plant.processes[node].destinations) {
-    const Witness witness{context, id, unheard.revision(), same_log};
-    const Timeline& timeline = state.timeline(id);
-    const Flows active =
-        without_cancelled(timeline, witness, without_removed(context.plant, seen[id]->active));
-    if (active.empty() || explains(state, witness, active) ||
-        std::ranges::any_of(timeline.takes, std::bind_front(&Witness::awaits_put_back, witness)))
-      continue;
+    const Witness witness{context, id, unheard.revision(), same_log, context.gleanings.takes_of(node)};
+    const Flows active = to_adopt(state, witness, without_removed(context.plant, seen[id]->active));
+    if (active.empty() || explains(state, witness, active)) continue;
     if (!is_left(unheard, id) || (unheard.settings_restored() && plays_spare(context.plant, active)))
       continue;
-    entry.add_destinations(id);
-    append_flows(*entry.mutable_flows(), active);
+    add_destination(entry, witness, active);
   }
   if (unheard.settings_restored()) return entry;
   const SettingsByKey& stored = state.settings().of(unheard.node()).by_key;
@@ -241,6 +298,43 @@ std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, 
     const SettingPtr own = find_setting(stored, key);
     if (!same_log || !own || (theirs && theirs->revision() > own->revision()))
       *entry.add_settings() = as_adopted(context, state, node, key);
+  }
+  return entry;
+}
+
+std::vector<DestinationId> open_to_lost_takes(const Context& context, ProcessId node,
+                                              const pb::Unheard& unheard) {
+  std::vector<DestinationId> open;
+  if (!context.awaits_adoption(node) || unheard.routes_restored()) return open;
+  for (const DestinationId id : context.plant.processes[node].destinations) {
+    if (has_stopped_nothing(context.state.timeline(id))) open.push_back(id);
+  }
+  return open;
+}
+
+void note_adopted(Context& context, log::Epoch epoch, std::span<const DestinationId> destinations,
+                  Revision revision) {
+  if (epoch < context.adopted.epoch) return;
+  if (epoch > context.adopted.epoch) context.adopted = {epoch};
+  for (const DestinationId id : destinations) context.adopted.destinations[id] = revision;
+}
+
+bool has_cut_lost_take(const Context& context, DestinationId id) {
+  const auto adopted = context.adopted.destinations.find(id);
+  const Timeline& timeline = context.state.timeline(id);
+  return context.adopted.epoch == context.log->epoch() && adopted != context.adopted.destinations.end() &&
+         timeline.revision <= adopted->second && has_stopped_nothing(timeline);
+}
+
+pb::AdoptEntry adopt_again(Context& context, ProcessId node, std::span<const DestinationId> destinations) {
+  pb::AdoptEntry entry;
+  entry.set_node(context.plant.processes[node].name);
+  entry.set_again_after(context.state.revision());
+  entry.set_as_of(epoch_ns(time_of_report(context, node)));
+  const Observations seen = context.evidence.freeze_observations();
+  for (const DestinationId id : destinations) {
+    const Flows active = without_removed(context.plant, seen[id]->active);
+    if (!active.empty()) add_destination(entry, {context, id, entry.again_after()}, active);
   }
   return entry;
 }

@@ -16,8 +16,8 @@ class Adoption {
 
   void compare(const State& state);  // after each further entry
 
-  // Once `state` has the plant's catalog.
-  void apply_to(State& state) const;
+  // Once `state` has the plant's catalog. Returns the destinations that a lost take may yet change.
+  std::vector<DestinationId> apply_to(State& state) const;
 
  private:
   struct Differences {
@@ -37,7 +37,22 @@ class Adoption {
 // What may still be adopted from those nodes after a restore.
 UnheardNodes left_to_adopt(const Plant& plant, const UnheardNodes& unheard, const Restored& restored);
 
+// Whether its adoption must wait to hear which takes it has. A report is silent alike on one that has cut and
+// on one that it lacks.
+bool needs_takes(const Context& context, ProcessId node);
+
 // For a node that the recovery did not hear, once it has said what it plays and holds. Nothing until then.
 std::optional<pb::AdoptEntry> adopt_on_return(Context& context, ProcessId node, const pb::Unheard& unheard);
+
+// The destinations of such a node that a lost take may change until it has their timelines.
+std::vector<DestinationId> open_to_lost_takes(const Context& context, ProcessId node,
+                                              const pb::Unheard& unheard);
+
+void note_adopted(Context& context, log::Epoch epoch, std::span<const DestinationId> destinations,
+                  Revision revision);
+
+// Whether one that is astray has cut such a take, and so is to be adopted again and not put back.
+bool has_cut_lost_take(const Context& context, DestinationId id);
+pb::AdoptEntry adopt_again(Context& context, ProcessId node, std::span<const DestinationId> destinations);
 
 }  // namespace fabric::registry

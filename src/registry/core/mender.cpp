@@ -237,16 +237,24 @@ void Mender::propose_amend(pb::Entry& entry) {
 }
 
 void Mender::adopt_returned() {
-  std::map<ProcessId, pb::Entry> entries;
+  std::map<ProcessId, std::pair<pb::AdoptEntry, std::vector<DestinationId>>> entries;
   for (const auto& [name, unheard] : context_.state.unheard()) {
     const auto node = context_.plant.process_ids.find(name);
     if (node == context_.plant.process_ids.end() || adopting_.contains(node->second)) continue;
     if (auto adopted = adopt_on_return(context_, node->second, unheard))
-      *entries[node->second].mutable_adopt() = std::move(*adopted);
+      entries[node->second] = {std::move(*adopted), open_to_lost_takes(context_, node->second, unheard)};
   }
-  for (auto& [node, entry] : entries) {
-    if (leader_.propose(entry, [this, id = node] { adopting_.erase(id); })) adopting_.insert(node);
-  }
+  for (auto& [node, each] : entries) propose_adoption(node, std::move(each.first), std::move(each.second));
+}
+
+void Mender::propose_adoption(ProcessId node, pb::AdoptEntry adopted, std::vector<DestinationId> open) {
+  pb::Entry entry;
+  *entry.mutable_adopt() = std::move(adopted);
+  const auto settled = [this, node, open = std::move(open), epoch = context_.log->epoch()] {
+    adopting_.erase(node);
+    note_adopted(context_, epoch, open, context_.state.revision());
+  };
+  if (leader_.propose(entry, settled)) adopting_.insert(node);
 }
 
 // A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it
@@ -255,11 +263,14 @@ void Mender::repair() {
   if (repairing_) return;
   std::vector<DestinationId> destinations;
   for (const auto& [node, said] : context_.evidence.takes().troubled()) {
+    std::vector<DestinationId> moved;
     for (const pb::Stray& stray : said->strays) {
-      if (is_current(node) && stray.revision() == context_.state.timeline(stray.destination()).revision) {
-        destinations.push_back(stray.destination());
-      }
+      const DestinationId id = stray.destination();
+      if (is_current(node) && stray.revision() == context_.state.timeline(id).revision)
+        (has_cut_lost_take(context_, id) ? moved : destinations).push_back(id);
     }
+    if (!moved.empty() && !adopting_.contains(node))
+      propose_adoption(node, adopt_again(context_, node, moved), {});
   }
   if (destinations.empty()) return;
   std::ranges::sort(destinations);

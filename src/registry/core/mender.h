@@ -58,6 +58,7 @@ class Mender {
   void confirm_cancels();
   void repair();
   void adopt_returned();
+  void propose_adoption(ProcessId node, pb::AdoptEntry adopted, std::vector<DestinationId> open);
   bool has_been_due(DestinationId destination, const Take& take) const;
   void follow_time();
   void look_for_stranded();

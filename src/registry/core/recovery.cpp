@@ -28,16 +28,23 @@ FrameNumber last_due(const Context& context, DestinationId id) {
 }
 
 // For an empty disk. With the nodes' lineage, the other replicas' logs are just those of an earlier epoch.
-std::uint64_t lineage_to_begin(const Context& context) {
+// If no node is heard, a backup's does as well.
+std::uint64_t lineage_to_begin(const Context& context, const Restored* restored) {
   Era latest;
   for (const auto& [process, of] : context.gleanings.all()) {
     if (const Era era = of.reported.first; era.lineage != 0 && era.epoch >= latest.epoch) latest = era;
   }
+  if (latest.lineage == 0 && restored != nullptr) latest.lineage = restored->lineage;
   return latest.lineage != 0 ? latest.lineage : context.io.random() | 1U;
 }
 
+struct Salvage {
+  State state;
+  std::vector<DestinationId> adopted;  // which a lost take may yet change
+};
+
 // Entries not known to be committed count too: any of them may have been acknowledged.
-State salvage(Context& context) {
+Salvage salvage(Context& context, const Restored* restored = nullptr) {
   State state;
   state.restore(pieces_of(context.state));
   Adoption adoption(context, state);
@@ -52,18 +59,18 @@ State salvage(Context& context) {
     pb::Entry entry = new_entry();
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_thorough(true);
-    entry.mutable_catalog()->set_lineage(lineage_to_begin(context));
+    entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }
-  adoption.apply_to(state);
-  return state;
+  std::vector<DestinationId> adopted = adoption.apply_to(state);
+  return {std::move(state), std::move(adopted)};
 }
 
 void replace_routes(const Context& context, State& state, const std::vector<Route>& routes) {
-  std::map<DestinationId, Flows> restored;
+  Playing restored{.as_of = context.time()};
   for (DestinationId id = 0; id < routes.size(); ++id)
-    restored[id].assign(routes[id].begin(), routes[id].end());
-  state.rebase(restored, context.time());
+    restored.routes[id].assign(routes[id].begin(), routes[id].end());
+  state.rebase(restored);
   std::set<SalvoKey> scheduled;
   for (const DestinationId id : state.busy().all()) {
     for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
@@ -179,11 +186,11 @@ Salvaged held_routes(Context& context) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
                      !nodes_are_estranged(context);
-  return sound ? wanted_routes(context, context.state) : wanted_routes(context, salvage(context));
+  return sound ? wanted_routes(context, context.state) : wanted_routes(context, salvage(context).state);
 }
 
 void start_epoch(Context& context, const Restored* restored) {
-  State state = salvage(context);
+  auto [state, adopted] = salvage(context, restored);
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
     state.set_unheard(left_to_adopt(context.plant, state.unheard(), *restored));
@@ -202,7 +209,8 @@ void start_epoch(Context& context, const Restored* restored) {
   std::vector<std::string> pieces = pieces_of(state);
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
   pieces.push_back(context.sittings.piece());  // for the nodes that it has not heard
-  context.log->start_epoch(context.now, at_least, std::move(pieces));
+  const log::Epoch epoch = context.log->start_epoch(context.now, at_least, std::move(pieces));
+  if (restored == nullptr) note_adopted(context, epoch, adopted, state.revision());
 }
 
 }  // namespace fabric::registry

@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "plant/record.h"
+#include "registry/core/adoption.h"
 #include "registry/core/replica.h"
 
 namespace fabric::registry {
@@ -21,16 +22,18 @@ constexpr Nanos kTimeToReportAgain = 3 * timing::kReportPeriod;
 void Replica::glean(ProcessId from, const pb::Report& report) {
   context.gleanings.hear(context.steady(), from, report, own_plant.edition.number());
   const Gleanings::Of& of = context.gleanings.of(from);
-  if (of.has_settings() && !of.ahead_since) return;
+  const bool takes = in_service_ && !of.has_takes() && needs_takes(context, from);
+  if (of.has_settings() && !of.ahead_since && !takes) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
   const bool lasts = of.ahead_since && context.steady() - *of.ahead_since > kTimeAhead;
   const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
                        (needy ? of.has_routes || lasts : lasts && context.log->leading());
-  if (!edition && (!needy || of.has_settings())) return;
+  if (!edition && !takes && (!needy || of.has_settings())) return;
   if (edition) next_ask_ = context.steady() + timing::kReportPeriod;  // it may be large
   pb::Control message;
   message.mutable_ask_holdings()->set_edition(edition);
+  message.mutable_ask_holdings()->set_takes(takes);
   context.channel.send(from, message);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/setting.h"
 #include "control/steady.h"
@@ -16,6 +17,7 @@ inline PlantTime start_of_epoch(std::uint64_t epoch) { return PlantTime{std::chr
 class Gleanings {
  public:
   using LogEnd = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;  // epoch, term and index
+  using Takes = std::set<std::pair<DestinationId, SalvoKey>>;
 
   struct Of {
     SteadyTime heard;
@@ -27,7 +29,12 @@ class Gleanings {
     std::pair<Era, Revision> fetched;
     SettingsByKey settings;
 
+    std::pair<Era, Revision> routes;  // as reported
+    std::optional<std::pair<Era, Revision>> takes_as_of;
+    Takes takes;  // on its timelines
+
     bool has_settings() const { return reported == fetched; }
+    bool has_takes() const { return takes_as_of == routes; }
   };
 
   void hear(SteadyTime now, ProcessId from, const pb::Report& report, std::uint32_t own_edition);
@@ -39,6 +46,7 @@ class Gleanings {
 
   // Null unless they are those of its last report.
   const SettingsByKey* settings_of(ProcessId node) const;
+  const Takes* takes_of(ProcessId node) const;
 
  private:
   std::map<ProcessId, Of> all_;

@@ -47,6 +47,13 @@ struct Verdict {
 using Rejudge =
     std::function<void(const SalvoRequest& change, std::function<void(std::optional<Verdict>)> done)>;
 
+// The destinations that this replica has adopted, and at which revision. A lost take may have cut on one
+// between its node's report and the arrival of its new timeline.
+struct Adopted {
+  log::Epoch epoch = 0;
+  std::map<DestinationId, Revision> destinations;
+};
+
 struct Context {
   const Plant& plant;         // the replica's own copy, which changes in place with each edition
   const Plant* shared_plant;  // the same, for other threads: it never changes, and keep_alive holds it
@@ -71,6 +78,7 @@ struct Context {
   Gleanings gleanings;
   Lateness lateness{plant};
   Standby standby;
+  Adopted adopted;
 
   void advance(LocalTime time) {
     now = time;

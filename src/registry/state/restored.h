@@ -21,6 +21,7 @@ struct Salvaged {
 struct Restored {
   std::vector<Route> routes;     // by destination
   std::set<DestinationId> left;  // as they play, which may be unknown as yet
+  std::uint64_t lineage = 0;     // of the log that was backed up, if it says
 
   // A backup that does not mention these leaves them as they are.
   std::optional<Locks> locks;

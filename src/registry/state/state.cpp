@@ -65,6 +65,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
     translation.translate(record);
     history_.put(std::move(record));
   }
+  for (auto& [name, node] : unheard_) translation.translate(node);
   return changed;
 }
 
@@ -84,20 +85,22 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
 
 Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   const auto unheard = unheard_.extract(entry.node());
-  if (!unheard) return {};
-  const Revision recovered = unheard.mapped().revision();
-  std::map<DestinationId, Flows> playing;
+  if (!unheard && !entry.has_again_after()) return {};
+  const Revision recovered = unheard ? unheard.mapped().revision() : entry.again_after();
+  Playing playing{.as_of = entry.has_as_of() ? decode_time(entry.as_of()) : made};
+  for (const pb::AdoptEntry::Kept& take : entry.kept())
+    playing.kept.emplace(take.destination(), take.entry());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const DestinationId id : entry.destinations()) {
-    playing[id] = decode_flows(flows.first(schedule_[id].base.size()));
-    flows = flows.subspan(playing[id].size());
+    playing.routes[id] = decode_flows(flows.first(schedule_[id].base.size()));
+    flows = flows.subspan(playing.routes[id].size());
   }
   for (pb::Setting setting : entry.settings()) {
     const SettingPtr own = find_setting(settings_.of(entry.node()).by_key, setting.key());
     setting.set_revision(revision_);
     if (!own || own->revision() <= recovered) settings_.put(std::move(setting));
   }
-  return takes().adopt(playing, entry.has_as_of() ? decode_time(entry.as_of()) : made, recovered);
+  return takes().adopt(playing, recovered);
 }
 
 // Whether it may yet be changed, or cancelled.

@@ -55,10 +55,10 @@ class State {
   // Returns the destinations whose timelines changed. Throws FormatError.
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
-  // Outside the log, for a new epoch's first state: `routes` play, and only takes scheduled for later stay.
-  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime as_of) {
+  // Outside the log, for a new epoch's first state: its routes play, and takes scheduled for later stay.
+  void rebase(const Playing& playing) {
     rules_ = kRules;
-    takes().rebase(routes, as_of);
+    takes().rebase(playing);
   }
 
   void set_unheard(UnheardNodes nodes) { unheard_ = std::move(nodes); }

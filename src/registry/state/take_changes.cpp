@@ -209,12 +209,15 @@ void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, P
   commit();
 }
 
-void TakeChanges::rebase(DestinationId destination, const Flows& flows, PlantTime now, Revision recovered) {
+void TakeChanges::rebase(DestinationId destination, const Playing& playing, Revision recovered) {
   const Timeline& old = schedule_[destination];
-  Timeline rebased{.revision = old.revision, .base = flows, .cut = now, .lock = old.lock};
+  Timeline rebased{.revision = old.revision,
+                   .base = playing.routes.at(destination),
+                   .cut = playing.as_of,
+                   .lock = old.lock};
   for (const Take& take : old.takes) {
-    if (take.entry > recovered ||
-        (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= now)) {
+    if (take.entry > recovered || playing.kept.contains({destination, take.entry}) ||
+        (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= playing.as_of)) {
       rebased.takes.push_back(take);
     } else {
       abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
@@ -231,14 +234,14 @@ void TakeChanges::rebase(DestinationId destination, const Flows& flows, PlantTim
   changed_.push_back(destination);
 }
 
-void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) {
-  for (const auto& [destination, flows] : routes) rebase(destination, flows, now, revision_);
+void TakeChanges::rebase(const Playing& playing) {
+  for (const auto& [destination, flows] : playing.routes) rebase(destination, playing, revision_);
   commit();
 }
 
-Changed TakeChanges::adopt(const std::map<DestinationId, Flows>& routes, PlantTime now, Revision recovered) {
-  for (const auto& [destination, flows] : routes) {
-    rebase(destination, flows, now, recovered);
+Changed TakeChanges::adopt(const Playing& playing, Revision recovered) {
+  for (const auto& [destination, flows] : playing.routes) {
+    rebase(destination, playing, recovered);
     schedule_.edit(destination, [&](Timeline& timeline) { timeline.revision = revision_; });
   }
   return commit();

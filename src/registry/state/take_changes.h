@@ -10,6 +10,14 @@ namespace fabric::registry {
 
 using Changed = std::vector<DestinationId>;  // those whose timelines did
 
+// What a node played at one time.
+struct Playing {
+  std::map<DestinationId, Flows> routes;
+  PlantTime as_of;
+  std::set<std::pair<DestinationId, Revision>>
+      kept;  // takes, by entry, that stay though they were due by then
+};
+
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
  public:
@@ -25,9 +33,9 @@ class TakeChanges {
   Changed amend(const pb::AmendEntry& entry);
   Changed settle(const pb::SettleEntry& entry);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
-  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
+  void rebase(const Playing& playing);  // see State
   // The same by an entry, after which the takes of entries later than `recovered` stay too.
-  Changed adopt(const std::map<DestinationId, Flows>& routes, PlantTime now, Revision recovered);
+  Changed adopt(const Playing& playing, Revision recovered);
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
@@ -38,7 +46,7 @@ class TakeChanges {
   Changed unbar(const SalvoResult& unlock);
 
  private:
-  void rebase(DestinationId destination, const Flows& flows, PlantTime now, Revision recovered);
+  void rebase(DestinationId destination, const Playing& playing, Revision recovered);
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
   static constexpr Revision kGap = 0;
 

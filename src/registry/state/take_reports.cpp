@@ -85,6 +85,15 @@ bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const
          std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
 }
 
+bool TakeReports::has_yet_to_cut(const Plant& plant, DestinationId destination, SalvoKey key) const {
+  const auto said = nodes_.find(plant.destinations[destination].node);
+  if (said == nodes_.end()) return false;
+  const auto found = said->second->takes.find({destination, key});
+  if (found == said->second->takes.end()) return false;
+  const auto state = static_cast<TakeState>(found->second.state());
+  return state == TakeState::accepted || has_missed(state);
+}
+
 const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, const Plant& plant,
                                               DestinationId destination, Era era, Revision entry) {
   const auto found = nodes.find(plant.destinations[destination].node);

@@ -42,6 +42,9 @@ class TakeReports {
 
   bool is_astray(const Plant& plant, DestinationId destination) const;  // and awaits a put-back
 
+  // Whether its node says that it has missed the salvo's take, or waits with it for a new frame.
+  bool has_yet_to_cut(const Plant& plant, DestinationId destination, SalvoKey key) const;
+
   // `accepted` until the node has said what became of the frame that is named now.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
 

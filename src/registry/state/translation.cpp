@@ -146,6 +146,15 @@ void Translation::translate(Record& record) const {
   }
 }
 
+void Translation::translate(pb::Unheard& node) const {
+  std::set<DestinationId> left;
+  for (const DestinationId id : node.left()) {
+    if (id < new_destinations_.size()) left.insert(new_destinations_[id]);
+  }
+  left.erase(kNoDestination);
+  node.mutable_left()->Assign(left.begin(), left.end());
+}
+
 std::vector<DestinationId> Translation::removed_destinations() const {
   std::vector<DestinationId> removed;
   for (DestinationId id = 0; id < new_destinations_.size(); ++id) {

@@ -3,6 +3,7 @@
 
 #include "control/catalog.pb.h"
 #include "registry/state/history.h"
+#include "registry/state/stored.pb.h"
 
 namespace fabric::registry {
 
@@ -21,6 +22,7 @@ class Translation {
 
   Timeline translate(const Timeline& timeline, DestinationId new_destination) const;
   void translate(Record& record) const;
+  void translate(pb::Unheard& node) const;
   std::vector<DestinationId> removed_destinations() const;
 
   // The as-run record keeps the names of the levels and flows that are gone. `now` is the route's

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
 #include "plant/describe.h"
 #include "web/api/operations_json.h"
 #include "web/api/router.h"
@@ -38,6 +40,15 @@ std::string misfit(const Plant& plant, const RouteRequest& route) {
   return {};
 }
 
+// As text, since not every JSON tool keeps 64 bits of a number.
+std::uint64_t read_lineage(const boost::json::value& value) {
+  const std::string_view text = value.is_string() ? std::string_view(value.get_string()) : "";
+  std::uint64_t lineage = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), lineage);
+  if (error != std::errc() || end != text.end()) throw BadRequest("\"lineage\" must be a string of digits");
+  return lineage;
+}
+
 }  // namespace
 
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows) {
@@ -57,6 +68,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
   json.key("time").plain(plant.time_zone.format("%F %T %Z", status.time()));
+  json.key("lineage").plain(std::to_string(status.contents().era.lineage));
   json.key("routes").open('[');
   for (const DestinationId id : present(plant.destinations))
     write_route(json, names, id, status.destination(id).wanted);
@@ -75,6 +87,7 @@ Backup read_backup(std::string_view body, const Names& names) {
     throw BadRequest(fmt::format("this version reads only backups of format {}", kFormat));
   }
   Backup backup;
+  if (const auto* lineage = object->if_contains("lineage")) backup.rest.lineage = read_lineage(*lineage);
   for (RouteRequest& route : read_routes(object->at("routes"), names)) {
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {

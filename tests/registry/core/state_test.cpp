@@ -259,6 +259,22 @@ TEST_F(Stored, ASnapshotIsUnchangedByLaterEntriesAndRestoresEverything) {
   EXPECT_TRUE(copy.history().knows(digest("2500")));
 }
 
+TEST_F(Stored, WhatARestoreLeftToAdoptFollowsItsDestinationsToNewIds) {
+  pb::Unheard node;
+  for (const char* name : {"mon1", "mon2", "mon4"}) node.add_left(plant.destination_ids.at(name));
+  state.set_unheard({{"out1", node}});
+  const Plant next = parse_plant(std::string(test::kHall) + R"(
+    source = [{ name = "cam1" }]
+    destination = [{ name = "{tx,mon4,mon3,mon1}", node = "out1" }])");
+  pb::Entry entry;
+  entry.mutable_catalog()->set_catalog(make_catalog(next).SerializeAsString());
+  apply(entry);
+  std::vector<std::string> names;
+  for (const DestinationId id : state.unheard().at("out1").left())
+    names.push_back(next.destinations.at(id).name);
+  EXPECT_EQ(names, (std::vector<std::string>{"mon4", "mon1"}));
+}
+
 TEST_F(Stored, ALaterFormatIsRefusedAndChangesNothing) {
   pb::Entry entry;
   entry.set_format(kStoredFormat + 1);

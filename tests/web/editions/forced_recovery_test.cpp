@@ -267,6 +267,17 @@ class RecoveryWithoutANode : public ForcedRecovery {
     run(3s);
   }
 
+  void accept(ProcessId via, const std::string& path, const char* body) {
+    ASSERT_EQ(verdict(await(send(via, "POST", "/api/v1/" + path, json::parse(body)))), "\"accepted\"");
+  }
+
+  void lose_source(const std::string& source, Nanos length) {
+    Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in")}};
+    loss.flows = route("mon1", source).flows;
+    loss.end = sim.now() + length;
+    sim.inject(loss);
+  }
+
   void miss_a_take() {
     lose_survivor();
     cut(first, "mon1", "cam2");
@@ -356,6 +367,30 @@ TEST_F(RecoveryWithoutANode, NorIfItPlaysWhatIsCancelledMeanwhile) {
   expect_on_return("cam2");
 }
 
+TEST_F(RecoveryWithoutANode, NorIfALostCancelIsRepeated) {
+  schedule(20s, route("mon1", "cam2"));
+  lose_survivor();
+  call_off(first);
+  recover_after_missing("cam2");
+  call_off(survivor);
+  run(12s);
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, NorIfWhatALostLockHadStoppedIsCancelled) {
+  submit({.id = "away", .frame = frame_in(6s), .routes = {route("mon1", "cam2")}});
+  schedule(20s, route("mon1", "cam1"));
+  lose_survivor();
+  accept(first, "locks", R"({"id": "lock", "destinations": ["mon1"], "reason": "on air"})");
+  run(1s);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  call_off(survivor);
+  run(12s);
+  expect_on_return("cam1");
+}
+
 TEST_F(RecoveryWithoutANode, NorIfItHasGoneBackToAnEarlierSource) {
   lose_survivor_unconfirmed([&] { take(first, "mon1", "cam2"); });
   ASSERT_EQ(playing("mon1"), "cam2 cam2");
@@ -413,6 +448,25 @@ TEST_F(RecoveryWithoutANode, OnlyTheLevelsOfATakeThatWasCancelledMeanwhileArePut
   run(5s);
   EXPECT_EQ(playing("mon1"), "cam3 cam1");
   EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/salvos/later"))), HasSubstr("had cut"));
+}
+
+TEST_F(RecoveryWithoutANode, ItCutsAMissedTakeBesideALostOneOfAnotherLevel) {
+  RouteRequest picture = route("mon1", "cam2");
+  picture.flows[1] = kKeepFlow;
+  RouteRequest sound = route("mon1", "cam3");
+  sound.flows[0] = kKeepFlow;
+  schedule(5s, picture);
+  lose_survivor();
+  submit(first, {.id = "lost", .routes = {sound}});
+  run(1s);
+  cut_node_off();
+  lose_source("cam2", 3s);
+  lose_the_others();
+  confirm();
+  ASSERT_EQ(playing("mon1"), "cam1 cam3");
+  tap = nullptr;
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam3");
 }
 
 TEST_F(RecoveryWithoutANode, ItKeepsItsSettings) {
@@ -501,6 +555,101 @@ TEST_F(RecoveryWithoutANode, ItGetsTheRecoveredRouteIfItHasRestarted) {
   expect_on_return("cam1");
 }
 
+// The node is heard, but was not always.
+class RecoveryAfterAFault : public RecoveryWithoutANode {
+ protected:
+  // The node has heard of the lock too late, and nothing has been stored since.
+  void fire_a_stopped_take() {
+    schedule(3s, route("mon1", "cam2"));
+    run(500ms);
+    cut_node_off();
+    accept(first, "locks", R"({"id": "lock", "destinations": ["mon1"], "reason": "on air"})");
+    run(3s);
+    ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  }
+
+  void let_node_only_listen() {
+    const ProcessId node = process("out1");
+    bool pushed = false;
+    tap = [&](ProcessId, ProcessId to, std::string_view bytes) {
+      Pooled<pb::Control> message;
+      pushed = pushed || (to == node && message.parse(bytes) && message->push().timelines_size() > 0);
+      return true;
+    };
+    for (int i = 0; i < 30'000 && !pushed; ++i) run(100us);
+    tap = [node](ProcessId from, ProcessId, std::string_view) { return from != node; };
+    ASSERT_TRUE(pushed);
+  }
+};
+
+TEST_F(RecoveryAfterAFault, ATakeThatMissedWithNoQuorumGetsANewFrame) {
+  schedule(5s, route("mon1", "cam2"));
+  lose_survivor();
+  cut(first, "mon2", "cam3");
+  lose_source("cam2", 3s);
+  lose_the_others();
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  confirm();
+  expect_on_return("cam2");
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+}
+
+TEST_F(RecoveryAfterAFault, ATakeThatALockStoppedIsPutBack) {
+  fire_a_stopped_take();
+  let_node_only_listen();
+  lose_the_others(false);
+  tap = nullptr;
+  run(2s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  confirm();
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryAfterAFault, AndSoItIsOnANodeThatIsAhead) {
+  fire_a_stopped_take();
+  lose_survivor();
+  cut(first, "far1", "cam3");
+  let_node_only_listen();
+  lose_the_others();
+  tap = nullptr;
+  run(2s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  confirm();
+  expect_on_return("cam1");
+}
+
+TEST_F(RecoveryAfterAFault, ALostTakeThatHasCutSinceTheLastReportStays) {
+  lose_survivor();
+  const FrameNumber frame = frame_in(6s);
+  submit(first, {.id = "cue", .frame = frame, .routes = {route("mon1", "cam2")}});
+  run(500ms);
+  lose_the_others();
+  while (frame_in(100ms) < frame) run(1ms);
+  tap = [&](ProcessId from, ProcessId, std::string_view) { return from != process("out1"); };
+  run(250ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  on(survivor, [this](LocalTime now) { registry(survivor).start_epoch(now, nullptr, [](bool) {}); });
+  run(1ms);
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryAfterAFault, AndSoDoesOneThatCutsAsItsNodeIsAdopted) {
+  lose_survivor();
+  const FrameNumber frame = frame_in(10s);
+  submit(first, {.id = "cue", .frame = frame, .routes = {route("mon1", "cam2")}});
+  run(500ms);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  tap = [&](ProcessId, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    return to != process("out1") || !message.parse(bytes) || !message->has_push();
+  };
+  run(4s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  expect_on_return("cam2");
+}
+
 class RecoveryFromAnEmptyDisk : public ForcedRecovery {
  protected:
   void recover_with_one_other() {
@@ -512,6 +661,25 @@ class RecoveryFromAnEmptyDisk : public ForcedRecovery {
     sim.start(first);
     run(4s);
     ASSERT_FALSE(registry(survivor).log().status().alone);
+  }
+
+  // The whole plant has been off, and one replica restarts before the last is back.
+  void rebuild_and_wait_for_the_last(const std::string& verb, const json::value& body) {
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.kill(id, true);
+    sim.disk(survivor).erase();
+    for (const ProcessId id : present(plant.processes)) {
+      if (id != first && id != second) sim.start(id);
+    }
+    run(7s);
+    ASSERT_EQ(verdict(await(send(survivor, "POST", "/api/v1/admin/" + verb + "?confirm=0", body))),
+              "\"accepted\"");
+    sim.start(first);
+    run(4s);
+    sim.kill(first, true);
+    sim.start(first);
+    run(3s);
+    sim.start(second);
+    run(5s);
   }
 };
 
@@ -526,6 +694,20 @@ TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaJoinsThoughNoNodeRememberedThePlan
   sim.kill(first, true);
   run(2s);
   cut(second, "mon1", "cam2");
+}
+
+TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaEndsTheWaitAfterARestoreThatHeardNoNode) {
+  cut(first, "mon1", "cam2");
+  const json::value backup = await(send(first, "GET", "/api/v1/admin/backup"));
+  cut(first, "mon1", "cam3");
+  rebuild_and_wait_for_the_last("restore", backup);
+  EXPECT_EQ(seen_by(second, "mon1"), "cam2");
+  cut(second, "mon1", "cam4");
+}
+
+TEST_F(RecoveryFromAnEmptyDisk, KnownIssueTheLastReplicaEndsTheWaitAfterARecoveryThatHeardNoNode) {
+  rebuild_and_wait_for_the_last("recover", {});
+  cut(second, "mon1", "cam4");
 }
 
 TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaJoinsAfterAPowerCut) {
