@@ -18,6 +18,9 @@ After those changes `independent.Promises` passed 64 of 64, and the others 246 o
 **Blips.** With real processes, and aimed at a frame's edge, 2 of 440 blips of 3.3 ms played misaligned, and none of 640 of 8 or 10 ms. In simulation 2 of 1,200 of
 3.3 ms did. Those went wholly unseen. In the failed run the frame before was marked, which we could not repeat, and put down to the same shortness.
 
+Blips of 4 ms in one source were then tried in the same way, on a busy host. 10 of 2,100 played one frame misaligned, by up to 700 us, with nothing marked. None of 2,100 of 8 ms did.
+So 4 ms holds only in simulation, where the drill has each size of step that the check draws, and the check keeps to 8 ms. The cause was not traced, and no test shows it every time.
+
 ## Changed without a failure
 
 - `form_a_quorum` slept for 2 s. It now waits until the host has taken its quorum's word, or has asked the hub twice more.

@@ -71,9 +71,10 @@ def is_under_way(record: Record, name: str, take: Take, lock: Call, in_force: in
     destination = record.destinations[name]
     due = destination.due(take.place)
     met = [each for route in lock.reply.get("routes", []) for each in route.get("withdrew", [])]
-    stands = take.replaced or any(each["salvo"] == take.salvo and each["state"] == "accepted" for each in met)
+    stands = any(each["salvo"] == take.salvo and each["state"] == "accepted" for each in met)
+    has_cut = take.frame == take.place and take.cuts == [take.place]
     is_back = not is_unheard(record, destination.node, take.sent, due)
-    return stands and is_back and take.frame == take.place and due < in_force + SECOND
+    return stands and is_back and has_cut and due < in_force + SECOND
 
 
 def check_locks(

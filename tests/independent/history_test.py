@@ -2,6 +2,7 @@
 
 import unittest
 from dataclasses import replace
+from typing import Any
 
 from .check_withdrawals import is_under_way
 from .history import Take, may_restate
@@ -36,11 +37,11 @@ class MayRestate(unittest.TestCase):
         self.assertFalse(passes(replace(cut("cam1", 700), sent=0, acknowledged=0)))
 
 
-def stands(frame: int = 520, back: int = 510, said: str = "accepted", moved: int = 0) -> bool:
+def stands(frame: int = 520, back: int = 510, said: str = "accepted", moved: int = 0, **fate: Any) -> bool:
     """The node is dead from before the take until frame `back`."""
     end = MONITOR.due(back)
     record = Record({}, {}, {"monitor": MONITOR}, faults=[Fault("kill", ["node"], 0, 0, end, end)])
-    take = replace(cut("cam1", frame), sent=LOCKED - 1, frame=frame + moved)
+    take = replace(cut("cam1", frame), sent=LOCKED - 1, frame=frame + moved, **fate)
     reply = {"routes": [{"withdrew": [{"salvo": "cam1", "state": said}]}]}
     lock = Call("lock", "lock", {}, "", LOCKED, LOCKED, 200, reply)
     return is_under_way(record, "monitor", take, lock, LOCKED)
@@ -55,3 +56,6 @@ class UnderWay(unittest.TestCase):
         self.assertFalse(stands(frame=525))
         self.assertFalse(stands(moved=1))
         self.assertFalse(stands(said="cancelled"))
+        self.assertFalse(stands(said="cancelled", replaced=True))
+        self.assertFalse(stands(cuts=[], replaced=True))
+        self.assertFalse(stands(cuts=[]))
