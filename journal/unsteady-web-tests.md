@@ -6,15 +6,15 @@ their processes stopped for 0.1 to 0.3 s at random, or their syncs held up. Whic
 | Test | Failed | Cause | Change |
 |---|---|---|---|
 | any of `nmos_node` | once | The kernel gave one output's RTCP port to the next output, and the plant refused its file. | Even ports below the kernel's, each given once. |
-| `nmos_node.Streams` | 1 of about 40, and 7 of 34 with syncs held for up to 0.1 s | A sender that is activated at once [starts late after a stall](bugs/a-sender-starts-later-than-it-says.md). | The exact frame is asked of a scheduled activation. |
+| `nmos_node.Streams` | 1 of about 40, and 7 of 34 with syncs held for up to 0.1 s | A sender that is activated at once [starts late after a stall](bugs/a-sender-starts-later-than-it-says.md). | The exact frame is asked of a scheduled activation, and of one in ten immediate ones. |
 | `nmos_node.NextDevice` | once, with stalls | Its device did not beat while the test waited, and the lease lapsed. A lost frame keeps a destination from `live` for 10 s. | It beats from a thread. |
-| `nmos_registry.EndToEnd.Waiting` | 1 of 105 of the two cases of a lasting refusal, with stalls | A stall of under 0.1 s can change the leader, and the new one counts its 0.5 s afresh. | A round in which the device saw a pause is made again. |
+| `nmos_registry.EndToEnd.Waiting` | 1 of 105 of the two cases of a lasting refusal, with stalls | A stall of under 0.1 s can change the leader, and the new one counts its 0.5 s afresh. | A round is made again if the term changed, and only once for a mere pause in the calls. |
 | `console.Typing` | once | It read live text twice. | One read. |
 | `console.Log` | once, and always with a forced miss | The take was rescheduled, and the test kept to the first reply. | It looks the frame up after the cut. |
 | `console.Overrides` | 3 times, at loads over 100 | Presumably a second passed between two keys of a word. | The keys state their times. |
 | `console.LongNames` | once, and again with a delay of 20 s put in | The link that it had cut was back before the browser showed the alarms. | It cuts the link again if there is no alarm. |
 
-`Crowd` counted takes, which rests on the host's speed: it saw as few as 6 where it needed 3. It now counts log entries. `SlowDisks` and `LateActivation` could pass without reaching their case, and now go on until they do.
+`Crowd` counted takes, which rests on the host's speed: it saw as few as 6 where it needed 3. It now counts log entries as well. A quieter host gets about 80 takes through, and needs 9. `SlowDisks` and `LateActivation` could pass without reaching their case, and now go on until they do.
 
 ## Left as they are
 

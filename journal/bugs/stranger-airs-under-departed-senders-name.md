@@ -12,6 +12,6 @@ Found by a model that tested the clients and had written none of them.
 
 **Cost.** Up to 16 small requests a second from each such node.
 
-**Limits.** A newcomer that sends at once is heard for about 3 s, and longer on a node with over 16 senders.
+**Still open.** A newcomer that sends at once is heard for about 3 s, and longer on a node with over 16 senders, since the node learns of a departure only by asking. No fix was tried.
 
-**Tests.** `nmos_node.DepartedSender` and `nmos_node.MovedSender`.
+**Tests.** `nmos_node.DepartedSender` and `nmos_node.MovedSender`. `nmos_node.Newcomer` is expected to fail.

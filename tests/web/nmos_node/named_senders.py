@@ -5,7 +5,7 @@ import unittest
 from typing import Any
 
 from following import WithBox
-from nmos_plant import Device, free_port
+from nmos_plant import Device, free_port, packets, tone
 from running_plant import wait_until
 from streams import VIDEO_SDP
 
@@ -43,6 +43,23 @@ class DepartedSender(WithStranger):
         self.call("DELETE", f"resource/senders/{own}")
         wait_until(lambda: not self.listens(), "it has left the port")
         self.assertLess(time.monotonic() - began, 28)  # it scans every 30 s anyway
+
+
+class Newcomer(WithStranger):
+    @unittest.expectedFailure
+    def test_known_issue_one_that_sends_at_once_is_not_heard_under_a_departed_senders_name(self) -> None:
+        for turn in range(3):  # so that it cannot pass by luck
+            own = self.add_own()
+            routes = [{"destination": "speaker", "source": "booth"}]
+            self.plant.post({"id": str(turn), "force": True, "routes": routes})
+            with tone(0x11, self.legs["/A"]):
+                self.hear(0x11)
+            self.call("DELETE", f"resource/senders/{own}")
+            newcomer = self.add_sender(self.owner, self.box, "B", "Talkback")
+            with tone(0x22, self.legs["/B"]):
+                heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
+            self.assertNotIn(0x22, heard)
+            self.call("DELETE", f"resource/senders/{newcomer}")
 
 
 class MovedSender(WithStranger):

@@ -88,23 +88,31 @@ class Streams(PlantTest):
     def tearDown(self) -> None:
         self.patch(self.receiver("speaker audio"), self.to(None))
 
-    def test_a_sender_sends_the_same_well_formed_packets_on_both_legs(self) -> None:
-        levels = (("cam1 video", 96, 90_000), ("cam1 audio", 97, 48_000))
-        soon = {"mode": "activate_scheduled_relative", "requested_time": "2:0"}
-        for (label, payload_type, rate), activation in itertools.product(levels, (NOW, soon)):
-            sender = self.sender(label)
-            with listener() as red, listener() as blue:
-                self.patch(sender, sending_to(red, blue, activation), 200 if activation == NOW else 202)
-                first = [[each.recv(2000) for _ in range(20)] for each in (red, blue)]
-                self.assertEqual(first[0], first[1])
+    def lateness(self, label: str, payload_type: int, rate: int, activation: dict[str, str]) -> int:
+        """Starts and stops a sender, and checks all but how many ticks late it began."""
+        sender = self.sender(label)
+        with listener() as red, listener() as blue:
+            self.patch(sender, sending_to(red, blue, activation), 200 if activation == NOW else 202)
+            first = [[each.recv(2000) for _ in range(20)] for each in (red, blue)]
+            self.assertEqual(first[0], first[1])
+            if activation != NOW:
                 wait_until(lambda: self.get(sender + "/active")["master_enable"], "it shows")
-                active = self.get(sender + "/active")
-                self.assertEqual(red.recvfrom(2000)[1][1], active["transport_params"][0]["source_port"])
-                late = ticks_after(active, first[0][0], rate)
-                self.assertTrue(late >= 0 if activation == NOW else late == 0, late)  # see LateSender
-                self.assertIn(f" {port_of(blue)} RTP/AVP {payload_type}", self.get(sender + "/transportfile"))
-                self.patch(sender, {"master_enable": False, "activation": NOW})
-            self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
+            active = self.get(sender + "/active")
+            self.assertTrue(active["master_enable"])
+            self.assertEqual(red.recvfrom(2000)[1][1], active["transport_params"][0]["source_port"])
+            self.assertIn(f" {port_of(blue)} RTP/AVP {payload_type}", self.get(sender + "/transportfile"))
+            self.patch(sender, {"master_enable": False, "activation": NOW})
+        self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
+        late = ticks_after(active, first[0][0], rate)
+        self.assertGreaterEqual(late, 0)
+        return late
+
+    def test_a_sender_sends_the_same_well_formed_packets_on_both_legs(self) -> None:
+        soon = {"mode": "activate_scheduled_relative", "requested_time": "2:0"}
+        for level in (("cam1 video", 96, 90_000), ("cam1 audio", 97, 48_000)):
+            self.assertEqual(self.lateness(*level, soon), 0)
+            tries = (self.lateness(*level, NOW) for _ in range(10))  # a stall makes one late: see LateSender
+            self.assertTrue(0 in tries, f"{level[0]} always starts late")
 
     def test_every_sender_and_node_names_the_one_clock(self) -> None:
         with listener() as red:
@@ -224,10 +232,12 @@ class LateSender(PlantTest):
     @unittest.expectedFailure
     def test_known_issue_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
-        with listener() as red, listener() as blue:
-            self.plant.slow_down_disks(950, 5)
-            active = self.patch(sender, sending_to(red, blue, NOW))
-            self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
+        self.plant.slow_down_disks(950, 200)
+        for _ in range(3):  # so that it cannot pass by luck
+            with listener() as red, listener() as blue:
+                active = self.patch(sender, sending_to(red, blue, NOW))
+                self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
+                self.patch(sender, {"master_enable": False, "activation": NOW})
 
 
 class RegisteredSenders(PlantTest):

@@ -56,6 +56,8 @@ class Crowd(unittest.TestCase):
         self.assertEqual(devices.call("GET", f"{url}/devices/{device['id']}")[0], 404)
         entries = plant.get("/api/v1/admin/log")["applied"] - first - len(waits)
         self.assertGreaterEqual(entries, len(made) / MOST_IN_AN_ENTRY)
+        # Counted, since a busy host can hold up any one of them. A single entry let one or two through.
+        self.assertGreater(len(waits), len(made) / 5000)
 
 
 if __name__ == "__main__":

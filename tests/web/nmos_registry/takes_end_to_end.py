@@ -20,6 +20,11 @@ from running_plant import claim_ports, wait_until
 HOUR = 3600
 
 
+def due_of(salvo: Json) -> float:
+    """By `time.time()`."""
+    return float(salvo["time_ns"] / 1e9 - 37)
+
+
 class Takes(WithBox):
     def frame_in(self, seconds: int) -> int:
         return int(self.plant.get("/api/v1/plant")["frame"] + 25 * seconds)
@@ -29,6 +34,11 @@ class Takes(WithBox):
 
     def state_of(self, salvo: Json) -> str:
         return str(self.routes_of(salvo)[0]["state"])
+
+    def is_stopped(self, salvo: Json) -> bool:
+        """Whether the plant's own take is called off, once the device's has failed."""
+        self.failure_of(salvo)
+        return self.routes_of(salvo)[1]["state"] in ("cancelled", "withdrawn")
 
     def handed_over(self, salvo: Json) -> None:
         def has_it() -> bool:
@@ -119,24 +129,31 @@ class Waiting(Takes):
         self.assertRegex(self.routes_of(salvo)[1]["reason"], "another was refused$")
         self.assertNotIn("alarm", self.row("other"))
 
-    def is_stopped_by_a_lasting_refusal(self) -> bool:
-        """False if a stall, which can change the leader, parted the refusals so that they did not last."""
-        salvo = self.take("mic", frame=self.frame_in(3), require="all")
-        self.failure_of(salvo)
-        if self.routes_of(salvo)[1]["state"] in ("cancelled", "withdrawn"):
-            return True
-        due = salvo["time_ns"] / 1e9 - 37
-        calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
-        self.assertGreater(max(later - each for each, later in pairwise(calls)), 0.06, "it was not stopped")
-        return False
+    def assert_that_a_lasting_refusal_stops_a_salvo(self) -> None:
+        """A round is made again if the leader changed (see NewLeader), and once if the host stalled."""
+        pauses: list[float] = []
+
+        def is_stopped() -> bool:
+            term = self.plant.get("/api/v1/admin/log")["term"]
+            salvo = self.take("mic", frame=self.frame_in(3), require="all")
+            if self.is_stopped(salvo):
+                return True
+            if self.plant.get("/api/v1/admin/log")["term"] == term:
+                due = due_of(salvo)
+                calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
+                pauses.append(max(later - each for each, later in pairwise(calls)))
+                self.assertTrue(len(pauses) == 1 and pauses[0] > 0.06, f"it was not stopped: {pauses}")
+            return False
+
+        wait_until(is_stopped, "one leader meets all the refusals")
 
     def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [500] * 10_000
-        wait_until(self.is_stopped_by_a_lasting_refusal, "the refusals come without a pause")
+        self.assert_that_a_lasting_refusal_stops_a_salvo()
 
     def test_a_lasting_503_for_the_sdp_stops_a_salvo_that_requires_all(self) -> None:
         self.box.status_of_get = 503
-        wait_until(self.is_stopped_by_a_lasting_refusal, "the refusals come without a pause")
+        self.assert_that_a_lasting_refusal_stops_a_salvo()
 
     def take_and_stopped_salvo(self) -> tuple[Json, Json]:
         """Both name the speaker, and one frame."""
@@ -474,6 +491,25 @@ class SlowDisks(Takes):
             return False
         self.assertEqual(self.box.patches(self.speaker)[earlier:], [])
         return bool(was_slow)
+
+
+class NewLeader(Takes):
+    def lose_the_leader_amid_refusals(self) -> None:
+        """They begin 1 s before the cut. Neither leader meets 0.5 s of them by 0.1 s before it."""
+        self.box.refusals = [500] * 10_000
+        salvo = self.take("mic", frame=self.frame_in(3), require="all")
+        time.sleep(max(0, due_of(salvo) - 0.59 - time.time()))
+        self.kill_leader()
+        self.assertLess(time.time(), due_of(salvo) - 0.5, "the first leader had time to stop it")
+        self.assertTrue(self.is_stopped(salvo), "the salvo cut in part")
+
+    @unittest.expectedFailure
+    def test_known_issue_a_500_that_outlasts_the_leader_stops_a_salvo_that_requires_all(self) -> None:
+        self.lose_the_leader_amid_refusals()
+        for _ in range(2):  # on new plants, so that it cannot pass by luck
+            self.doCleanups()
+            self.setUp()
+            self.lose_the_leader_amid_refusals()
 
 
 class Spares(Takes):
