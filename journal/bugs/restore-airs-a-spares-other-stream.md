@@ -9,11 +9,11 @@ the stream that the restore gave that spare, or else had 1.4 s of silence.
 that a put-back was going to, so the put-back waited a second for it.
 
 **Fix.** A put-back to a restored spare waits for a link offset, in a salvo of its own. A restore dates the inputs that it changes, so takes wait too. A node listens to the spares that it is to be put back on.
-While one of its destinations has yet to leave a spare, that keeps its last stream, or has none if other destinations want the next.
+While one of its destinations has yet to leave a spare, that has no stream. At first it kept its last, [which was wrong](take-after-restore-airs-a-held-stream.md).
 
-**Set aside.** Keeping the last stream in either case: those that arrive would play it. Timing the put-back from the restore: a node may hear of that much later.
+**Set aside.** Keeping the last stream: those that arrive would play it. Timing the put-back from the restore: a node may hear of that much later.
 
-**Cost.** Such a destination cuts about a link offset after the others. One that leaves a spare which others want is marked for a few frames, and so are those that stay on it.
+**Cost.** Such a destination cuts about a link offset after the others. One that leaves a spare which gets another stream is marked until it cuts, and [so are those that stay on it](restore-silences-a-destination-that-stays.md).
 Two that swap spares wait for each other, and are marked for about a second.
 
 **What is left.** A spare's node cannot see that a destination of another node has yet to leave. Word of loans comes with its grants, after the restore's settings, so it would be too late.

@@ -104,6 +104,23 @@ bool may_be_astray(const Context& context, DestinationId id) {
          std::ranges::any_of(timeline.takes, [](const Take& take) { return take.repair; });
 }
 
+// Whether a lock or a cancel has met its all-or-nothing salvo of several routes, and is still undecided.
+bool may_be_withdrawn_whole(const State& state, const Take& take) {
+  if (!state.closing().contains(take.key)) return false;
+  const auto salvo = state.history().record(take.key);
+  return salvo && salvo->closes_whole && salvo->result.routes.size() > 1;
+}
+
+// Whether the destination would go back to the spare, were such a salvo withdrawn.
+bool may_return_to(const State& state, DestinationId id, FlowId spare) {
+  Flows route = state.timeline(id).base;
+  for (const Take& take : state.timeline(id).takes) {
+    if (std::ranges::count(route, spare) != 0 && may_be_withdrawn_whole(state, take)) return true;
+    overlay(route, take.flows);
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string check_adoptions(const Context& context, const SalvoRequest& request) {
@@ -170,6 +187,7 @@ Nanos wait_to_put_back(const Context& context, DestinationId id) {
 bool is_owed(const Context& context, FlowId spare) {
   const Plant& plant = context.plant;
   return std::ranges::any_of(plant.processes[plant.flows[spare].node].destinations, [&](DestinationId id) {
+    if (may_return_to(context.state, id, spare)) return true;
     if (!may_be_astray(context, id)) return false;
     const FrameNumber next = first_due(plant.destinations[id], context.time());
     const Flows wanted = wanted_at(context.state.timeline(id), next);

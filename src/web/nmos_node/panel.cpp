@@ -172,13 +172,12 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
 
 // A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
 // A restore can give a spare another stream before a destination has been put back off it. Until then it
-// keeps its last, or has none if others want the next.
+// has none: takes count on its last having stopped at the restore.
 edge::Binding Panel::stream_for(FlowId flow, const edge::Binding& stored) {
-  const bool wanted = is_wanted(flow);
   const bool astray = is_played_astray(flow);
   edge::Binding& last = last_streams_[flow];
-  if (astray && !last.empty() && last != stored) return wanted ? edge::Binding{} : last;
-  if (!wanted && !astray && plant_->source_of(flow).sender.empty()) return {};
+  if (astray && !last.empty() && last != stored) return {};
+  if (!astray && !is_wanted(flow) && plant_->source_of(flow).sender.empty()) return {};
   if (agent_.is_informed()) last = stored;  // a restore's settings can come a moment before its routes
   return stored;
 }

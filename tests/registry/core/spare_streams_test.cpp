@@ -29,15 +29,42 @@ class SpareStreams : public testing::Test, protected Rig {
     return answer->routes.at(0);
   }
 
+  void cut_off(ProcessId node) {
+    tap = [node](ProcessId from, ProcessId to, std::string_view) { return from != node && to != node; };
+  }
+
   // The destination's node is left cut off.
   void cancel_unheard(const RouteRequest& to) {
     submit({.id = "cancelled", .frame = frame_in(3s), .force = true, .routes = {to}});
     run(500ms);
-    tap = [node = plant.destinations[to.destination].node](ProcessId from, ProcessId at, std::string_view) {
-      return from != node && at != node;
-    };
+    cut_off(plant.destinations[to.destination].node);
     run(1500ms);
     cancel("cancelled");
+  }
+
+  // In an all-or-nothing salvo, whose other take is for a node that has just been cut off.
+  void leave_beside_an_unheard_take() {
+    cut_off(process("out2"));
+    RouteRequest other = route("far", "cam1");
+    std::ranges::fill(other.flows, kNoFlow);
+    submit({.id = "both", .require_all = true, .routes = {route("mon1", "cam1"), other}});
+  }
+
+  void lock_far() {
+    on(leader(), [this, id = leader()](LocalTime now) {
+      const SalvoRequest lock{
+          .id = "lock", .routes = {{plant.destination_ids.at("far")}}, .intent = ask::Lock{}};
+      registry(id).submit(now, lock, [](const Answer&) {});
+    });
+  }
+
+  void run_until_playing(const std::string& destination, const std::string& sources) {
+    for (int waited = 0; waited < 3000 && playing(destination) != sources; ++waited) run(1ms);
+    EXPECT_EQ(playing(destination), sources);
+  }
+
+  SettingPtr spare_input() {
+    return agent(process("out1")).settings().at(input_key(plant, route("mon1", "spare").flows[0]));
   }
 
   RouteResult try_to(const Intent& intent, std::vector<RouteRequest> routes = {}) {
@@ -103,9 +130,55 @@ TEST_F(SpareStreams, OneKeepsItsStreamUntilADestinationHasBeenPutBackOnIt) {
   EXPECT_EQ(playing("mon1"), "spare spare");
 }
 
+TEST_F(SpareStreams, OneKeepsItsStreamWhileTheSalvoThatLeftItMayBeWithdrawnWhole) {
+  leave_beside_an_unheard_take();
+  lock_far();
+  run_until_playing("mon1", "cam1 cam1");
+  run(200ms);
+  EXPECT_THAT(connect("mon2", "two", 4s).reason, testing::HasSubstr("put back"));
+  EXPECT_EQ(playing("mon1"), "spare spare");
+  EXPECT_EQ(spare_input()->values(0).content(), "one");
+  submit({.id = "leave", .routes = {route("mon1", "cam1")}});
+  run(1s);
+  EXPECT_EQ(connect("mon2", "three").state, TakeState::accepted);
+}
+
+TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamIfALockComesJustAfterTheSalvoThatLeftItHasCut) {
+  leave_beside_an_unheard_take();
+  run_until_playing("mon1", "cam1 cam1");
+  connect("mon2", "two", 0s);
+  lock_far();
+  run(4s);
+  EXPECT_FALSE(playing("mon1") == "spare spare" && spare_input()->values(0).content() == "two");
+}
+
+TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamUntilAnotherNodeHasBeenPutBackOffIt) {
+  cancel_unheard(route("far", "spare"));
+  run(2s);
+  tap = {};
+  for (int tries = 0; tries < 1000 && playing("far") == "spare spare"; ++tries) {
+    const RouteResult tried = connect("mon2", "next" + std::to_string(tries), 0s);
+    ASSERT_FALSE(tried.state == TakeState::accepted && playing("far") == "spare spare");
+    run(20ms);
+  }
+}
+
+TEST_F(SpareStreams, KnownIssueARestoreCutsToOneOnlyOnceItsNodeHasHeardOfItsStream) {
+  submit({.id = "there", .force = true, .routes = {route("far", "spare")}});
+  run(2s);
+  registry::Restored backup{.settings = std::vector{*spare_input()}};
+  on(leader(), [&, id = leader()](LocalTime now) { backup.routes = registry(id).held_routes(now).routes; });
+  submit({.id = "back", .routes = {route("far", "cam1")}});
+  run(2s);
+  connect("mon1", "two");
+  cut_off(process("out1"));
+  on(leader(), [&, id = leader()](LocalTime now) { registry(id).start_epoch(now, &backup, [](bool) {}); });
+  run(4s);
+  EXPECT_FALSE(playing("far") == "spare spare" && spare_input()->values(0).content() == "two");
+}
+
 TEST_F(SpareStreams, ATakeJustAfterARestoreWaitsForTheLastStreamToPass) {
-  const std::string key = input_key(plant, route("mon1", "spare").flows[0]);
-  const pb::Setting first = *agent(process("out1")).settings().at(key);
+  const pb::Setting first = *spare_input();
   connect("mon1", "two");
   on(leader(), [&, id = leader()](LocalTime now) {
     const registry::Restored backup{.routes = registry(id).held_routes(now).routes,

@@ -228,6 +228,17 @@ class SpareColour(Registering):
         self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT2020")
 
     @unittest.expectedFailure
+    def test_known_issue_a_cancelled_activation_recolours_a_resting_spare(self) -> None:
+        self.connect("BT709")
+        receiver = self.receiver("mon1 video")
+        self.patch(receiver, self.to(None))
+        later = {"mode": "activate_scheduled_relative", "requested_time": "3600:0"}
+        for _ in range(20):  # at first, its node may not have seen that it rests
+            self.patch(receiver, self.coloured("BT2020", later), 202)
+            self.patch(receiver, {"activation": {"mode": None}})
+            self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
+
+    @unittest.expectedFailure
     def test_known_issue_a_spare_that_another_node_plays_keeps_its_first_colour(self) -> None:
         self.connect("BT709")
         lend = ("take", "wall", "locked", "--force")

@@ -96,6 +96,66 @@ class RestoredFromSpare(ThreeStreams):
             self.restore(backup)
 
 
+class SlowToLeave(ThreeStreams):
+    """A restore gives spare1 stream A. It has B, for `slow`, which takes over a second to be put back."""
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        slow = 'destination = [{ name = "slow", node = "out", route = "cam1", link_offset = "1s" },\n'
+        return super().edited(plant).replace("destination = [\n", slow)
+
+    def backup_before_b(self, speaker_stays: bool) -> object:
+        self.give("speaker", A)
+        self.give("slow", C)
+        if not speaker_stays:
+            self.leave("speaker")
+        backup = self.backup_of(slow="spare2", speaker="spare1" if speaker_stays else "cam1")
+        self.leave("speaker")
+        self.give("slow", B)
+        self.plant.wait_for("slow", audio="spare1")
+        return backup
+
+
+class TakenAfterRestore(SlowToLeave):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return super().edited(plant).replace('name = "speaker"', 'name = "speaker", link_offset = "200ms"')
+
+    def test_an_activation_does_not_play_the_stream_that_another_destination_has_yet_to_leave(self) -> None:
+        backup = self.backup_before_b(speaker_stays=False)
+        sender = self.sender("spare3 audio")  # which shows when the node has heard of the restore
+        legs = [{"destination_ip": "127.0.0.1", "destination_port": free_port()}]
+        legs += [{"rtp_enabled": False}] * (len(self.get(sender + "/active")["transport_params"]) - 1)
+        self.patch(sender, {"master_enable": True, "transport_params": legs, "activation": NOW})
+        with self.going_to(A, never=B):
+            self.restore(backup)
+            wait_until(lambda: not self.get(sender + "/active")["master_enable"], "the node has heard")
+            time.sleep(0.3)  # more than the speaker's link offset
+            self.give("speaker", A)
+
+
+class StaysThroughRestore(SlowToLeave):
+    @unittest.expectedFailure
+    def test_known_issue_a_destination_that_stays_on_a_spare_is_silent_until_another_has_left(self) -> None:
+        backup = self.backup_before_b(speaker_stays=True)
+        self.give("speaker", B)
+        self.hear(B)
+        restoring = threading.Thread(target=self.restore, args=(backup,))
+        self.addCleanup(restoring.join)
+        last, run = None, 0
+        for packet in packets(self.outputs["audio"]):
+            if set(packet[12:]) not in ({A}, {B}):
+                continue
+            stamp = int.from_bytes(packet[4:8], "big")
+            if last is None:
+                restoring.start()
+            else:
+                self.assertLess((stamp - last) % 2**32, 48000 * 0.3, "samples of silence")
+            last, run = stamp, run + (packet[12] == A)
+            if run == 3000:
+                return
+
+
 class RestoredElsewhere(ThreeStreams):
     @classmethod
     def edited(cls, plant: str) -> str:
