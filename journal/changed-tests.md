@@ -657,3 +657,47 @@ Every new test asserts something, but two can pass without reaching their case. 
 
 Every line names an expected failure that exists, and every expected failure has a line. One line does not describe its test:
 `seed-2400115289` is listed as a venue's step and a second's delay, but it is a short reroute with no step, and `both` comes back 5.4 s later.
+
+## Twenty-first reading
+
+Changes to existing tests, checkers and test helpers from 9bf7bb7a to 6c2a7a9e, by a model that had written none of them. It changed none of them, and ran no test.
+It replayed one saved record through the independent check. The authors made the cures named here, and the reader then read those too. No judge or model changed.
+
+### Looser, and kept
+
+| Change | Verdict |
+|---|---|
+| independent: the shortest blip is 8 ms, and was 3.3 ms | **Looser than the promise.** The old check was wrong, since nothing was promised under 4 ms. But its opening blips one source, for which `docs/clocks.md` promises 4 ms, as it did at f81a84a and d46ecbc9. Asked to use 4 ms there, the authors found that [10 of 2,100 such blips played misaligned](unsteady-host-tests.md) on real processes. So 8 ms steps round an open bug, and **shows no fix**. `source-blips-briefly` holds the 4 ms in simulation alone. |
+| independent: `lock withdraws` excuses a take at a dead node that cuts on its first frame | The check was wrong. In the failed run a lock followed a take by 67 ms, the node was back 0.7 s before the frame, and the reply said that the take still cuts. At both of those commits the manual said that such a lock keeps the take. As first written, the excuse also covered a replaced take, which is [a bug that this rule once found](bugs/lock-leaves-take-accepted.md). It now needs the reply's word and the cut. |
+| `nmos_node.Streams`: one of up to ten immediate activations must start on its frame, where each had to | **Looser.** The old test was right, and a stalled disk breaks it: `LateSender` is the expected failure. `docs/nmos-node.md` was weakened to match. At first no immediate activation had to be on time. A scheduled one must now be exact too. |
+| `test_a_lasting_500_*` and `test_a_lasting_503_*` make a round again after a change of leader, and once after a pause of over 60 ms | **Looser.** The old tests were right about a change of leader: `NewLeader` is the expected failure. At first any pause allowed another round, for 60 s. A fault that spoils only some rounds may still get a second try on a busy host. |
+| `console.Log` looks the frame up after the cut, and works out the timecode | The test was wrong, since a take that misses is given another frame. It no longer compares the log's timecode with the first reply's. |
+| `Following` and `NextDevice` beat from a thread | The stand-in device was wrong to let its lease lapse. A beat's status is no longer asserted, but a lapse still fails the clean-up. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `Crowd` also counts the log entries of a removal | Stricter. At first this replaced the count of takes, so one take could have waited for the whole removal. That count is back. No take is timed, as the twentieth reading says. |
+| `SlowDisks` and `LateActivation` repeat until they reach their case | Stricter. Each round keeps its assertions, and never reaching the case fails. |
+| `form_a_quorum` waits for the host, where it slept 2 s | Stricter, as the twentieth reading asked. |
+| `cut_power` kills `up` alone, and waits for all its children to end | As strict. They die with it by SIGKILL. |
+| `console.Overrides` states its keys' times; `Typing` reads the chosen link once; `LongNames` cuts a link again if it missed the alarm | The same assertions or more. |
+| an expected failure in `Legs` became a plain test | Stricter: 28 cases, its own among them. |
+| as root, most tests get a network namespace of their own; NMOS tests claim their ports; more cases in `Sheet`, `Load` and `Abridged`; shared helpers | No assertion was lost. |
+
+The rest are additions, and each asserts something.
+
+### New tests that may fail on a busy host
+
+| Test | Why |
+|---|---|
+| `LateSender`, `NewLeader` and `Newcomer` | They are expected failures that rest on timing, but each must pass three times running to fail CI. Any error satisfies them. `NewLeader` also "fails" if its own kill is 90 ms late, so it could outlast a fix. |
+| `RestoredElsewhere` | It succeeds unexpectedly if the speaker plays no 40 ms on end of the wrong stream in 60 s. That needs a very long stall. |
+| `Streams`, and `Crowd` | The scheduled activation has 2 s to be stored. `Crowd` needs up to nine takes answered, and has been seen with twice what it needed. |
+| `DepartedSender` | It must end within 28 s, and needs about 3. |
+
+### The README's known issues
+
+At 6c2a7a9e every line names an expected failure that exists, and every expected failure has a line. The line for `seed-2400115289` now describes it.
+The 4 ms blips that leak have no line or test of their own: `shortest-blips` has blips of 2 ms, and `docs/clocks.md` still says that one of 4 ms is seen.
