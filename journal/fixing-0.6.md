@@ -59,6 +59,7 @@ At its end 146 of the 147 scripts held, the AMWA suites had 57, 74, 61 and 56 pa
 | One, on the first fixes | 7 | 4 |
 | Three, on those and the next | 26 | many; not counted |
 | Four, on the fixes of those | 32 | 12 |
+| Four, on the fixes of those | 20 | 13, from the last fixes alone |
 
 - **The number of finds never fell.** What changed is what they need: at first one plain request, and at the end mostly two or three features at once, such as a lock, a
   scheduled saved salvo and a cancelled override; or a recovery, an absent node and a repeated cancel.

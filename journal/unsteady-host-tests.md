@@ -19,7 +19,7 @@ After those changes `independent.Promises` passed 64 of 64, and the others 246 o
 3.3 ms did. Those went wholly unseen. In the failed run the frame before was marked, which we could not repeat, and put down to the same shortness.
 
 Blips of 4 ms in one source were then tried in the same way, on a busy host. 10 of 2,100 played one frame misaligned, by up to 700 us, with nothing marked. None of 2,100 of 8 ms did.
-So 4 ms holds only in simulation, where the drill has each size of step that the check draws, and the check keeps to 8 ms. The cause was not traced, and no test shows it every time.
+So 4 ms holds only in simulation, where the drill has each size of step that the check draws, and the check keeps to 8 ms. That is [an open bug](bugs/stall-hides-a-sources-blip.md).
 
 ## Changed without a failure
 

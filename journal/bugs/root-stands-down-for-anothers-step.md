@@ -17,4 +17,6 @@ The rule in the last step is older than the fixes after which this seed began to
 **Another seed.** In 2400115289 a link of 132 ms is rerouted for 194 ms, with no step, and `both` comes back 5.4 s later. No frame is lost. We infer that the link was measured afresh, as in the first point.
 The same fault passed on 39 other seeds. No fix was tried.
 
-**Tests.** `drills.KnownIssue.seed-900002279` and `seed-2400115289` are expected to fail.
+In 2600710037 four clocks step while a router is paused, and `both` is late too. It was not traced.
+
+**Tests.** `drills.KnownIssue.seed-900002279`, `seed-2400115289` and `seed-2600710037` are expected to fail.

@@ -30,8 +30,7 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
       ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
       "No.;destination;source;audio\n1;mon1;cam, left\n2;mon2;cam2;(none)\n3;;;\n",
       "Destination | Source\ndestination;source;audio\nmon1;cam, left\nmon2;cam2;(none)\n",
-      "\uFEFFdestination;source;audio;note\nmon1;cam, left\ndestination;source;audio;note\n"
-      "mon2;cam2;(none);\xE9\n",
+      "\uFEFFdestination;source;audio;#\nmon1;cam, left\ndestination;source;audio;#\nmon2;cam2;(none);\xE9",
       "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\nDestination;Source;Audio 1;\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
