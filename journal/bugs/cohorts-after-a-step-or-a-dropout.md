@@ -10,3 +10,7 @@ Found on real processes by a model that tested the fixes of cohorts and had writ
 **What we did not do.** To leave out every step would mute a camera that starts after all the clocks have stepped together. And sound that has since been placed by the new timestamps must be judged by them: `ThatIsPlacedByACamerasNewTimestamps*`.
 
 **Cost.** By the code, a step that puts a clock right by under a frame no longer ends the marking of sound that is shared with that camera. Lip sync within a source has the same rule.
+
+**Still open, and made by this fix.** A model that tested it found this. Two cameras and their sound step 10 ms together while a third runs on, and then the sound and its own camera restart.
+The sound is muted for good beside the second camera, though they are in step. By the code, `discount_steps` then goes by the sound's new timestamps, but still leaves out the second camera's step.
+We made no attempt, and kept the fix: the old bug needed only one step, and played sound out of step as well as muting it. The test is `SharedSound.KnownIssuePlaysBesideACameraThatSteppedWithIt*`.

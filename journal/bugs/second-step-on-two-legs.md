@@ -26,3 +26,9 @@ It is now not applied to legs that have stepped apart.
 
 - Unlike steps within a second are taken for one step, and the sound is moved by their difference.
 - On a locked input the rule compares all the steps so far, so a step of both levels brings back an earlier step of one. Those are the four runs above.
+
+**A bug that this fix made.** A model that tested it, and had written none of it, moved the capture phase of an interlaced input's two devices by 11 to 19 ms, the second leg's first, with true timestamps.
+Lip sync was then that far out for good, unmarked. The second leg's move was taken for a step of timestamps without a look at its arrival, and the first's then seemed to catch up.
+A lone step is now taken off only if the pictures still come when they used to. The test is `Legs.ANewPhaseOfTheSecondAndThenTheFirst*`.
+
+The other order is an older bug, and still shifts lip sync: `Legs.KnownIssueANewPhaseOfTheFirst*`. By the code, the first leg's move passes for a step because the second still brings pictures on the grid that seem alike. We made no attempt on it.

@@ -16,6 +16,9 @@ constexpr Nanos kInCadence = 8ms;
 
 constexpr int kSureOfPhase = 3;  // frames
 
+// Whether pictures whose timestamps have moved by `change` still come when they used to.
+bool comes_as_before(Nanos earliness, Nanos change) { return abs(earliness - change) < abs(earliness); }
+
 }  // namespace
 
 bool ForeignStream::is_plausible(const Piece& piece) const {
@@ -181,6 +184,7 @@ bool ForeignStream::follow_lone_step(Leg& leg, const Piece& piece, std::int64_t 
   if (!leg.on_grid_at || !is_only_stamped_apart(leg) || !may_bridge(change)) return false;
   const std::int64_t since = piece.place.ticks - leg.off_grid_from.value_or(0);
   if (std::abs(off_grid(since)) > 2 || frame_index(flow_.format, since) + 1 < kSureOfPhase) return false;
+  if (!comes_as_before(leg.on_grid_origin - leg.off_grid_origin, time_of(change))) return false;
   take_off_alone(leg, change);
   leg.off_grid_from.reset();
   note_step(piece.arrived);
@@ -194,7 +198,12 @@ bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
   if (piece.second_field) return false;
   const std::int64_t change = off_grid(ticks - phase_ticks_);
   const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
-  if (on_grid) leg.on_grid_at = ticks;
+  if (on_grid) {
+    leg.on_grid_at = ticks;
+    leg.on_grid_origin = leg.origin.value_or(arrival_origin_);
+  }
+  if (!leg.off_grid_from || piece.punctual_origin < leg.off_grid_origin)
+    leg.off_grid_origin = piece.punctual_origin;
   leg.off_grid_from =
       on_grid || ticks <= withheld_ ? std::nullopt : std::optional(leg.off_grid_from.value_or(ticks));
   const Leg& believed = legs_[trial_ ? legs_.size() - 1 : 0];
@@ -219,7 +228,7 @@ bool ForeignStream::follow_phase(Leg& leg, const Piece& piece) {
   const bool is_put_right = flow_.locked_within && std::abs(off_grid(ticks)) <= 2;
   const bool same_capture = is_only_stamped_apart(leg) && !is_put_right;
   const bool stepped =
-      may_bridge(change) && shown && (same_capture || abs(earliness - time_of(change)) < abs(earliness));
+      may_bridge(change) && shown && (same_capture || comes_as_before(earliness, time_of(change)));
   if (stepped && same_capture) {
     take_off_alone(leg, change);
   } else if (stepped) {

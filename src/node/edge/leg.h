@@ -47,6 +47,8 @@ struct Leg {
   // Of its pictures: the last that was on the stream's grid, and the first since then.
   std::optional<std::int64_t> on_grid_at;
   std::optional<std::int64_t> off_grid_from;
+  PlantTime on_grid_origin;   // its `origin` at the former
+  PlantTime off_grid_origin;  // the least that would make a packet punctual, from the latter on
 
   // A packet that changes nothing until the next agrees with it.
   struct Stray {

@@ -339,6 +339,21 @@ TEST(SharedSound, ThatIsPlacedByACamerasNewTimestampsIsJudgedByThem) {
   EXPECT_TRUE(studio.are_kept_apart(1, 3));
 }
 
+TEST(SharedSound, KnownIssuePlaysBesideACameraThatSteppedWithItAfterItsOwnRestarts) {
+  Spares studio({Essence::video, Essence::video});
+  studio.edges.inputs().pair(1, 0, false);
+  for (const FlowId flow : {0, 1, 3}) {
+    studio.send(flow, {.until = 2s});
+    studio.send(flow, {.from = 2s, .until = 4500ms, .clock = 10ms});
+    studio.send(flow, {.from = 4500ms, .until = 8s, .clock = 10ms, .ssrc = flow == 3 ? 1U : 2U});
+  }
+  studio.send(4, {.until = 8s});
+  studio.play(4400ms);
+  EXPECT_FALSE(studio.are_kept_apart(1, 3)) << "before the restart";
+  studio.play(7900ms);
+  EXPECT_FALSE(studio.are_kept_apart(1, 3));
+}
+
 // Each of the flows from 3 on has a timing of its own.
 void send_lone_streams(Spares& studio, FlowId end) {
   for (FlowId flow = 3; flow < end; ++flow)

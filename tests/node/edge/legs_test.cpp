@@ -357,6 +357,40 @@ TEST(Legs, AStepOfOneAfterASmallStepOfEithersPicturesShiftsNoLipSync) {
     expect_twins_keep_lip_sync({{2460ms, {leg}, -10ms, 0ms}, {5460ms, {0}, -30ms, -30ms}});
 }
 
+// Each leg's device moves its capture at its own time, and its timestamps stay true.
+void expect_lip_sync_through_new_phase(Nanos phase, std::array<Nanos, 2> moves_at) {
+  SCOPED_TRACE(testing::Message() << phase / 1ms << " ms at " << moves_at[0] / 1ms << ", "
+                                  << moves_at[1] / 1ms);
+  Studio studio("", "25", ", interlaced = true");
+  bind_two_legs(studio);
+  for (const int leg : {0, 1}) {
+    Stretch stretch{.delay = 1ms + leg * 2ms, .ssrc = 1U + leg, .socket = Studio::kAudio + leg * kSecond};
+    studio.audio(stretch);
+    stretch.socket = Studio::kVideo + leg * kSecond;
+    stretch.until = moves_at[leg];
+    studio.video(stretch);
+    stretch.from = std::exchange(stretch.until, 6s);
+    stretch.phase = phase;
+    studio.video(stretch);
+  }
+  studio.play(5s);
+  const std::vector<Played> frames = studio.play(5900ms);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(Legs, ANewPhaseOfTheSecondAndThenTheFirstShiftsNoLipSync) {
+  for (const Nanos phase : {5ms, 11ms, 15ms, 19ms}) {
+    for (Nanos at = 2s; at < 2500ms; at += 80ms) {
+      for (const Nanos gap : {400ms, 2000ms}) expect_lip_sync_through_new_phase(phase, {at + gap, at});
+    }
+  }
+}
+
+TEST(Legs, KnownIssueANewPhaseOfTheFirstAndThenTheSecondShiftsNoLipSync) {
+  expect_lip_sync_through_new_phase(15ms, {2330ms, 2730ms});
+}
+
 TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
   Studio studio;
   studio.video({.until = 2600ms});
