@@ -19,3 +19,16 @@ A fresher report would only have narrowed the last race, since a lost cue can fi
 
 **Tests.** `RecoveryAfterAFault.*`, and in `RecoveryWithoutANode`: `NorIfALostCancelIsRepeated`, `NorIfWhatALostLockHadStoppedIsCancelled` and
 `ItCutsAMissedTakeBesideALostOneOfAnotherLevel`. All failed without the fixes.
+
+## What keeping missed takes broke
+
+Both were found by a model that tested recoveries and had written none of them.
+
+**A restore cut a locked output that it said it left,** to an override that had missed its frame with no quorum. The kept take counted as what the output played.
+A restore now keeps no missed take when it adopts, as before. `RecoveryAfterAFault.ARestoreDoesNotCutALockedOutputToAMissedTake` failed without that.
+On a replica that lacks no entry nothing is adopted, so the take still counts. That is older, and open: dropping it on a report that may be stale
+could switch a locked output back. The `KnownIssueNorDoes*` beside that test shows it.
+
+**A missed take overwrites a later, lost breakaway (open).** It is kept whole, and only this log's later takes shield their levels from it. A report does not say
+whether a lost take cut before the missed frame or after it, and dropping the take would split its salvo again. No fix was tried.
+`RecoveryAfterAFault.KnownIssueAMissedTake*` is expected to fail.

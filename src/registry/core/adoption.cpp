@@ -199,7 +199,7 @@ void Adoption::compare(const State& state) {
   }
 }
 
-std::vector<DestinationId> Adoption::apply_to(State& state) const {
+std::vector<DestinationId> Adoption::apply_to(State& state, bool restoring) const {
   const Plant& plant = context_.plant;
   const Era era{state.lineage(), context_.log->epoch()};
   UnheardNodes unheard = state.unheard();
@@ -227,6 +227,7 @@ std::vector<DestinationId> Adoption::apply_to(State& state) const {
       if (active.empty() || (only != nullptr && !only->destinations.contains(id))) continue;
       playing.routes[id] = active;
       if (heard && has_stopped_nothing(state.timeline(id)) && active == seen_[id]->active) open.push_back(id);
+      if (restoring) continue;
       for (const Revision entry : still_open(state.timeline(id), witness, active))
         playing.kept.emplace(id, entry);
     }

@@ -17,7 +17,8 @@ class Adoption {
   void compare(const State& state);  // after each further entry
 
   // Once `state` has the plant's catalog. Returns the destinations that a lost take may yet change.
-  std::vector<DestinationId> apply_to(State& state) const;
+  // A restore keeps no missed take, which would count as playing.
+  std::vector<DestinationId> apply_to(State& state, bool restoring) const;
 
  private:
   struct Differences {

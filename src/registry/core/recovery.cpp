@@ -44,7 +44,7 @@ struct Salvage {
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
-Salvage salvage(Context& context, const Restored* restored = nullptr) {
+Salvage salvage(Context& context, const Restored* restored) {
   State state;
   state.restore(pieces_of(context.state));
   Adoption adoption(context, state);
@@ -62,7 +62,7 @@ Salvage salvage(Context& context, const Restored* restored = nullptr) {
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }
-  std::vector<DestinationId> adopted = adoption.apply_to(state);
+  std::vector<DestinationId> adopted = adoption.apply_to(state, restored != nullptr);
   return {std::move(state), std::move(adopted)};
 }
 
@@ -182,11 +182,12 @@ bool nodes_are_estranged(const Context& context) {
                              [&](const Testimony& said) { return shuns(said.era, context.era()); });
 }
 
-Salvaged held_routes(Context& context) {
+Salvaged held_routes(Context& context, const Restored* restored) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
                      !nodes_are_estranged(context);
-  return sound ? wanted_routes(context, context.state) : wanted_routes(context, salvage(context).state);
+  return sound ? wanted_routes(context, context.state)
+               : wanted_routes(context, salvage(context, restored).state);
 }
 
 void start_epoch(Context& context, const Restored* restored) {

@@ -10,7 +10,7 @@ namespace fabric::registry {
 bool nodes_are_estranged(const Context& context);
 
 // The clock must be locked, as for `start_epoch`.
-Salvaged held_routes(Context& context);
+Salvaged held_routes(Context& context, const Restored* restored);
 
 // With `restored`, its routes replace every timeline, and scheduled takes are cancelled.
 void start_epoch(Context& context, const Restored* restored);

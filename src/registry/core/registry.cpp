@@ -125,9 +125,9 @@ bool Registry::holds_later_edition() const { return replica_->holds_later_editio
 bool Registry::is_of_another_life() const { return replica_->is_of_another_life(); }
 std::optional<ProcessId> Registry::fuller_replica() const { return replica_->fuller_replica(); }
 
-Salvaged Registry::held_routes(LocalTime now) {
+Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
   replica_->wake(now);
-  return registry::held_routes(replica_->context);
+  return registry::held_routes(replica_->context, restored);
 }
 
 void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {

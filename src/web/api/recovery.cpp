@@ -144,7 +144,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (plan->confirm && (plan->sender.patience.is_untimely(time) || plan->sender.patience.is_past(time)))
       return plan->reply(
           web::Ready{write_salvo(*untimely_result(plan->sender, time), SalvoVerb::submit, *names_)});
-    registry::Salvaged held = registry_.held_routes(now);
+    const registry::Restored* restored = plan->backup ? &plan->backup->rest : nullptr;
+    registry::Salvaged held = registry_.held_routes(now, restored);
     if (plan->backup)
       lay_backup_over(names_->plant(), held, *plan->status, plan->override_locks, *plan->backup);
     plan->routes = plan->backup ? plan->backup->rest.routes : held.routes;
@@ -161,7 +162,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     if (const std::string cause = lack_of_room(*plan); !cause.empty())
       return plan->reply(web::Ready{http::error_response(409, cause)});
-    registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
+    registry_.start_epoch(now, restored, [answer](bool durable) {
       answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
     });
   }

@@ -580,6 +580,24 @@ class RecoveryAfterAFault : public RecoveryWithoutANode {
     tap = [node](ProcessId from, ProcessId, std::string_view) { return from != node; };
     ASSERT_TRUE(pushed);
   }
+
+  // An override of a lock misses its frame while there is no quorum.
+  void restore_after_a_missed_cue(bool lagging) {
+    const json::value backup = await(send(first, "GET", "/api/v1/admin/backup"));
+    cut(first, "mon1", "cam4");
+    accept(first, "locks", R"({"id": "lock", "destinations": ["mon1"], "reason": "on air"})");
+    const std::string cue =
+        R"({"id": "cue", "override": true, "routes": [{"destination": "mon1", "source": "cam2"}], "frame": )" +
+        std::to_string(frame_in(5s).value) + "}";
+    accept(first, "salvos", cue.c_str());
+    run(100ms);
+    lose_survivor();
+    lagging ? cut(first, "mon2", "cam3") : run(1s);
+    lose_source("cam2", 3s);
+    lose_the_others();
+    ASSERT_EQ(playing("mon1"), "cam4 cam4");
+    confirm("restore", backup.as_object());
+  }
 };
 
 TEST_F(RecoveryAfterAFault, ATakeThatMissedWithNoQuorumGetsANewFrame) {
@@ -592,6 +610,31 @@ TEST_F(RecoveryAfterAFault, ATakeThatMissedWithNoQuorumGetsANewFrame) {
   confirm();
   expect_on_return("cam2");
   EXPECT_EQ(playing("mon2"), "cam3 cam3");
+}
+
+TEST_F(RecoveryAfterAFault, KnownIssueAMissedTakeLeavesTheLevelOfALaterOneThatWasLost) {
+  RouteRequest picture = route("mon1", "cam3");
+  picture.flows[1] = kKeepFlow;
+  schedule(5s, route("mon1", "cam2"));
+  lose_survivor();
+  submit(first, {.id = "lost", .frame = frame_in(4s), .routes = {picture}});
+  run(1s);
+  lose_source("cam2", 3s);
+  lose_the_others();
+  ASSERT_EQ(playing("mon1"), "cam3 cam1");
+  confirm();
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam2");
+}
+
+TEST_F(RecoveryAfterAFault, ARestoreDoesNotCutALockedOutputToAMissedTake) {
+  restore_after_a_missed_cue(true);
+  expect_on_return("cam4");
+}
+
+TEST_F(RecoveryAfterAFault, KnownIssueNorDoesOneOnAReplicaThatLacksNoEntry) {
+  restore_after_a_missed_cue(false);
+  expect_on_return("cam4");
 }
 
 TEST_F(RecoveryAfterAFault, ATakeThatALockStoppedIsPutBack) {
