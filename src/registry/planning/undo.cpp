@@ -62,9 +62,12 @@ bool sets_level(const State& state, const Record& salvo, const RouteResult& cut,
   return cut.levels.empty() || std::ranges::count(cut.levels, level, &LevelChange::level) != 0;
 }
 
+// A source that names its sender means the same thing, however that sender's stream has changed.
 std::string check_streams(const Context& context, const Record& undone, const Route& flows) {
   for (const FlowId flow : flows) {
-    if (has_new_stream(context, flow, undone.entry, undone.result.asked, undone.result.time))
+    if (!has_new_stream(context, flow, undone.entry, undone.result.asked, undone.result.time)) continue;
+    if (const std::string& sender = context.plant.source_of(flow).sender;
+        sender.empty() || sender == kAnySender)
       return fmt::format("skipped: {} has been given another stream since",
                          describe_flow(context.plant, flow));
   }
