@@ -188,6 +188,8 @@ We take five for mistakes of the search or the judge. Those were left as they ar
 
 With that fix, three of the 50,000 seeds from 2,400,100,000 failed. 2400134600 looks like 2400009312, and 2400144290 like 2400017025. In [2400115289](bugs/root-stands-down-for-anothers-step.md) `both` came back late.
 
+After the last fixes, three of the first 20,100 seeds from 2,800,000,000 failed, and none misaligned a frame. 2800013948 looks like 2400009312. The other two are [open](bugs/root-stands-down-for-anothers-step.md).
+
 ## An earlier count of seeds and fuzzing
 
 This was the state before the search was widened.

@@ -17,6 +17,7 @@ The rule in the last step is older than the fixes after which this seed began to
 **Another seed.** In 2400115289 a link of 132 ms is rerouted for 194 ms, with no step, and `both` comes back 5.4 s later. No frame is lost. We infer that the link was measured afresh, as in the first point.
 The same fault passed on 39 other seeds. No fix was tried.
 
-In 2600710037 four clocks step while a router is paused, and `both` is late too. It was not traced.
+In 2600710037 four clocks step while a router is paused, and `both` is late too. So it is in 2800020041, after two reroutes; that seed passed before the clock fixes of the last pass.
+In 2800004099 a venue steps while a core router is paused, and one frame is muted. These three were not traced.
 
-**Tests.** `drills.KnownIssue.seed-900002279`, `seed-2400115289` and `seed-2600710037` are expected to fail.
+**Tests.** `drills.KnownIssue.seed-900002279`, `seed-2400115289`, `seed-2600710037`, `seed-2800004099` and `seed-2800020041` are expected to fail.
