@@ -69,7 +69,7 @@ At its end 146 of the 147 scripts held, the AMWA suites had 57, 74, 61 and 56 pa
   then showed [a real loss of packets](bugs/first-big-picture-loses-packets.md) behind a failure in one run of twenty, and faults in the tests themselves
   ([of the web](unsteady-web-tests.md), [of hosts](unsteady-host-tests.md)). One green run of 2,000 tests says little about the next. `.ci/run` now ends with the names of the tests that failed.
 
-Just before its last five small fixes, a model that had written none of it ran the 147 scripts: 145 held, and one of the other two did when run alone. The AMWA suites had 57, 74, 61 and 56 passes.
+Just before its last four small fixes, a model that had written none of it ran the 147 scripts: 145 held, and one of the other two did when run alone. The AMWA suites had 57, 74, 61 and 56 passes.
 The lost pass is the price of keeping a spare's last stream off air. Three recorded loads, with 15,141 requests and 224 faults, broke no rule.
 
 ## Not reached

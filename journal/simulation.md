@@ -188,7 +188,8 @@ We take five for mistakes of the search or the judge. Those were left as they ar
 
 With that fix, three of the 50,000 seeds from 2,400,100,000 failed. 2400134600 looks like 2400009312, and 2400144290 like 2400017025. In [2400115289](bugs/root-stands-down-for-anothers-step.md) `both` came back late.
 
-After the last fixes, three of the first 20,100 seeds from 2,800,000,000 failed, and none misaligned a frame. 2800013948 looks like 2400009312. The other two are [open](bugs/root-stands-down-for-anothers-step.md).
+Just before the last three fixes, five of the 30,000 seeds from 2,800,000,000 failed, and none for a misaligned frame. 2800013948 and 2800028763 look like 2400009312.
+[2800029428](bugs/routes-come-late-after-a-disk-stall.md) and [the other two](bugs/root-stands-down-for-anothers-step.md) are open.
 
 ## An earlier count of seeds and fuzzing
 
