@@ -9,7 +9,7 @@ namespace {
 constexpr PlantTime kEnd{1'800'000'000s};
 
 ClockStamp stamp_of() {
-  return ClockStamp::of({.era = 1, .bound = 4us, .bridge = 1s, .confirmed = kEnd + 1ms});
+  return ClockStamp::of({.tenure = 1, .bound = 4us, .bridge = 1s, .confirmed = kEnd + 1ms});
 }
 
 void note_and_add(benchmark::State& state) {

@@ -1,6 +1,6 @@
 /*
  * A salvo with one warm and one cold route, hinted by a leader that may be held up between any two of its
- * sendings (src/registry/planning/courier.cpp). salvo.pml covers lost messages and pushes that come too late.
+ * sendings (src/registry/planning/publisher.cpp). salvo.pml covers lost messages and pushes that come too late.
  *
  * Time is in ticks, and each message takes LEAST to MOST of them. The leader sends its hints, then its word to
  * the followers that they have left, then the entry. The cold route needs its hint FETCH ticks before the frame.

@@ -1,6 +1,6 @@
 /*
  * A take that missed its frame, and a later one that replaces it at the node but may have been cancelled
- * (src/registry/core/mender.cpp). The cancel is proposed before the later take's frame, but may take any time to
+ * (src/registry/core/reconciler.cpp). The cancel is proposed before the later take's frame, but may take any time to
  * commit and to reach the node, and the node's reports may be any age.
  *
  * Checked: the first take is put on record as replaced only if the later one stands.

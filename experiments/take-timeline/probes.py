@@ -21,7 +21,7 @@ PROBES = [
      '%ld", take.id.c_str(), take.routes, take.take_ms, take.floor_ms, take.frame_ms, '
      "epoch_ns(salvo.due) / 1000); for (const ProcessId id : hearing.plant.replicas) { moved.sent_from ="
      ' id; fprintf(stderr, " %u:%.2f", id, to_ms(floors.of(moved))); } fputs("\\n", stderr); }'),
-    ("src/registry/planning/frame_namer.cpp", ">", "const auto [cut, last_cut] =",
+    ("src/registry/planning/cut_scheduler.cpp", ">", "const auto [cut, last_cut] =",
      'if (PlantTime ready{}, order{}; getenv("FABRIC_PLANS")) { for (const auto& [node, party] : '
      "parties) { ready = std::max(ready, party.ready); order = std::max(order, party.in_order); } "
      'fprintf(stderr, "PLAN %s %zu %u %u", request.id.c_str(), parties.size(), hinted.by, '
@@ -39,24 +39,24 @@ PROBES = [
      'if (request.routes.size() > 100) probe::note("resolved");'),
     ("src/web/api/handlers.cpp", "<", "io_.post([&taker = taker_, request",
      'if (request.routes.size() > 100) probe::note("posted");'),
-    ("src/registry/core/desk.cpp", ">", "void Desk::submit(",
+    ("src/registry/core/request_tracker.cpp", ">", "void RequestTracker::submit(",
      'if (request.routes.size() > 100) probe::note("at the desk");'),
-    ("src/registry/core/desk.cpp", ">", "context_.channel.send(leader, message)",
+    ("src/registry/core/request_tracker.cpp", ">", "context_.channel.send(leader, message)",
      'if (request.routes.size() > 100) probe::note("forwarded");'),
-    ("src/registry/planning/courier.cpp", "<", "  send_head_starts(",
+    ("src/registry/planning/publisher.cpp", "<", "  send_head_starts(",
      'if (request.routes.size() > 100) probe::note("starts begun");'),
-    ("src/registry/planning/courier.cpp", ">", "  send_head_starts(",
+    ("src/registry/planning/publisher.cpp", ">", "  send_head_starts(",
      'if (request.routes.size() > 100) probe::note("starts sent");'),
     ("src/registry/core/leader.cpp", "<", "Plan plan = planner_.plan(",
      'if (errand.request->routes.size() > 100) probe::note("planning");'),
-    ("src/registry/planning/frame_namer.cpp", ">", "Hinted hinted = earlier",
+    ("src/registry/planning/cut_scheduler.cpp", ">", "Hinted hinted = earlier",
      'if (request.routes.size() > 100) probe::note("checked");'),
-    ("src/registry/planning/frame_namer.cpp", "<",
+    ("src/registry/planning/cut_scheduler.cpp", "<",
      "const FrameNumber frame = request.frame.value_or(earliest)",
      'for (const auto& [what, at, margin] : {std::tuple("entry forecast", steps.entry, '
      'steps.entry_margin.safe), {"media forecast", steps.media, steps.media_margin.safe}}) if '
      "(request.routes.size() > 100) probe::note(what, (at - context_.time()) / 1us, margin / 1us);"),
-    ("src/registry/planning/frame_namer.cpp", "<", "found.typical = std::max(found.typical, 0ns)",
+    ("src/registry/planning/cut_scheduler.cpp", "<", "found.typical = std::max(found.typical, 0ns)",
      'probe::note(probe::name(steps.routes, step, " m").c_str(), '
      "context_.lateness.of_salvos(context_.steady(), step, steps.routes).safe / 1us, "
      "margin_for_stalls(stalls, frame) / 1us);"),
@@ -75,9 +75,9 @@ PROBES = [
      'probe::note("synced");'),
     ("src/registry/core/replica_log.cpp", ">", "if (!entry.parse(",
      'if (entry->salvo().flows_size() > 100) probe::note("applying");'),
-    ("src/registry/core/replica_log.cpp", "<", "courier_.push(",
+    ("src/registry/core/replica_log.cpp", "<", "publisher_.push(",
      'if (entry->salvo().flows_size() > 100) probe::note("applied");'),
-    ("src/registry/core/replica_log.cpp", ">", "courier_.push(",
+    ("src/registry/core/replica_log.cpp", ">", "publisher_.push(",
      'if (entry->salvo().flows_size() > 100) probe::note("pushed");'),
     ("src/node/agent/agent.cpp", ">", "void Agent::on_hint(",
      'if (hint.destinations_size() > 4) probe::note("hint");'),

@@ -61,7 +61,7 @@ std::string outcome_of(const std::optional<web::Response>& response) {
   return response->status < 500 ? "rejected" : "unknown";
 }
 
-struct Clients::Errand {
+struct Clients::ForwardedRequest {
   ProcessId home = 0;
   ProcessId desk = 0;
   web::Request request;
@@ -130,44 +130,47 @@ void Clients::operate_from(ProcessId desk, ProcessId home, web::Request request,
     for (const Fault& fault : faults_) path->second.add(fault);
   }
   request.headers["content-type"] = "application/json";
-  attempt(std::make_shared<Errand>(Errand{home, desk, std::move(request), due, std::move(done)}));
+  attempt(std::make_shared<ForwardedRequest>(
+      ForwardedRequest{home, desk, std::move(request), due, std::move(done)}));
 }
 
 // An operator always reaches the room's own replica, so that one that is cut off is asked too.
-void Clients::carry(const Errand& errand, ProcessId from, ProcessId to, std::function<void(bool)> then) {
-  if (errand.desk == desks_.at(errand.home) && (from == errand.home || to == errand.home)) return then(true);
+void Clients::carry(const ForwardedRequest& forwarded, ProcessId from, ProcessId to,
+                    std::function<void(bool)> then) {
+  if (forwarded.desk == desks_.at(forwarded.home) && (from == forwarded.home || to == forwarded.home))
+    return then(true);
   const auto passage = paths_.at(to).pass_control(from, harness_.now());
   harness_.at(passage ? passage->at : harness_.now(),
               [then = std::move(then), passage] { then(passage.has_value()); });
 }
 
-void Clients::attempt(const std::shared_ptr<Errand>& errand) {
-  const std::size_t number = ++errand->attempts;
-  const std::size_t first = std::ranges::find(plant_.replicas, errand->home) - plant_.replicas.begin();
+void Clients::attempt(const std::shared_ptr<ForwardedRequest>& forwarded) {
+  const std::size_t number = ++forwarded->attempts;
+  const std::size_t first = std::ranges::find(plant_.replicas, forwarded->home) - plant_.replicas.begin();
   const ProcessId via = plant_.replicas[(first + number - 1) % plant_.replicas.size()];
-  const ProcessId desk = errand->desk;
-  const auto go_on = [this, errand, number] {
-    if (!errand->ended && errand->attempts == number && number < kMostAttempts) attempt(errand);
+  const ProcessId desk = forwarded->desk;
+  const auto go_on = [this, forwarded, number] {
+    if (!forwarded->ended && forwarded->attempts == number && number < kMostAttempts) attempt(forwarded);
   };
   const auto answered = [=, this](std::optional<web::Response> response) {
     --waiting_;
-    --errand->open;
-    record(via, errand->request, errand->due, response,
-           desk == desks_.at(errand->home) ? std::nullopt : std::optional{desk});
+    --forwarded->open;
+    record(via, forwarded->request, forwarded->due, response,
+           desk == desks_.at(forwarded->home) ? std::nullopt : std::optional{desk});
     const bool known = response && (response->status < 300 || outcome_of(response) != "unknown");
     if (!known) go_on();
-    if (errand->ended || (!known && errand->open > 0)) return;
-    errand->ended = true;
-    if (errand->done) errand->done(std::move(response));
+    if (forwarded->ended || (!known && forwarded->open > 0)) return;
+    forwarded->ended = true;
+    if (forwarded->done) forwarded->done(std::move(response));
   };
 
   ++waiting_;
-  ++errand->open;
+  ++forwarded->open;
   harness_.at(harness_.now() + patience_, go_on);
-  carry(*errand, desk, via, [=, this](bool arrived) {
+  carry(*forwarded, desk, via, [=, this](bool arrived) {
     if (!arrived) return answered({});
-    harness_.request(via, as_sent(errand->request), [=, this](std::optional<web::Response> response) {
-      carry(*errand, via, desk, [answered, response = std::move(response)](bool back) {
+    harness_.request(via, as_sent(forwarded->request), [=, this](std::optional<web::Response> response) {
+      carry(*forwarded, via, desk, [answered, response = std::move(response)](bool back) {
         answered(back ? response : std::nullopt);
       });
     });

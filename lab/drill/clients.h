@@ -48,10 +48,11 @@ class Clients {
   void stop_polling() { polling_ = false; }
 
  private:
-  struct Errand;
+  struct ForwardedRequest;
 
-  void attempt(const std::shared_ptr<Errand>& errand);
-  void carry(const Errand& errand, ProcessId from, ProcessId to, std::function<void(bool arrived)> then);
+  void attempt(const std::shared_ptr<ForwardedRequest>& forwarded);
+  void carry(const ForwardedRequest& forwarded, ProcessId from, ProcessId to,
+             std::function<void(bool arrived)> then);
   void record(ProcessId via, const web::Request& request, TrueTime due,
               const std::optional<web::Response>& response, std::optional<ProcessId> far_desk = {});
   void send_lookups();

@@ -61,7 +61,7 @@ class RunningPlant final : public RealTime {
   }
 
  private:
-  struct Errand {
+  struct ForwardedRequest {
     ProcessId to;
     web::Request request;
     OnResponse done;
@@ -69,7 +69,7 @@ class RunningPlant final : public RealTime {
 
   struct Queue {
     std::size_t room = kWitnessConnections;  // for more open requests
-    std::deque<Errand> waiting;
+    std::deque<ForwardedRequest> waiting;
   };
 
   void adopt(const std::filesystem::path& dir, std::uint64_t seed) {
@@ -83,7 +83,7 @@ class RunningPlant final : public RealTime {
 
   void send_from(Queue& queue) {
     for (; !queue.waiting.empty() && queue.room > 0; queue.waiting.pop_front()) {
-      Errand& next = queue.waiting.front();
+      ForwardedRequest& next = queue.waiting.front();
       --queue.room;
       RealTime::request(next.to, std::move(next.request),
                         [this, &queue, done = std::move(next.done)](auto response) {

@@ -14,7 +14,7 @@ Audience::Audience(const Plant& plant, std::span<const Tape> tapes)
     std::map<FlowId, std::vector<Window>> by_flow;
     for (const Tape* tape : its_tapes) {
       const Nanos lasts = tape->grid().period() + 1ms;
-      for (const Run& run : tape->runs()) {
+      for (const FrameSpan& run : tape->runs()) {
         for (const FlowId flow : tape->route(run)) {
           if (flow < viewings_.size()) add_window(by_flow[flow], {run.due, run.last_due + lasts});
         }

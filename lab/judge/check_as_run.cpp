@@ -7,7 +7,7 @@ namespace fabric::lab {
 namespace {
 
 // The last run with a known route that began before this frame.
-const Run* known_before(const Tape& tape, std::int64_t frame) {
+const FrameSpan* known_before(const Tape& tape, std::int64_t frame) {
   for (std::size_t at = tape.runs().size() - tape.from(frame).size() + 1; at-- > 0;) {
     if (at < tape.runs().size() && tape.runs()[at].route_known && tape.runs()[at].frame < frame)
       return &tape.runs()[at];
@@ -31,8 +31,8 @@ std::string fault_in(const Hearing& hearing, const AsRun& row) {
   for (std::size_t level = 0; level < row.levels.size(); ++level) {
     const AsRun::Level& said = row.levels[level];
     if (!said.frame || is_unread(tape, *said.frame) || is_unread(tape, *said.frame - 1)) continue;
-    const Run* before = known_before(tape, *said.frame);
-    const Run* after = tape.known_from(*said.frame);
+    const FrameSpan* before = known_before(tape, *said.frame);
+    const FrameSpan* after = tape.known_from(*said.frame);
     if (after != nullptr && said.to != kLeftAlone && tape.route(*after)[level] != said.to) {
       return fmt::format("that {} played from frame {}, which had {}", hearing.describe(said.to), *said.frame,
                          hearing.describe(tape.route(*after)[level]));

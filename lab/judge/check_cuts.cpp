@@ -37,7 +37,9 @@ enum class Fit : std::uint8_t {
 };
 
 // A node whose clock has jumped ahead writes frames long before they are due.
-TrueTime last_written(const Run& run) { return run.last_due - std::max<Nanos>(run.due - run.seen, 0ns); }
+TrueTime last_written(const FrameSpan& run) {
+  return run.last_due - std::max<Nanos>(run.due - run.seen, 0ns);
+}
 
 class CutCheck {
  public:
@@ -54,8 +56,8 @@ class CutCheck {
   }
 
   void run() {
-    const Run* previous = nullptr;
-    for (const Run& run : tape_.runs()) {
+    const FrameSpan* previous = nullptr;
+    for (const FrameSpan& run : tape_.runs()) {
       if (!run.route_known) continue;
       for (std::size_t level = 0; level < levels_.size(); ++level) {
         if (tape_.route(run)[level] == levels_[level].flow) continue;
@@ -234,7 +236,7 @@ class CutCheck {
   }
 
   // Frames from a source that should not be playing are not clean.
-  void discount(const Run& run) {
+  void discount(const FrameSpan& run) {
     const std::int64_t frames = std::min(run.end, tape_.first_due_at(hearing_.measured.until)) -
                                 std::max(run.frame, tape_.first_due_at(hearing_.measured.from));
     if (run.flaw == Flaw::none && frames > 0) hearing_.wrong_frames[id_] += frames;

@@ -26,7 +26,7 @@ std::string cause_of(Flaw flaw, Mark mark) {
 Window time_on_duty(const Hearing& hearing, DestinationId id) {
   Window stay = stay_of(hearing, hearing.options.destination_stays, id);
   const Tape& tape = hearing.tapes[id];
-  const auto first_clean = std::ranges::find_if(tape.runs(), [&](const Run& run) {
+  const auto first_clean = std::ranges::find_if(tape.runs(), [&](const FrameSpan& run) {
     return run.flaw == Flaw::none &&
            std::ranges::count(tape.route(run), kNoFlow) < std::ssize(tape.route(run));
   });
@@ -46,7 +46,7 @@ class FrameCheck {
 
   void run() {
     if (measured_.from <= measured_.until) tape_.runs().empty() ? never_played() : count();
-    for (const Run& run : tape_.from(hearing_.measured.from)) check(run);
+    for (const FrameSpan& run : tape_.from(hearing_.measured.from)) check(run);
     for (const Finding& repeat : tape_.repeats()) {
       accuse("P2", "repeated", repeat.seen,
              fmt::format("frame {} was output again, or out of order", repeat.frame));
@@ -68,19 +68,19 @@ class FrameCheck {
     accuse("P3", "muted", hearing_.measured.from, "it never output a frame");
   }
 
-  bool is_idle(const Run& run) const {
+  bool is_idle(const FrameSpan& run) const {
     return std::ranges::count(tape_.route(run), kNoFlow) == std::ssize(destination_.levels);
   }
 
   // The start of one clock's audio is timed from its picture, so only the end tells of the audio's own
   // timing.
-  Flaw flaw_of(const Run& run) const {
+  Flaw flaw_of(const FrameSpan& run) const {
     const bool parted = run.parts && (run.flaw == Flaw::none || run.flaw > Flaw::misaligned) &&
                         !Excuses(hearing_, destination_, tape_, run).source_clock_may_turn();
     return parted ? Flaw::misaligned : run.flaw;
   }
 
-  TrueTime due_of(const Run& run, std::int64_t frame) const {
+  TrueTime due_of(const FrameSpan& run, std::int64_t frame) const {
     return run.due + (frame - run.frame) * tape_.grid().period();
   }
 
@@ -89,7 +89,7 @@ class FrameCheck {
   }
 
   // Of these frames of the run, those that the host may have spoiled.
-  std::int64_t count_spoiled(const Run& run, std::int64_t first, std::int64_t end) const {
+  std::int64_t count_spoiled(const FrameSpan& run, std::int64_t first, std::int64_t end) const {
     if (run.flaw == Flaw::unseen || run.flaw == Flaw::unread) return end - first;
     if (run.flaw < Flaw::marked) return 0;
     std::int64_t spoiled = 0;
@@ -106,7 +106,7 @@ class FrameCheck {
     std::int64_t spoiled = 0;
     std::int64_t from_slow_nodes = 0;
     std::int64_t absent = total;
-    for (const Run& run : tape_.from(first_)) {
+    for (const FrameSpan& run : tape_.from(first_)) {
       const std::int64_t from = std::max(first_, run.frame);
       const std::int64_t frames = std::min(end_, run.end) - from;
       if (frames <= 0) break;
@@ -153,12 +153,12 @@ class FrameCheck {
     verdict_.worst_destination = destination_.name;
   }
 
-  std::string frames_of(const Run& run) const {
+  std::string frames_of(const FrameSpan& run) const {
     return fmt::format("{} frames from {}, showing {}", run.end - run.frame, run.frame,
                        hearing_.describe(tape_.route(run)[0]));
   }
 
-  void check(const Run& run) {
+  void check(const FrameSpan& run) {
     if (run.flaw != Flaw::marked && run.flaw != Flaw::skipped && run.flaw != Flaw::unread) muted_ = 0ns;
     switch (flaw_of(run)) {
       case Flaw::corrupt:
@@ -185,7 +185,7 @@ class FrameCheck {
     }
   }
 
-  void check_clock_mark(const Run& run) {
+  void check_clock_mark(const FrameSpan& run) {
     if (!is_clock_mark(run.mark)) return;
     const Excuses excuses(hearing_, destination_, tape_, run);
     if (on_one_clock(hearing_.plant, tape_.route(run)) && !excuses.parted_by_jump()) {
@@ -197,7 +197,7 @@ class FrameCheck {
     }
   }
 
-  void check_excuses(const Run& run) {
+  void check_excuses(const FrameSpan& run) {
     const Excuses excuses(hearing_, destination_, tape_, run);
     std::int64_t frames = 0;
     std::int64_t counted = 0;  // of those, in the measured time

@@ -113,7 +113,7 @@ class Grounds {
   Route played() const {
     std::set<FlowId> flows;
     const Tape& tape = hearing_.tapes[*refused_.destination];
-    for (const Run& run : tape.runs()) flows.insert(tape.route(run).begin(), tape.route(run).end());
+    for (const FrameSpan& run : tape.runs()) flows.insert(tape.route(run).begin(), tape.route(run).end());
     return {flows.begin(), flows.lower_bound(plant_.flows.size())};
   }
 
@@ -203,7 +203,7 @@ class Grounds {
   // Status tells of a loss for 4 s, and may be 2 s old. What the judge did not read may have been one.
   bool is_losing_frames() const {
     if (!refused_.destination || salvo_.forced) return false;
-    for (const Run& run : hearing_.tapes[*refused_.destination].from(window_.from - 6s)) {
+    for (const FrameSpan& run : hearing_.tapes[*refused_.destination].from(window_.from - 6s)) {
       if (run.due > window_.until) break;
       if (run.flaw >= Flaw::marked) return true;
     }

@@ -10,7 +10,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kRejectWithin = 1s;
-constexpr Nanos kRenameWithin = 2s;
+constexpr Nanos kRescheduleWithin = 2s;
 constexpr Nanos kLately = 3s;          // in a real run, a split this soon after a fault is put down to it
 constexpr Nanos kPreparation = 500ms;  // before that, a stall cannot harm a scheduled salvo
 
@@ -18,7 +18,7 @@ constexpr Nanos kPreparation = 500ms;  // before that, a stall cannot harm a sch
 // take, and what the judge could not read may have held one.
 Nanos time_played(const Tape& tape, std::int64_t from, std::int64_t until) {
   std::int64_t frames = 0;
-  for (const Run& run : tape.from(from)) {
+  for (const FrameSpan& run : tape.from(from)) {
     if (run.frame >= until) break;
     if (run.route_known) frames += std::min(run.end, until) - std::max(run.frame, from);
   }
@@ -29,7 +29,7 @@ bool is_starved(const Hearing& hearing, Window window) {
   return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window);
 }
 
-// A take that missed its frame is dropped if later ones claim its levels before it is renamed.
+// A take that missed its frame is dropped if later ones claim its levels before it is rescheduled.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool or_while_starved) {
   const Tape& tape = hearing.tapes[id];
   const auto shown = tape.route(*tape.known_from(take.named.back()));
@@ -39,9 +39,9 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool 
       if (other == &take || other->flows[level] == kLeftAlone || other->named.empty()) return false;
       if (other->withdrawn())
         return other->fired && other->flows[level] == take.flows[level];  // it did this one's work
-      const Window before{tape.due(other->planned) - kRenameWithin, tape.due(other->planned)};
+      const Window before{tape.due(other->planned) - kRescheduleWithin, tape.due(other->planned)};
       return !other->precedes(take) &&
-             (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
+             (time_played(tape, take.named.back(), other->planned) < kRescheduleWithin ||
               hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
               hearing.faults.may_await_a_write(before) ||
               (or_while_starved && is_starved(hearing, {tape.due(take.named.back()), before.until})));
@@ -61,7 +61,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
         "P2", "torn", where, due,
         fmt::format("on frame {} only some essences of salvo {} cut", *take.fired, take.salvo->id));
   }
-  const TrueTime settled = hearing.finished - kRenameWithin;
+  const TrueTime settled = hearing.finished - kRescheduleWithin;
   if (due > settled || take.salvo->may_be_cancelled() || overtaken(hearing, take, id, false)) return;
   if (hearing.faults.any({settled, hearing.finished}) &&
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
@@ -79,7 +79,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
                     take.salvo->id));
   }
   hearing.accuse_on_record(
-      take, std::max(take.salvo->sought, due + kRenameWithin), "P1", "lost_change", due,
+      take, std::max(take.salvo->sought, due + kRescheduleWithin), "P1", "lost_change", due,
       fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}", take.salvo->id,
                   fmt::join(take.named, ", "), take.replaced ? "; it is on record as replaced" : ""));
 }
@@ -90,8 +90,8 @@ void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& dest
                  fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
 }
 
-// Whether it was renamed, and another take that kept the first frame cut on it to all that this one changes.
-// The output then looks the same whenever this one fired.
+// Whether it was rescheduled, and another take that kept the first frame cut on it to all that this one
+// changes. The output then looks the same whenever this one fired.
 bool hidden(const Hearing& hearing, const Take& take) {
   const DestinationId id = *take.destination;
   const auto covers = [&](const Take& other) {
@@ -122,7 +122,7 @@ bool displaced(const Hearing& hearing, const Take& take) {
   const DestinationId id = *take.destination;
   Route left = take.flows;
   bool by_withdrawn = false;
-  const Run* shown = hearing.tapes[id].known_from(take.planned);
+  const FrameSpan* shown = hearing.tapes[id].known_from(take.planned);
   for (const Take* other : hearing.ledger.takes_for(id)) {
     if (other->named.empty() || other->planned != take.planned) continue;
     // Of two that were under way at once, either may be the later. Then the other must be seen to have cut.

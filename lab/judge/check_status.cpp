@@ -10,7 +10,7 @@
 namespace fabric::lab {
 namespace {
 
-using Word = StatusAnswer::Word;
+using Status = StatusAnswer::Status;
 
 constexpr Nanos kLiveWithin = 3s;
 constexpr Nanos kStaleWithin = 12s;
@@ -92,13 +92,13 @@ class RowCheck {
 
   // Never saying `live` or `both` would be true, and useless.
   void check_settled() {
-    if (row_.word == Word::live && row_.protection == Protection::both) return;
+    if (row_.status == Status::live && row_.protection == Protection::both) return;
     const Window window = last(kSettleWithin);
-    const Run* run = steady_run(window);
-    if (!run || (row_.word == Word::failed && may_have_failed())) return;
-    if (row_.word != Word::live) {
+    const FrameSpan* run = steady_run(window);
+    if (!run || (row_.status == Status::failed && may_have_failed())) return;
+    if (row_.status != Status::live) {
       const bool may_be_pending =
-          row_.word == Word::other && hearing_.faults.may_have_lost_log({TrueTime::min(), window.until});
+          row_.status == Status::other && hearing_.faults.may_have_lost_log({TrueTime::min(), window.until});
       if (!hearing_.faults.any(window) && !may_be_pending)
         accuse("P4", "not_live", "it had played cleanly for 5 s with no fault, and was not live");
       return;
@@ -155,7 +155,7 @@ class RowCheck {
   }
 
   bool played(std::size_t level, FlowId flow) const {
-    for (const Run& run : tape_.from(answer_.asked - kLiveWithin)) {
+    for (const FrameSpan& run : tape_.from(answer_.asked - kLiveWithin)) {
       if (std::min(run.due, run.seen) > answer_.answered + kLateAfter) break;
       if (run.flaw == Flaw::unread || (run.plays(level) && tape_.route(run)[level] == flow)) return true;
     }
@@ -210,7 +210,7 @@ class RowCheck {
   }
 
   // The first of the runs that fill the window, if all are clean on one route and no take is near.
-  const Run* steady_run(Window window) const {
+  const FrameSpan* steady_run(Window window) const {
     const auto runs = tape_.from(window.from);
     if (runs.empty() || runs.front().due > window.from ||
         std::ranges::count(tape_.route(runs.front()), kNoFlow) > 0)
@@ -220,7 +220,7 @@ class RowCheck {
              (take->named.empty() ? take->salvo->due : tape_.due(take->named.back())) > window.from;
     };
     if (std::ranges::any_of(hearing_.ledger.takes_for(id_), near)) return nullptr;
-    for (const Run& run : runs) {
+    for (const FrameSpan& run : runs) {
       if (run.flaw != Flaw::none || run.route != runs.front().route) break;
       if (run.last_due >= window.until) return &runs.front();
     }
@@ -241,11 +241,11 @@ bool is_there(const Hearing& hearing, const std::map<std::uint32_t, Stay>& stays
   return answer.asked >= stay.from && answer.answered < stay.until;
 }
 
-void check_listed(Hearing& hearing, const StatusAnswer& answer, Word word, const std::string& name,
+void check_listed(Hearing& hearing, const StatusAnswer& answer, Status status, const std::string& name,
                   ProcessId node) {
-  if (word == Word::unlisted) {
+  if (status == Status::unlisted) {
     hearing.accuse("P4", "unlisted", name, answer.asked, "it was missing from a status list");
-  } else if (word != Word::stale &&
+  } else if (status != Status::stale &&
              hearing.faults.is_down(node, {answer.asked - kStaleWithin, answer.answered})) {
     hearing.accuse("P4", "late_stale", name, answer.asked,
                    "it was not stale 12 s after its process went down");
@@ -255,16 +255,16 @@ void check_listed(Hearing& hearing, const StatusAnswer& answer, Word word, const
 void check_row(Hearing& hearing, const StatusAnswer& answer, DestinationId id, const AcceptedTakes& takes,
                bool unconfirmed, bool must_be_settled) {
   const Destination& destination = hearing.plant.destinations[id];
-  const Word word = answer.rows[id].word;
-  if (word == Word::unlisted && !is_there(hearing, hearing.options.destination_stays, id, answer)) return;
-  check_listed(hearing, answer, word, destination.name, destination.node);
-  if (word == Word::live && unconfirmed) {
+  const Status status = answer.rows[id].status;
+  if (status == Status::unlisted && !is_there(hearing, hearing.options.destination_stays, id, answer)) return;
+  check_listed(hearing, answer, status, destination.name, destination.node);
+  if (status == Status::live && unconfirmed) {
     hearing.accuse("P4", "live_without_quorum", destination.name, answer.asked,
                    hearing.plant.processes[answer.via].name + " had no quorum, and said live");
   }
   if (answer.answered > hearing.finished) return;  // the witnesses had stopped watching the outputs
   RowCheck row(hearing, answer, id);
-  if (word == Word::live) row.check_live(takes);
+  if (status == Status::live) row.check_live(takes);
   if (must_be_settled) row.check_settled();
 }
 
@@ -288,9 +288,10 @@ void check_status(Hearing& hearing) {
   }
   for (const StatusAnswer& answer : hearing.ledger.process_answers) {
     for (ProcessId id = 0; id < answer.rows.size(); ++id) {
-      const Word word = answer.rows[id].word;
-      if (word == Word::unlisted && !is_there(hearing, hearing.options.process_stays, id, answer)) continue;
-      check_listed(hearing, answer, word, hearing.plant.processes[id].name, id);
+      const Status status = answer.rows[id].status;
+      if (status == Status::unlisted && !is_there(hearing, hearing.options.process_stays, id, answer))
+        continue;
+      check_listed(hearing, answer, status, hearing.plant.processes[id].name, id);
     }
   }
 }

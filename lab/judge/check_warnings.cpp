@@ -16,7 +16,7 @@ bool keeps_losing(const Tape& tape, TrueTime now) {
   const TrueTime from = now - kLosingSeconds * 1s;
   unsigned seconds = 0;
   bool was_clean = false;
-  for (const Run& run : tape.from(from)) {
+  for (const FrameSpan& run : tape.from(from)) {
     if (run.due >= now) break;
     const bool lost = run.flaw == Flaw::marked || run.flaw == Flaw::skipped;
     if (lost && was_clean && run.due >= from) seconds |= 1U << (run.due - from) / 1s;
@@ -102,10 +102,10 @@ void check_loss_of_one(Hearing& hearing, const FaultNote& loss, DestinationId id
   for (const StatusAnswer& answer : hearing.ledger.destination_answers) {
     if (answer.answered < loss.from && answer.asked > loss.from - 500ms) last = &answer;
   }
-  if (last == nullptr || last->rows[id].word != StatusAnswer::Word::live ||
+  if (last == nullptr || last->rows[id].status != StatusAnswer::Status::live ||
       last->rows[id].protection != Protection::both)
     return;
-  for (const Run& run : hearing.tapes[id].from(loss.from)) {
+  for (const FrameSpan& run : hearing.tapes[id].from(loss.from)) {
     if (run.flaw != Flaw::marked || run.due > window.until) continue;
     return hearing.accuse("P6", "false_protection", hearing.plant.destinations[id].name, run.due,
                           "it showed both planes, and lost a frame with one router or link");
@@ -127,7 +127,7 @@ void check_warnings(Hearing& hearing) {
     for (const StatusAnswer& answer : hearing.ledger.destination_answers) {
       if (answer.answered > hearing.finished) continue;
       if (answer.rows[id].protection == Protection::both) check_protection(hearing, answer, id);
-      if (answer.rows[id].word != StatusAnswer::Word::live) continue;
+      if (answer.rows[id].status != StatusAnswer::Status::live) continue;
       // A report that was held up may be 2 s old, and need not tell of it yet.
       if (keeps_losing(hearing.tapes[id], answer.asked) &&
           !hearing.faults.may_hold_up(destination.node, {answer.asked - 2s, answer.answered})) {

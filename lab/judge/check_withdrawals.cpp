@@ -18,7 +18,7 @@ bool outlived(const Hearing& hearing, const Take& take, TrueTime stopped) {
 bool may_restate(const Hearing& hearing, const Take& take, TrueTime stopped) {
   if (stopped == TrueTime::max()) return true;
   const Tape& tape = hearing.tapes[*take.destination];
-  const Run* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
+  const FrameSpan* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     const FlowId flow = take.flows[level];
     const auto sets_it = [&](const Take* other) {

@@ -29,7 +29,8 @@ Window lately(TrueTime due, Nanos recovery) { return {due - recovery, due + kOns
 
 }  // namespace
 
-Excuses::Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const Run& run)
+Excuses::Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape,
+                 const FrameSpan& run)
     : hearing_(hearing),
       faults_(hearing.faults),
       destination_(destination),
@@ -247,9 +248,10 @@ bool Excuses::late_by_payload(TrueTime due) const {
   const std::vector<ClockError> errors = source_errors(due);
   if (std::ranges::none_of(errors, [](ClockError error) { return error.ahead >= 1ms; })) return false;
   const TrueTime fault = std::ranges::min(errors, {}, &ClockError::from).from;
-  const auto later = std::ranges::find_if(tape_.runs(), [&](const Run& run) { return run.due >= fault; });
+  const auto later =
+      std::ranges::find_if(tape_.runs(), [&](const FrameSpan& run) { return run.due >= fault; });
   if (later == tape_.runs().begin()) return false;
-  const Run& before = later[-1];
+  const FrameSpan& before = later[-1];
   const Nanos true_lead = before.due.time_since_epoch() - tape_.grid().due(before.frame);
   return run_.latest - true_lead <= kLateAfter + paused_during_run() + (due - before.due) / kDriftParts;
 }
@@ -387,7 +389,7 @@ bool Excuses::path_fails(FlowId flow, Plane plane, std::span<const Port> path, T
 // Its backfill comes by the same delayed path. The frame of the cut itself must be whole.
 bool Excuses::cut_to_within(FlowId flow, Nanos span, TrueTime due) const {
   bool played_another = false;
-  for (const Run& run : tape_.from(due - span - tape_.grid().period())) {
+  for (const FrameSpan& run : tape_.from(due - span - tape_.grid().period())) {
     if (run.frame >= run_.frame) break;
     if (!run.route_known) continue;
     if (std::ranges::count(tape_.route(run), flow) == 0) {

@@ -7,7 +7,7 @@ namespace fabric::lab {
 
 class Excuses {
  public:
-  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const Run& run);
+  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run);
 
   // For the run's frame that was due then.
   bool cover(TrueTime due) const;
@@ -53,7 +53,7 @@ class Excuses {
   const FaultLog& faults_;
   const Destination& destination_;
   const Tape& tape_;
-  const Run& run_;
+  const FrameSpan& run_;
   std::span<const FlowId> route_;
   bool unprovable_;  // it is marked only for clocks that no measurement could prove
 };

@@ -9,7 +9,7 @@ namespace fabric::lab {
 std::vector<Window> times_of_loss(std::span<const Tape> tapes, const std::vector<Window>& near) {
   std::vector<Window> times;
   for (const Tape& tape : tapes) {
-    for (const Run& run : tape.runs()) {
+    for (const FrameSpan& run : tape.runs()) {
       const bool lost = run.flaw == Flaw::marked || run.flaw == Flaw::late || run.flaw == Flaw::skipped;
       if (lost && meets(near, {run.due - 1s, run.last_due + 1s})) times.push_back({run.due, run.last_due});
     }
@@ -47,7 +47,7 @@ std::string Hearing::describe(FlowId flow) const {
 }
 
 Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> timeline) {
-  const Run* run = take.named.empty() ? nullptr : tape.known_from(cut_frame(take));
+  const FrameSpan* run = take.named.empty() ? nullptr : tape.known_from(cut_frame(take));
   if (!run) return Standing::unobserved;
   const std::int64_t frame = std::max(run->frame, cut_frame(take));
 

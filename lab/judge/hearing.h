@@ -32,8 +32,9 @@ struct Hearing {
   void accuse(std::string_view promise, const std::string& kind, const std::string& where, TrueTime when,
               std::string what);
 
-  // For a charge that would not hold if the registry had renamed or ended the take by `by`. If it was overdue
-  // then and no later lookup was answered, the drill fails as `unasked`, and the product is not blamed.
+  // For a charge that would not hold if the registry had rescheduled or ended the take by `by`. If it was
+  // overdue then and no later lookup was answered, the drill fails as `unasked`, and the product is not
+  // blamed.
   void accuse_on_record(const Take& take, TrueTime by, std::string_view promise, const std::string& kind,
                         TrueTime when, std::string what);
 

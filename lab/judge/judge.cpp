@@ -20,7 +20,7 @@ constexpr Nanos kBehindAfter = 40ms;  // a ring lasts seven frames
 constexpr Nanos kHurryFor = 1s;
 constexpr Nanos kFirstLookup = 500ms;
 constexpr Nanos kLookupGap = 4s;
-constexpr Nanos kRenamedBy = 2s;
+constexpr Nanos kRescheduledBy = 2s;
 constexpr Nanos kTakeFiresWithin = 200ms;
 constexpr std::size_t kLastLookups = 100;
 constexpr std::size_t kLastAsRun = 24;
@@ -115,7 +115,7 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     if (take.state != Take::State::accepted || !take.destination) return true;
     const auto& ring = ring_of(*take.destination);
     if (!ring)
-      return salvo.found > salvo.due + kRenamedBy && was_live_before_lookup(salvo, *take.destination);
+      return salvo.found > salvo.due + kRescheduledBy && was_live_before_lookup(salvo, *take.destination);
     const auto held = ring->lock();
     const Tape& tape = tapes[*take.destination];
     const Standing standing = standing_of(take, tape, ledger.takes_for(*take.destination));
@@ -124,18 +124,18 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     // With no cut to be seen it may have missed, and only look settled because the sources are the same.
     // A node that stalled over that frame reports the miss only once it plays again.
     const std::int64_t played = std::max(take.named.back(), tape.known_from(cut_frame(take))->frame);
-    return salvo.found > tape.due(played) + kRenamedBy &&
-           !faults.any({salvo.found - kRenamedBy, salvo.found});
+    return salvo.found > tape.due(played) + kRescheduledBy &&
+           !faults.any({salvo.found - kRescheduledBy, salvo.found});
   });
 }
 
-// For a destination on another host. While that is cut off, its take may still be renamed.
+// For a destination on another host. While that is cut off, its take may still be rescheduled.
 bool Judge::State::was_live_before_lookup(const Salvo& salvo, DestinationId destination) const {
   for (std::size_t left = ledger.destination_answers.size(); left > 0; --left) {
     const StatusAnswer& answer = ledger.destination_answers[left - 1];
     if (answer.answered < salvo.acknowledged) break;
     if (answer.asked > salvo.acknowledged + kTakeFiresWithin && answer.answered < salvo.found &&
-        answer.rows[destination].word == StatusAnswer::Word::live)
+        answer.rows[destination].status == StatusAnswer::Status::live)
       return true;
   }
   return false;
@@ -264,7 +264,7 @@ std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
   const std::lock_guard held(state_->mutex);
   std::vector<std::string> ids;
   // A witness asks after every salvo, and no earlier answer would settle one.
-  const Nanos first = state_->options.witness ? kRenamedBy : kFirstLookup;
+  const Nanos first = state_->options.witness ? kRescheduledBy : kFirstLookup;
   std::size_t later = state_->ledger.salvos.size();
   for (Salvo& salvo : state_->ledger.salvos) {
     const bool recent = later-- <= kLastLookups;
@@ -342,18 +342,18 @@ boost::json::object Judge::testify() {
           {"longest_stall_ns", state.longest_stall.count()}};
 }
 
-void Judge::hear(const boost::json::value& testimony) {
+void Judge::hear(const boost::json::value& host_record) {
   State& state = *state_;
-  for (const auto& entry : testimony.at("tapes").as_object()) {
+  for (const auto& entry : host_record.at("tapes").as_object()) {
     state.tapes[state.plant.destination_ids.at(entry.key())].load(entry.value());
   }
-  for (const auto& exchange : testimony.at("exchanges").as_array())
+  for (const auto& exchange : host_record.at("exchanges").as_array())
     record(load_exchange(state.plant, exchange));
-  for (const auto& node : testimony.at("malformed").as_array()) {
+  for (const auto& node : host_record.at("malformed").as_array()) {
     state.malformed.push_back(state.plant.process_ids.at(value_to<std::string>(node)));
   }
-  state.stalls += value_to<std::uint64_t>(testimony.at("stalls"));
-  state.longest_stall = std::max(state.longest_stall, Nanos{testimony.at("longest_stall_ns").as_int64()});
+  state.stalls += value_to<std::uint64_t>(host_record.at("stalls"));
+  state.longest_stall = std::max(state.longest_stall, Nanos{host_record.at("longest_stall_ns").as_int64()});
 }
 
 }  // namespace fabric::lab

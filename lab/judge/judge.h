@@ -62,7 +62,7 @@ class Judge {
 
   // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.
   boost::json::object testify();
-  void hear(const boost::json::value& testimony);
+  void hear(const boost::json::value& host_record);
 
  private:
   struct State;

@@ -343,7 +343,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     salvo.misnamed |= named < planned || (named != planned && field(routes[i], "renamed") != true);
     name_frame(take, planned);
     name_frame(take, named);
-    if (named != planned) take.why_renamed = text(field(routes[i], "reason"));
+    if (named != planned) take.why_rescheduled = text(field(routes[i], "reason"));
     if (state >= Take::State::failed) take.withdrawn_on = std::min(take.withdrawn_on.value_or(named), named);
     take.blames_source |=
         state == Take::State::failed && text(field(routes[i], "reason")).starts_with("its source was absent");
@@ -352,7 +352,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
 }
 
 void Ledger::record_status(const Exchange& exchange, const json::value& reply, bool destinations) {
-  using Word = StatusAnswer::Word;
+  using Status = StatusAnswer::Status;
   StatusAnswer& answer = (destinations ? destination_answers : process_answers)
                              .emplace_back(StatusAnswer{exchange.via, exchange.due, exchange.answered});
   answer.rows.resize(destinations ? plant_.destinations.size() : plant_.processes.size());
@@ -362,12 +362,12 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
     if (!destinations && field(item, "leader") == true) answer.leader = id;
     StatusAnswer::Row& row = answer.rows[*id];
     const std::string_view status = text(field(item, "status"));
-    row.word = status == "live"       ? Word::live
-               : status == "degraded" ? Word::degraded
-               : status == "failed"   ? Word::failed
-               : status == "stale"    ? Word::stale
-                                      : Word::other;
-    if (row.word > Word::failed || !destinations) continue;
+    row.status = status == "live"       ? Status::live
+                 : status == "degraded" ? Status::degraded
+                 : status == "failed"   ? Status::failed
+                 : status == "stale"    ? Status::stale
+                                        : Status::other;
+    if (row.status > Status::failed || !destinations) continue;
 
     const std::string_view protection = text(field(item, "protection"));
     row.protection = protection == "both"     ? Protection::both

@@ -35,10 +35,10 @@ struct Take {
   std::optional<std::int64_t> withdrawn_on;  // its frame, when an answer first showed it cancelled or failed
   TrueTime failed_by = TrueTime::max();
 
-  std::string why_renamed;     // as the registry says
-  bool blames_source = false;  // it failed, and the registry says that its source was absent
+  std::string why_rescheduled;  // as the registry says
+  bool blames_source = false;   // it failed, and the registry says that its source was absent
 
-  bool renamed() const { return named.size() > 1; }
+  bool rescheduled() const { return named.size() > 1; }
   bool rejected() const;  // by itself, or with its whole salvo
   bool withdrawn() const { return state == State::failed || state == State::cancelled; }
 
@@ -117,10 +117,10 @@ struct AsRun {
 
 // One answer to a request for the list of destinations or of nodes.
 struct StatusAnswer {
-  enum class Word : std::uint8_t { unlisted, live, degraded, failed, stale, other };
+  enum class Status : std::uint8_t { unlisted, live, degraded, failed, stale, other };
 
   struct Row {
-    Word word = Word::unlisted;
+    Status status = Status::unlisted;
     Protection protection = Protection::none;
     std::uint32_t wanted = 0;  // for Ledger::wanted
   };

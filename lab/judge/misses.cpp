@@ -80,7 +80,7 @@ class Miss {
     const TrueTime asked = take_.salvo->due;
     const auto plays_it = [&](DestinationId id) {
       const Tape& tape = hearing_.tapes[id];
-      return std::ranges::any_of(tape.runs(), [&](const Run& run) {
+      return std::ranges::any_of(tape.runs(), [&](const FrameSpan& run) {
         return run.route_known && run.due < asked && run.last_due > asked - kMending &&
                std::ranges::count(tape.route(run), flow) > 0;
       });

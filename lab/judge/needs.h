@@ -9,7 +9,7 @@
 
 namespace fabric::lab {
 
-// How long after its own packets the word may come that confirms a flow's clock. None on one clock.
+// How long after its own packets the confirmation may come that confirms a flow's clock. None on one clock.
 Nanos wait_for_confirmation(const Plant& plant, std::span<const FlowId> route, FlowId flow);
 
 // The planes that may bring the route too late by themselves.

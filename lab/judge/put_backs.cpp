@@ -95,7 +95,7 @@ bool PutBacks::is_named(std::size_t level, std::int64_t first, std::int64_t last
   const auto within = [&](std::int64_t frame) { return first <= frame && frame <= last; };
   return std::ranges::any_of(hearing_.ledger.put_backs_for(id_), within) ||
          std::ranges::any_of(timeline_, [&](const Take* take) {
-           return take->renamed() && take->flows[level] != kLeftAlone && within(take->named.back());
+           return take->rescheduled() && take->flows[level] != kLeftAlone && within(take->named.back());
          });
 }
 

@@ -22,8 +22,8 @@ class PutBacks {
   // Whether the takes that stand, and had their frames by `frame`, may leave the level on this flow.
   bool is_rightful(std::size_t level, FlowId flow, std::int64_t frame) const;
 
-  // Whether a put-back names one of these frames, or a renamed take, which does its work on the levels that
-  // it sets.
+  // Whether a put-back names one of these frames, or a rescheduled take, which does its work on the levels
+  // that it sets.
   bool is_named(std::size_t level, std::int64_t first, std::int64_t last) const;
 
   // Whether the judge has read every put-back from then on.

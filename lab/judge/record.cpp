@@ -14,7 +14,7 @@ namespace json = boost::json;
 auto fields(Finding& f) {
   return std::tie(f.frame, f.flaw, f.mark, f.marked_levels, f.clock_levels, f.skew, f.parts, f.due, f.seen);
 }
-auto fields(Run& run) {
+auto fields(FrameSpan& run) {
   return std::tuple_cat(fields(static_cast<Finding&>(run)),
                         std::tie(run.end, run.last_due, run.latest, run.route, run.route_known));
 }
@@ -70,7 +70,7 @@ Exchange load_exchange(const Plant& plant, const json::value& record) {
 json::value Tape::save() const {
   json::array runs;
   json::array repeats;
-  for (const Run& run : runs_) runs.push_back(save_item(run));
+  for (const FrameSpan& run : runs_) runs.push_back(save_item(run));
   for (const Finding& repeat : repeats_) repeats.push_back(save_item(repeat));
   return {{"runs", std::move(runs)}, {"flows", json::value_from(flows_)}, {"repeats", std::move(repeats)}};
 }
@@ -79,7 +79,7 @@ void Tape::load(const json::value& record) {
   if (!runs_.empty()) throw std::invalid_argument("two records hold the same destination");
   flows_ = value_to<std::vector<FlowId>>(record.at("flows"));
   for (const auto& run : record.at("runs").as_array()) {
-    runs_.push_back(load_item<Run>(run));
+    runs_.push_back(load_item<FrameSpan>(run));
     if (runs_.back().route + levels_ > flows_.size()) throw std::invalid_argument("a frame has no route");
   }
   for (const auto& repeat : record.at("repeats").as_array()) repeats_.push_back(load_item<Finding>(repeat));

@@ -112,7 +112,7 @@ void RingReader::read() {
     }
     if (i + 1 < unread_.size()) {
       const Output& next = outputs_[unread_[i + 1].output];
-      next.tape->expect();
+      next.tape->prefetch_for();
       prefetch(next.slot(unread_[i + 1].write).data(), std::min(next.slot_bytes, kPrefetchedBytes));
     }
     read_frame(unread_[i]);

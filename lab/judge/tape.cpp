@@ -32,7 +32,7 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
   const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()),
                                                                [](FlowId a, FlowId b) { return a == b; });
   if (same_route) {
-    Run& last = runs_.back();
+    FrameSpan& last = runs_.back();
     if (last.flaw == finding.flaw && last.mark == finding.mark && last.parts == finding.parts &&
         last.marked_levels == finding.marked_levels && last.clock_levels == finding.clock_levels &&
         last.end - last.frame < kLongestRun) {
@@ -50,7 +50,7 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
 }
 
 void Tape::pass_over(std::int64_t end, Flaw flaw) {
-  const Run& last = runs_.back();
+  const FrameSpan& last = runs_.back();
   if (end <= last.end) return;
   const TrueTime first_due = due(last.end);
   runs_.push_back({{.frame = last.end, .flaw = flaw, .due = first_due, .seen = first_due},
@@ -65,17 +65,17 @@ void Tape::close(TrueTime time) {
   if (!runs_.empty()) pass_over(first_due_at(time), Flaw::skipped);
 }
 
-std::span<const Run> Tape::from(std::int64_t frame) const {
-  return {std::ranges::upper_bound(runs_, frame, {}, &Run::end), runs_.end()};
+std::span<const FrameSpan> Tape::from(std::int64_t frame) const {
+  return {std::ranges::upper_bound(runs_, frame, {}, &FrameSpan::end), runs_.end()};
 }
 
-std::span<const Run> Tape::from(TrueTime due) const {
-  return {std::ranges::lower_bound(runs_, due, {}, &Run::last_due), runs_.end()};
+std::span<const FrameSpan> Tape::from(TrueTime due) const {
+  return {std::ranges::lower_bound(runs_, due, {}, &FrameSpan::last_due), runs_.end()};
 }
 
-const Run* Tape::known_from(std::int64_t frame) const {
+const FrameSpan* Tape::known_from(std::int64_t frame) const {
   const auto later = from(frame);
-  const auto found = std::ranges::find_if(later, &Run::route_known);
+  const auto found = std::ranges::find_if(later, &FrameSpan::route_known);
   return found == later.end() ? nullptr : &*found;
 }
 
@@ -93,7 +93,7 @@ TrueTime Tape::due(std::int64_t frame) const {
 
 std::int64_t Tape::first_due_at(TrueTime time) const {
   const auto later = from(time);
-  const Run& near = later.empty() ? runs_.back() : later.front();
+  const FrameSpan& near = later.empty() ? runs_.back() : later.front();
   return grid_.first_due_at(grid_.due(near.end - 1) + (time - near.last_due));
 }
 

@@ -48,7 +48,7 @@ struct Finding {
   TrueTime seen;
 };
 
-struct Run : Finding {
+struct FrameSpan : Finding {
   std::int64_t end = 0;  // `frame` is the first, and this is one past the last
   TrueTime last_due;
   Nanos latest{0};          // the most by which a frame was seen after its nominal due time
@@ -67,9 +67,9 @@ class Tape {
   void add(const Finding& finding, std::span<const FlowId> route, Flaw gap);
 
   // Fetches what the next `add` will touch.
-  void expect() const {
+  void prefetch_for() const {
     if (runs_.empty()) return;
-    prefetch<true>(&runs_.back(), sizeof(Run));
+    prefetch<true>(&runs_.back(), sizeof(FrameSpan));
     prefetch(&flows_[flows_.size() - levels_], levels_ * sizeof(FlowId));
   }
 
@@ -77,16 +77,16 @@ class Tape {
   void close(TrueTime time);
 
   const Grid& grid() const { return grid_; }
-  const std::vector<Run>& runs() const { return runs_; }
+  const std::vector<FrameSpan>& runs() const { return runs_; }
   const std::vector<Finding>& repeats() const { return repeats_; }  // the first few
-  std::span<const FlowId> route(const Run& run) const { return {flows_.data() + run.route, levels_}; }
+  std::span<const FlowId> route(const FrameSpan& run) const { return {flows_.data() + run.route, levels_}; }
 
   // The run that holds the frame, and all later ones.
-  std::span<const Run> from(std::int64_t frame) const;
-  std::span<const Run> from(TrueTime due) const;
+  std::span<const FrameSpan> from(std::int64_t frame) const;
+  std::span<const FrameSpan> from(TrueTime due) const;
 
   // The first run with a known route that holds this frame or a later one.
-  const Run* known_from(std::int64_t frame) const;
+  const FrameSpan* known_from(std::int64_t frame) const;
 
   // Whether this frame and the one before were both seen, on different routes.
   bool cuts_on(std::int64_t frame) const;
@@ -104,7 +104,7 @@ class Tape {
 
   Grid grid_;
   std::size_t levels_;
-  std::vector<Run> runs_;
+  std::vector<FrameSpan> runs_;
   std::vector<FlowId> flows_;
   std::vector<Finding> repeats_;
 };

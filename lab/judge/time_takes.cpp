@@ -16,7 +16,7 @@ constexpr Nanos kUnderWay = 150ms;  // a stall that comes later cannot be why a 
 std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
   const std::int64_t named = std::min(cut_frame(take), take.named.back());
   const std::uint32_t route = tape.known_from(cut_frame(take))->route;
-  for (const Run& run : tape.from(named)) {
+  for (const FrameSpan& run : tape.from(named)) {
     if (run.route_known && run.route > route) break;
     if (run.flaw == Flaw::none && run.route == route)
       return run.frame < named ? tape.due(named) : std::max(run.due, run.seen);
@@ -27,7 +27,7 @@ std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
 
 struct Timing {
   std::optional<double> ms;  // none if every route was superseded
-  bool renamed = false;
+  bool rescheduled = false;
   const Take* slowest = nullptr;  // or one that failed
 };
 
@@ -37,18 +37,18 @@ Timing time_salvo(const Hearing& hearing, const Salvo& salvo) {
     if (take.state != Take::State::accepted || !take.destination) return {.ms = kNever, .slowest = &take};
     const Tape& tape = hearing.tapes[*take.destination];
     const Standing standing = standing_of(take, tape, hearing.ledger.takes_for(*take.destination));
-    if (take.renamed() && !std::exchange(timing.renamed, true)) timing.slowest = &take;
+    if (take.rescheduled() && !std::exchange(timing.rescheduled, true)) timing.slowest = &take;
     if (standing == Standing::superseded) continue;
     const auto shown = standing == Standing::applied ? first_clean_frame(take, tape) : std::nullopt;
     const double ms = shown ? to_ms(*shown - salvo.due) : kNever;
-    if (!timing.renamed && (!timing.ms || ms > *timing.ms)) timing.slowest = &take;
+    if (!timing.rescheduled && (!timing.ms || ms > *timing.ms)) timing.slowest = &take;
     timing.ms = std::max(timing.ms.value_or(0), ms);
   }
   return timing;
 }
 
 bool has_failed(const Hearing& hearing, const Take& take) {
-  if (take.state != Take::State::accepted || take.renamed()) return true;
+  if (take.state != Take::State::accepted || take.rescheduled()) return true;
   const Tape& tape = hearing.tapes[*take.destination];
   const Standing standing = standing_of(take, tape, hearing.ledger.takes_for(*take.destination));
   return standing != Standing::superseded &&
@@ -73,8 +73,9 @@ std::string describe_slowest(const Hearing& hearing, const Timing& timing) {
   const Take* take = timing.slowest;
   if (take == nullptr || !take->destination) return {};
   const std::string& name = hearing.plant.destinations[*take->destination].name;
-  if (take->renamed())
-    return name + " was given a later frame" + (take->why_renamed.empty() ? "" : ": ") + take->why_renamed;
+  if (take->rescheduled())
+    return name + " was given a later frame" + (take->why_rescheduled.empty() ? "" : ": ") +
+           take->why_rescheduled;
   if (timing.ms != kNever) return name;
   if (take->state == Take::State::accepted) return name + " had no clean frame on its cut";
   const auto refused = std::ranges::find(hearing.ledger.refusals, take->salvo, &Refused::salvo);
@@ -90,7 +91,7 @@ TakeOnFloor put_on_floor(const Hearing& hearing, Floors& floors, const Salvo& sa
   return {.id = salvo.id,
           .at_s = to_seconds(salvo.due - hearing.measured.from),
           .routes = salvo.takes.size(),
-          .take_ms = timing.renamed ? kNever : timing.ms.value_or(kNever),
+          .take_ms = timing.rescheduled ? kNever : timing.ms.value_or(kNever),
           .floor_ms = to_ms(floors.of(salvo)),
           .frame_ms = to_ms(frame),
           .slowest = describe_slowest(hearing, timing)};
@@ -133,8 +134,8 @@ void time_takes(Hearing& hearing) {
       verdict.take_ms[name].push_back(ms);
       verdict.spared.take_ms[name].push_back(spoiled ? 0 : ms);
     };
-    if (timing.renamed && timing.ms) add("renamed", *timing.ms);
-    if (!timing.ms && !timing.renamed) {
+    if (timing.rescheduled && timing.ms) add("renamed", *timing.ms);
+    if (!timing.ms && !timing.rescheduled) {
       ++verdict.superseded_takes;
       continue;
     }

@@ -21,7 +21,7 @@ bool is_recorded(const Hearing& hearing, const Take& undo, std::size_t level, Fl
 
 FlowId played_before(const Hearing& hearing, const Take& undone, const Take& undo, std::size_t level) {
   const Tape& tape = hearing.tapes[*undo.destination];
-  const Run* after = tape.known_from(undo.named.back());
+  const FrameSpan* after = tape.known_from(undo.named.back());
   const Route& first = hearing.plant.destinations[*undo.destination].first_route;
   // Of a take that had not played by the undo's frame, it is what played while the undo was on its way.
   const bool unplayed = undone.replaced || undone.named.back() > undo.planned;

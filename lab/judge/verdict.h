@@ -73,7 +73,7 @@ struct Verdict {
   std::string worst_destination;
   Nanos worst_skew{0};  // between unmarked essences of one frame
 
-  // By class: salvo (cold ones too), cold_salvo, small_salvo, single, single_in_room, and renamed, which
+  // By class: salvo (cold ones too), cold_salvo, small_salvo, single, single_in_room, and rescheduled, which
   // has the real times of takes that count as failed in their own class.
   std::map<std::string, TakeSamples> take_ms;
   std::vector<TakeOnFloor> floors;

@@ -7,17 +7,18 @@
 
 namespace fabric::clock {
 
-inline constexpr unsigned kEraBits = 14;
+inline constexpr unsigned kTenureBits = 14;
 
-// The era of TAI itself. Every believed host clock is a root of it, and the one followed is named as its
+// The tenure of TAI itself. Every believed host clock is a root of it, and the one followed is named as its
 // root.
-inline constexpr std::uint16_t kHostEra = (1U << kEraBits) - 1;
+inline constexpr std::uint16_t kHostTenure = (1U << kTenureBits) - 1;
 
 // An error too large to matter, in nanoseconds. Larger ones are held at this.
 inline constexpr double kUnknown = 4e9;
 
-// One root's term. Bounds count from the root, so only bounds of one era, or of bridged eras, can be added.
-struct Era {
+// One root's term. Bounds count from the root, so only bounds of one tenure, or of bridged tenures, can be
+// added.
+struct Tenure {
   std::uint16_t id = 0;
   std::uint16_t previous = 0;
   ProcessId root = 0;
@@ -25,16 +26,16 @@ struct Era {
   std::int32_t generation = 0;  // low for the part of a plant that has been disturbed least
   BaseTime began;
 
-  bool of_hosts() const { return id == kHostEra; }
-  bool same(const Era& other) const { return id == other.id && (root == other.root || of_hosts()); }
+  bool of_hosts() const { return id == kHostTenure; }
+  bool same(const Tenure& other) const { return id == other.id && (root == other.root || of_hosts()); }
 };
 
-// A clock's knowledge of an era.
+// A clock's knowledge of a tenure.
 struct Timescale {
-  Era era;
+  Tenure tenure;
   BaseTime beat;  // the root vouched for all this then
 
-  // The most that this era differs from the previous: at the beat, and when that is no longer fresh.
+  // The most that this tenure differs from the previous: at the beat, and when that is no longer fresh.
   double bridge = kUnknown;
   double last_bridge = kUnknown;
 
@@ -47,14 +48,15 @@ struct Timescale {
   // The beat is that much older when it comes, which says nothing against the root.
   Nanos silence(BaseTime now) const { return now - beat - std::chrono::milliseconds{grown_ms}; }
 
-  // Where two live eras meet, the plant keeps the one that comes first. An oscillator that is behind founds
-  // an era at an early date, so where two lines differ plainly in age, that decides.
+  // Where two live tenures meet, the plant keeps the one that comes first. An oscillator that is behind
+  // founds a tenure at an early date, so where two lines differ plainly in age, that decides.
   bool precedes(const Timescale& other, LocalTime now) const {
-    const Era& theirs = other.era;
-    if (era.of_hosts() || theirs.of_hosts()) return !theirs.of_hosts();
-    const Nanos older_by = (base.value_at(now) - era.founded) - (other.base.value_at(now) - theirs.founded);
-    if (era.founded != theirs.founded && abs(older_by) > 1s) return older_by > 0ns;
-    return std::tie(era.founded, era.generation, era.root, era.id) <
+    const Tenure& theirs = other.tenure;
+    if (tenure.of_hosts() || theirs.of_hosts()) return !theirs.of_hosts();
+    const Nanos older_by =
+        (base.value_at(now) - tenure.founded) - (other.base.value_at(now) - theirs.founded);
+    if (tenure.founded != theirs.founded && abs(older_by) > 1s) return older_by > 0ns;
+    return std::tie(tenure.founded, tenure.generation, tenure.root, tenure.id) <
            std::tie(theirs.founded, theirs.generation, theirs.root, theirs.id);
   }
 };

@@ -85,7 +85,7 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
           is_before_end(now, since_end, neighbour))
         neighbour.send_sync(now, Neighbour::Haste::follow_up);
     } else if (watched && duty_ == Duty::router && is_before_end(now, since_end, neighbour)) {
-      // Word of the frame goes no further until this has agreed.
+      // Confirmation of the frame goes no further until this has agreed.
       neighbour.send_sync(now,
                           (gated_ >> port & 1) != 0 ? Neighbour::Haste::follow_up : Neighbour::Haste::none);
     } else if (watched || duty_ == Duty::source

@@ -16,10 +16,10 @@ class Asker {
   // With `hurry`, this clock is waiting to hear that its oscillator has not stepped.
   void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
 
-  // The ports by which a two-clock route is hurried, so that word of its clocks cannot wait either.
+  // The ports by which a two-clock route is hurried, so that confirmation of its clocks cannot wait either.
   void set_tight(std::uint64_t ports) { tight_ = (ports & watched_) | brisk_; }
 
-  // At a source, while a hurried picture waits for word of its middle, and not of the frame's end.
+  // At a source, while a hurried picture waits for confirmation of its middle, and not of the frame's end.
   void await_middles(bool on) { awaits_middles_ = on; }
 
   // While one plane objects, a gap in the other mutes. So links that join sources are crossed at every beat,
@@ -58,7 +58,7 @@ class Asker {
   Nanos tick_;
   Grid beats_;
   std::uint64_t watched_ = 0;
-  std::uint64_t gated_ = 0;  // of those, where the far end holds media's word back
+  std::uint64_t gated_ = 0;  // of those, where the far end holds media's confirmation back
   std::uint64_t brisk_ = 0;  // of those, which are always tight
   std::uint64_t dense_ = 0;  // and of the others, which are crossed at every beat
   std::uint64_t tight_ = 0;

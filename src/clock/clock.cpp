@@ -32,7 +32,8 @@ constexpr Nanos kBriskGap = 2ms;
 // which is what it would cost to take a step for a stall.
 constexpr Nanos kLeap = 3s;
 
-// A long link that has slipped objects for up to this long. Meanwhile thin word in the other plane mutes.
+// A long link that has slipped objects for up to this long. Meanwhile thin confirmation in the other plane
+// mutes.
 constexpr Nanos kMending = 3s;
 
 bool has_only_hosted_sources(const Plant& plant) {
@@ -53,7 +54,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       asker_(plant, self, follower_.ranking(), assumed_),
       witness_(self, assumed_, io),
       lookout_(self, io),
-      rifts_(plant, self, follower_.ranking()),
+      partitions_(plant, self, follower_.ranking()),
       pass_(static_cast<unsigned>(io.random())),
       custody_(static_cast<std::uint8_t>(pass_)),
       recent_bounds_(assumed_.longest_lag + 2 * kUpdatePeriod),
@@ -84,7 +85,7 @@ void Clock::take_edition(const Plant& plant) {
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
   follower_.take_edition(plant);
   asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
-  rifts_.take_edition(plant);
+  partitions_.take_edition(plant);
   look_around(plant);
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
@@ -104,9 +105,9 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
   if (const auto* sync = std::get_if<ptp::Sync>(&parsed->body)) recall_baselines(now, sync->returned);
   const auto* heard = std::get_if<Testimonies>(&parsed->body);
-  if (heard != nullptr && !rifts_.is_stale(now - arrived)) {
+  if (heard != nullptr && !partitions_.is_stale(now - arrived)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
-      rifts_.hear(now, plant_time(now), testimony, port);
+      partitions_.hear(now, plant_time(now), testimony, port);
   }
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) {
     on_exchange(now, port, *verdict);
@@ -125,7 +126,7 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
 // The rest waits for the next update.
 bool Clock::is_news(const Advert& advert) const {
   const Timescale& own = follower_.timescale();
-  return !follower_.trusted() || !advert.has_time || !advert.timescale.era.same(own.era) ||
+  return !follower_.trusted() || !advert.has_time || !advert.timescale.tenure.same(own.tenure) ||
          advert.timescale.beat > own.beat || advert.timescale.doubt > own.doubt;
 }
 
@@ -151,10 +152,11 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     blips_.forget(port);
   }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
-  if (verdict == slipped && !on_hosts() && neighbour.vigil().opposed(link)) witness_.allow_no_excuse(port);
+  if (verdict == slipped && !on_hosts() && neighbour.step_detector().opposed(link))
+    witness_.allow_no_excuse(port);
   if (verdict == discarded && judges_lateness(neighbour)) {
     note_lateness(now, port);
-    if (neighbour.vigil().alike(link)) witness_.excuse(port, link, false);
+    if (neighbour.step_detector().alike(link)) witness_.excuse(port, link, false);
   }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
@@ -175,7 +177,7 @@ bool Clock::judges_lateness(const Neighbour& neighbour) const {
 void Clock::note_lateness(LocalTime now, PortId port) {
   const Neighbour& neighbour = neighbours_[port];
   if (!judges_lateness(neighbour) || !neighbour.link().ready()) return;
-  if (const auto late = neighbour.vigil().steadily_late(neighbour.link(), asker_.is_dense(port)))
+  if (const auto late = neighbour.step_detector().steadily_late(neighbour.link(), asker_.is_dense(port)))
     note_slip(now, port, *late, false);
 }
 
@@ -194,23 +196,23 @@ void Clock::testify(LocalTime now) {
   if (asker_.duty() == Duty::listener) return;
   if (locked() && !gates_nothing()) {
     // If other links are silent already, its own stall is no reason to wait.
-    const auto gap = rifts_.hears_of_silence() ? decltype(gap_){} : gap_;
-    for (const Testimony& silence : lookout_.review(now, dial_, neighbours_, gap))
-      rifts_.hear(now, plant_time(now), silence, std::nullopt);
+    const auto gap = partitions_.hears_of_silence() ? decltype(gap_){} : gap_;
+    for (const Testimony& silence : lookout_.review(now, slewed_clock_, neighbours_, gap))
+      partitions_.hear(now, plant_time(now), silence, std::nullopt);
   }
-  if (rifts_.empty() && !witness_.busy()) return;
+  if (partitions_.empty() && !witness_.busy()) return;
   const PlantTime time = plant_time(now);
-  const std::optional<Nanos> slip = rifts_.least_open(now);
+  const std::optional<Nanos> slip = partitions_.least_open(now);
   const Witness::Charge charge{.watched = asker_.watched(),
                                .borders = lookout_.ports(),
                                .asked = slip.has_value(),
-                               .unproved = rifts_.least_slip_heard(now - kMending) ? std::nullopt : slip,
+                               .unproved = partitions_.least_slip_heard(now - kMending) ? std::nullopt : slip,
                                .gross_only = on_hosts()};
   if (const auto testimony = witness_.review(now, time, neighbours_, charge)) {
     ++testimonies_;
-    rifts_.hear(now, time, *testimony, std::nullopt);
+    partitions_.hear(now, time, *testimony, std::nullopt);
   }
-  alarm_ = rifts_.relay(now, neighbours_) || alarm_;
+  alarm_ = partitions_.relay(now, neighbours_) || alarm_;
 }
 
 void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
@@ -228,7 +230,7 @@ void Clock::poll(LocalTime now) {
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (due || news_) update(now, due);
   asker_.set_wary(2 * assumed_.longest_link >= kShortTrip &&
-                  rifts_.least_slip_heard(now - kMending).has_value());
+                  partitions_.least_slip_heard(now - kMending).has_value());
   asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns || asks_often_);
   testify(now);
 }
@@ -296,7 +298,7 @@ void Clock::check_links(LocalTime now) {
     if (neighbour.link().measuring() && unconfirmed > timeout + 3 * neighbour.latest_growth())
       neighbour.restart();
   }
-  rifts_.expire(now, plant_time(now));
+  partitions_.expire(now, plant_time(now));
   heed_testimony(now);
   custody_.survey(neighbours_);
   if (custody_.running() && !custody_.continues(neighbours_)) end_run();
@@ -305,12 +307,12 @@ void Clock::check_links(LocalTime now) {
 // Its neighbours that stepped too would vouch for the root, whose time would then carry the whole plant off.
 void Clock::heed_testimony(LocalTime now) {
   const auto has_stepped = [&](ProcessId clock) {
-    return rifts_.has_stepped(clock, plant_time(follower_.trusted_since()), plant_time(now));
+    return partitions_.has_stepped(clock, plant_time(follower_.trusted_since()), plant_time(now));
   };
   const bool astray = !on_hosts() && has_stepped(self_);
   follower_.set_astray(astray);
   if (!astray || !follower_.trusted() || follower_.stands_down(now)) return;
-  if (!has_stepped(follower_.timescale().era.root)) return;
+  if (!has_stepped(follower_.timescale().tenure.root)) return;
   follower_.stand_down(now);
   on_own_step(false);
 }
@@ -318,15 +320,15 @@ void Clock::heed_testimony(LocalTime now) {
 void Clock::turn_dial(LocalTime now) {
   if (!follower_.has_time()) return;
   const Timescale& timescale = follower_.timescale();
-  if (!locked() && timescale.base.value_at(now) - timescale.era.founded < kSettling) return;
+  if (!locked() && timescale.base.value_at(now) - timescale.tenure.founded < kSettling) return;
   if (follower_.trusted() && !measured_) {
     measured_ = true;
     stepped_ = set_back_ = leapt_short_ = false;
     leaps_.start_again(neighbours_.empty() ? now : custody_.through(), now);
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
-  founded_ = PlantTime{timescale.era.founded.time_since_epoch()};
-  if (dial_.turn_to(safe_aim(now))) {
+  founded_ = PlantTime{timescale.tenure.founded.time_since_epoch()};
+  if (slewed_clock_.turn_to(safe_aim(now))) {
     ++pass_;
     custody_.renumber();
   }
@@ -350,7 +352,7 @@ void Clock::announce(LocalTime now) {
   const Timescale& timescale = follower_.timescale();
   const bool trusted = follower_.trusted();
   const bool changed =
-      trusted != announced_.has_time || (trusted && !timescale.era.same(announced_.timescale.era));
+      trusted != announced_.has_time || (trusted && !timescale.tenure.same(announced_.timescale.tenure));
   const bool moved_on = trusted && timescale.beat > announced_.timescale.beat;
   if (!changed && !moved_on && abs(now - announced_at_) < 3 * kBeatPeriod / 2) return;
   const bool urgent = changed || !trusted || abs(now - proclaimed_at_) >= kAnnouncePeriod;
@@ -405,14 +407,14 @@ LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap
 
 // A link shows a step at only one of its ends, which may be the far one.
 PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
-  const Nanos way = std::max(rifts_.way_from(a), rifts_.way_from(b));
+  const Nanos way = std::max(partitions_.way_from(a), partitions_.way_from(b));
   const Nanos showing = assumed_.showing_after_frame() + std::min(way, assumed_.longest_link);
   return end + way + (beside_[a] && beside_[b] ? std::max(showing, showing_around_) : showing);
 }
 
 bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {
   return plant_time(latest_) < told_by(a, b, end) ||
-         rifts_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
+         partitions_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
 }
 
 bool Clock::has_lost_time(LocalTime now) const {
@@ -449,8 +451,8 @@ ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
   return ClockStamp::of({.pass = pass_,
                          .run = custody_.run(),
-                         .era = timescale.era.id,
-                         .previous_era = timescale.era.previous,
+                         .tenure = timescale.tenure.id,
+                         .previous_tenure = timescale.tenure.previous,
                          .bound = stamped_bound(now),
                          .bridge = to_nanos(std::min(follower_.bridge(now), kUnknown)),
                          .confirmed = confirmed_through(now)});
@@ -467,7 +469,7 @@ ClockState Clock::state(LocalTime now) const {
   const Slew& slew = timescale.slew;
   ClockState state{.locked = true,
                    .leader = follower_.election().leader().process,
-                   .root = timescale.era.root,
+                   .root = timescale.tenure.root,
                    .bound = bound(now),
                    .holdover = !follower_.fresh(now),
                    .confirmed = confirmed(now),
@@ -486,7 +488,7 @@ void Clock::count(const CounterSink& sink) const {
   sink("clock_link_jumps", jumps_);
   sink("clock_testimonies", testimonies_);
   sink("clock_oscillator_steps", own_steps_);
-  sink("clock_time_steps", dial_.steps());
+  sink("clock_time_steps", slewed_clock_.steps());
   if (asker_.duty() == Duty::source)
     sink("clock_margin_ns", std::max(ClockStamp::budget() - stamped_bound(latest_), 0ns).count());
   const HostWatch& host = follower_.host();

@@ -7,14 +7,14 @@
 #include "base/io/io.h"
 #include "clock/asker.h"
 #include "clock/blips.h"
+#include "clock/clock_partitions.h"
 #include "clock/custody.h"
-#include "clock/dial.h"
 #include "clock/follower.h"
+#include "clock/hand_over_state.h"
 #include "clock/leaps.h"
-#include "clock/legacy.h"
 #include "clock/lookout.h"
 #include "clock/peak_hold.h"
-#include "clock/rifts.h"
+#include "clock/slewed_clock.h"
 #include "clock/stamp.h"
 #include "clock/witness.h"
 
@@ -82,7 +82,7 @@ class Clock {
   void await_middles(bool on) { asker_.await_middles(on); }
 
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
-  bool locked() const { return dial_.set(); }
+  bool locked() const { return slewed_clock_.set(); }
 
   // When the time that it shows was founded. Parts of a plant that started apart differ in this until they
   // meet.
@@ -98,18 +98,19 @@ class Clock {
 
   // Whether some link's testimony shows that two source nodes' clocks may have been out of step in that time.
   bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return rifts_.astray(a, start, end) || rifts_.astray(b, start, end);
+    return partitions_.astray(a, start, end) || partitions_.astray(b, start, end);
   }
 
   // Whether both are in this node's site, and no link could have shown that it stepped whole in that frame.
   bool unguarded(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return beside_[a] && beside_[b] && rifts_.fell_silent_around(a, start, end, assumed_.root_timeout());
+    return beside_[a] && beside_[b] && partitions_.fell_silent_around(a, start, end, assumed_.root_timeout());
   }
 
-  // Whether word has come, since that frame began, that a link on the way from either had slipped by its end.
+  // Whether confirmation has come, since that frame began, that a link on the way from either had slipped by
+  // its end.
   bool suspects(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return !rifts_.empty() && (rifts_.heard_lately_from(a, local_time(start), end) ||
-                               rifts_.heard_lately_from(b, local_time(start), end));
+    return !partitions_.empty() && (partitions_.heard_lately_from(a, local_time(start), end) ||
+                                    partitions_.heard_lately_from(b, local_time(start), end));
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
@@ -129,8 +130,8 @@ class Clock {
   bool has_lost_time(LocalTime now) const;
 
   // These go back only if the oscillator does, or to undo a fault of more than 10 ms.
-  PlantTime plant_time(LocalTime local) const { return dial_.plant_time(local); }
-  LocalTime local_time(PlantTime time) const { return dial_.local_time(time); }
+  PlantTime plant_time(LocalTime local) const { return slewed_clock_.plant_time(local); }
+  LocalTime local_time(PlantTime time) const { return slewed_clock_.local_time(time); }
 
   // From the root's time. It is 4 s where nothing is known, as after a step.
   Nanos bound(LocalTime now) const;
@@ -149,8 +150,8 @@ class Clock {
   // For a hand-over. Once it is locked, the successor shows the old clock's time and takes its numbers.
   // Returns whether those were its own already, and its stamps prove as much as the old clock's.
   void ask_often(bool on) { asks_often_ = on; }  // so that a successor locks as soon as a new process would
-  clock::Legacy legacy(LocalTime now) const;
-  bool inherit(LocalTime now, const clock::Legacy& old);
+  clock::HandOverState handed(LocalTime now) const;
+  bool inherit(LocalTime now, const clock::HandOverState& old);
 
   ClockState state(LocalTime now) const;
   void count(const CounterSink& sink) const;
@@ -162,7 +163,7 @@ class Clock {
   void note_lateness(LocalTime now, PortId port);
   void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
   void testify(LocalTime now);
-  bool on_hosts() const { return follower_.timescale().era.of_hosts(); }
+  bool on_hosts() const { return follower_.timescale().tenure.of_hosts(); }
   bool keeps_beat(LocalTime now) const;
   bool is_news(const clock::Advert& advert) const;
   bool gates_nothing() const;
@@ -198,7 +199,7 @@ class Clock {
   clock::Asker asker_;
   clock::Witness witness_;
   clock::Lookout lookout_;
-  clock::Rifts rifts_;
+  clock::ClockPartitions partitions_;
   std::vector<bool> beside_;  // by process: see outskirts.h
   Nanos showing_around_{0};
   // Changes whenever plant time is seen to go back, or is made to jump. The first is drawn, since nothing
@@ -206,7 +207,7 @@ class Clock {
   unsigned pass_;
   clock::Custody custody_;
   clock::Blips blips_;
-  clock::Dial dial_;
+  clock::SlewedClock slewed_clock_;
   clock::Leaps leaps_;
   clock::PeakHold recent_bounds_;  // packets carry media that was captured a while ago
 
@@ -220,7 +221,7 @@ class Clock {
   bool stepped_ = false;                              // and the time has not been measured since
   bool leapt_short_ = false;  // that step was ahead, by too little to hold the media before a link showed it
   bool set_back_ = false;     // that step was plainly back
-  bool measured_ = false;     // the dial was turned to a time that was measured in this run
+  bool measured_ = false;     // the slewed clock was turned to a time that was measured in this run
   bool unchecked_ = false;
   bool asks_often_ = false;
   bool news_ = false;

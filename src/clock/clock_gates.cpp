@@ -1,4 +1,4 @@
-// What each of a clock's links lets the word in a stamp say.
+// What each of a clock's links lets the confirmation in a stamp say.
 #include "base/io/sabotage.h"
 #include "clock/clock.h"
 
@@ -26,11 +26,12 @@ void Clock::compare_times(LocalTime now) {
 
 // If it and its neighbours all do, then links that are measured join them.
 bool Clock::hears_one_root(LocalTime now) const {
-  std::optional<Era> era;
+  std::optional<Tenure> tenure;
   const auto is_joined = [&](const Timescale& timescale, BaseTime time) {
-    era = era.value_or(timescale.era);
-    const bool bridged = era->previous == timescale.era.id || era->id == timescale.era.previous;
-    return (era->same(timescale.era) || bridged) && timescale.silence(time) < assumed_.root_timeout() / 2;
+    tenure = tenure.value_or(timescale.tenure);
+    const bool bridged = tenure->previous == timescale.tenure.id || tenure->id == timescale.tenure.previous;
+    return (tenure->same(timescale.tenure) || bridged) &&
+           timescale.silence(time) < assumed_.root_timeout() / 2;
   };
   const Timescale& own = follower_.timescale();
   if (follower_.has_time() && !is_joined(own, own.base.value_at(now))) return false;
@@ -49,61 +50,63 @@ bool Clock::gates_nothing() const {
 // Media moves to a link that is new, or back from a silence, before it is measured. It may lean on the
 // others.
 unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
-  const Vigil& vigil = neighbour.vigil();
-  if (vigil.blunt()) return ClockStamp::thin;
-  if (vigil.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
-  if (vigil.was_out(now)) return ClockStamp::void_;
-  if (vigil.broken(now, neighbour.link())) return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
-  return vigil.thin(now) ? ClockStamp::thin : 0;
+  const StepDetector& step_detector = neighbour.step_detector();
+  if (step_detector.blunt()) return ClockStamp::thin;
+  if (step_detector.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
+  if (step_detector.was_out(now)) return ClockStamp::void_;
+  if (step_detector.broken(now, neighbour.link()))
+    return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
+  return step_detector.thin(now) ? ClockStamp::thin : 0;
 }
 
 // A gap between wake-ups may be a step of this whole site, which brings frames due before testimony can come.
-// So word waits for a message from the plant's middle to arrive on time.
+// So confirmation waits for a message from the plant's middle to arrive on time.
 std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
   if (abs(now - gap_.second) > kDeadLink) return std::nullopt;
   std::optional<LocalTime> on_time;
   // If its own links to the middle are dead, the other plane's testimony needs the time.
-  if (lookout_.has_posts() && follower_.ranking().is_central(follower_.timescale().era.root))
+  if (lookout_.has_posts() && follower_.ranking().is_central(follower_.timescale().tenure.root))
     on_time = gap_.first;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const Neighbour& neighbour = neighbours_[port];
     if ((asker_.watched() >> port & 1) == 0 || neighbour.heard() < gap_.first - kDeadLink ||
         follower_.ranking().reach(neighbour.peer()) >= follower_.ranking().reach(self_) ||
-        !neighbour.vigil().can_vouch(now, neighbour.link()))
+        !neighbour.step_detector().can_vouch(now, neighbour.link()))
       continue;
-    const LocalTime arrived = neighbour.vigil().through() + to_nanos(neighbour.link().one_way());
+    const LocalTime arrived = neighbour.step_detector().through() + to_nanos(neighbour.link().one_way());
     on_time = std::max(on_time.value_or(gap_.first), arrived);
   }
   return on_time && *on_time < gap_.second ? std::optional(plant_time(*on_time)) : std::nullopt;
 }
 
-// A source has limited its word by its own link already.
+// A source has limited its confirmation by its own link already.
 ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
   const Neighbour& neighbour = neighbours_[port];
-  const Vigil& vigil = neighbour.vigil();
+  const StepDetector& step_detector = neighbour.step_detector();
   const unsigned flaws = flaws_of(now, neighbour);
   if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
-  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, vigil.objects(now));
-  if (!neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link())) return ClockStamp::Gate(flaws);
+  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, step_detector.objects(now));
+  if (!neighbour.peer_watches() || !step_detector.can_vouch(now, neighbour.link()))
+    return ClockStamp::Gate(flaws);
   if (!locked() || stepped_) return ClockStamp::Gate::broken(outward, false);
-  if (outward && vigil.long_late()) return ClockStamp::Gate::broken(outward, true);
+  if (outward && step_detector.long_late()) return ClockStamp::Gate::broken(outward, true);
   const Nanos bound = held_bound(now);
   // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
   const Nanos trip = to_nanos(2 * neighbour.link().one_way());
-  const std::optional<Nanos> slip = rifts_.least_slip_heard(now - trip - kShortTrip);
-  const bool wary = trip < kShortTrip || vigil.long_late() || slip;
+  const std::optional<Nanos> slip = partitions_.least_slip_heard(now - trip - kShortTrip);
+  const bool wary = trip < kShortTrip || step_detector.long_late() || slip;
   // A message that was plainly less late than that slip is not the same step. Each link may be out by its
   // blind spot.
   const Nanos size = slip.value_or(0ns);
   const Nanos negligible = std::max({ClockStamp::budget(), size / 2, size - 2 * kBluntest});
-  const LocalTime sure = wary ? vigil.surely_through(negligible) : vigil.through();
+  const LocalTime sure = wary ? step_detector.surely_through(negligible) : step_detector.through();
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);
-  const PlantTime further = std::min(plant_time(vigil.through_barring_noise()) - bound, limit);
-  const unsigned objection = vigil.late() ? ClockStamp::objected : 0;
-  if ((!vigil.late() && sure == vigil.through()) || !asker_.is_awaited(through, further))
+  const PlantTime further = std::min(plant_time(step_detector.through_barring_noise()) - bound, limit);
+  const unsigned objection = step_detector.late() ? ClockStamp::objected : 0;
+  if ((!step_detector.late() && sure == step_detector.through()) || !asker_.is_awaited(through, further))
     return ClockStamp::Gate(flaws | objection, through);
   return ClockStamp::Gate(flaws | objection | ClockStamp::thin, further);
 }
@@ -112,12 +115,12 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
 ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
   if (gates_nothing()) return {};
   const auto rank = [&](const Neighbour& each) {
-    const bool vouches = each.vigil().can_vouch(now, each.link());
+    const bool vouches = each.step_detector().can_vouch(now, each.link());
     return std::tuple(!each.carries(plane), !vouches, now - each.link().confirmed());
   };
   const auto best = std::ranges::min_element(neighbours_, {}, rank);
   if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
-  if (!best->vigil().can_vouch(now, best->link())) return ClockStamp::Gate(flaws_of(now, *best));
+  if (!best->step_detector().can_vouch(now, best->link())) return ClockStamp::Gate(flaws_of(now, *best));
   return ClockStamp::Gate(flaws_of(now, *best), plant_time(best->link().confirmed()));
 }
 

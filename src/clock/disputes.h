@@ -24,7 +24,7 @@ class Disputes {
   // The neighbour has kept this for a process that restarted, and has forgotten who the witness was.
   void inherit(PortId port, double doubt);
 
-  // The link has been taken out of the plant, and its word with it.
+  // The link has been taken out of the plant, and its confirmation with it.
   void forget(PortId port);
 
   // What the bound must grow by, to cover the other too, while the time is taken from there.

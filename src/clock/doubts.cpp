@@ -12,7 +12,7 @@ constexpr int kLastingRun = 3;  // messages
 
 void Doubts::on_late(LocalTime before, LocalTime arrived, double lateness, bool held_up) {
   if (!std::exchange(running_, true) || runs_.empty()) runs_.push_back({before});
-  Run& run = runs_.back();
+  Spell& run = runs_.back();
   run.until = arrived;
   run.lateness = std::max(run.lateness, lateness);
   if (!held_up) ++run.messages;
@@ -26,16 +26,16 @@ void Doubts::on_inward(std::optional<Nanos> gap) {
 }
 
 void Doubts::clear_through(LocalTime left) {
-  std::erase_if(runs_, [left](const Run& run) { return run.until <= left; });
-  for (Run& run : runs_) run.from = std::max(run.from, left);
+  std::erase_if(runs_, [left](const Spell& run) { return run.until <= left; });
+  for (Spell& run : runs_) run.from = std::max(run.from, left);
 }
 
 double Doubts::most_late() const {
-  return runs_.empty() ? 0 : std::ranges::max(runs_, {}, &Run::lateness).lateness;
+  return runs_.empty() ? 0 : std::ranges::max(runs_, {}, &Spell::lateness).lateness;
 }
 
 std::optional<LocalTime> Doubts::latest(Nanos negligible) const {
-  const auto counts = [&](const Run& run) { return run.lateness > to_double(negligible); };
+  const auto counts = [&](const Spell& run) { return run.lateness > to_double(negligible); };
   const auto run = std::find_if(runs_.rbegin(), runs_.rend(), counts);
   return run != runs_.rend() ? std::optional(run->until) : std::nullopt;
 }
@@ -47,11 +47,11 @@ std::optional<LocalTime> Doubts::since_first(Counts counts) const {
 }
 
 std::optional<LocalTime> Doubts::since(Nanos negligible) const {
-  return since_first([&](const Run& run) { return !run.brief || run.lateness >= to_double(negligible); });
+  return since_first([&](const Spell& run) { return !run.brief || run.lateness >= to_double(negligible); });
 }
 
 std::optional<LocalTime> Doubts::since_barring_noise() const {
-  return since_first([](const Run& run) { return run.messages >= kLastingRun; });
+  return since_first([](const Spell& run) { return run.messages >= kLastingRun; });
 }
 
 }  // namespace fabric::clock

@@ -38,7 +38,7 @@ class Doubts {
   std::optional<LocalTime> since_barring_noise() const;
 
  private:
-  struct Run {
+  struct Spell {
     LocalTime from;
     LocalTime until;
     double lateness = 0;  // the most
@@ -50,7 +50,7 @@ class Doubts {
   template <class Counts>
   std::optional<LocalTime> since_first(Counts counts) const;
 
-  std::vector<Run> runs_;
+  std::vector<Spell> runs_;
   bool running_ = false;  // the last
 };
 

@@ -51,12 +51,12 @@ void Election::update(LocalTime now, const Timescale& timescale, bool on_host) {
   const bool leading = leader_.process == self_ || !fresh(leader_, own.at) || beats(own, leader_);
   if (leading && !leading_) leading_since_ = now;
   leading_ = leading;
-  // No slew moves the hosts' era, and whoever leads when it ends continues it.
-  if (!leading || timescale.era.of_hosts()) own_time_.reset();
+  // No slew moves the hosts' tenure, and whoever leads when it ends continues it.
+  if (!leading || timescale.tenure.of_hosts()) own_time_.reset();
   if (!leading) return;
   leader_ = own;
   // Every clock leads for a moment when a leader is lost, until it hears of a better one.
-  if (!timescale.era.of_hosts() && abs(now - leading_since_) > timeout_) steer(now, timescale);
+  if (!timescale.tenure.of_hosts() && abs(now - leading_since_) > timeout_) steer(now, timescale);
 }
 
 void Election::steer(LocalTime now, const Timescale& timescale) {
@@ -72,8 +72,9 @@ void Election::steer(LocalTime now, const Timescale& timescale) {
 
 std::optional<Slew> Election::next_slew(const Timescale& timescale, BaseTime now) const {
   const Slew& last = timescale.slew;
-  // A bid from before this era has spread is measured against the previous one.
-  const bool steered = leader_.steers && fresh(leader_, now) && leader_.at > timescale.era.began + timeout_;
+  // A bid from before this tenure has spread is measured against the previous one.
+  const bool steered =
+      leader_.steers && fresh(leader_, now) && leader_.at > timescale.tenure.began + timeout_;
   if (!steered || now < last.from + timeout_ / 4) return std::nullopt;
 
   const BaseTime from = now + kSlewNotice;

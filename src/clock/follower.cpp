@@ -65,16 +65,16 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
   if (is_root()) beat(now, confirmed);
   gather(now, neighbours);
   if (trusted_) consider_host(now, confirmed);
-  const std::optional<Era> era = on_host_ ? timescale_.era : best_era(now);
-  if (era) {
-    follow(now, *era);
+  const std::optional<Tenure> tenure = on_host_ ? timescale_.tenure : best_tenure(now);
+  if (tenure) {
+    follow(now, *tenure);
   } else if (trusted_) {
-    follow(now, Era{timescale_.era});
+    follow(now, Tenure{timescale_.tenure});
   }
   if (trusted_) turn_flywheel(now);
   // A clock that may just have stepped must not define the time.
   if (!on_host_ && !astray_ && abs(now - confirmed) < assumed_.root_timeout() / 4) {
-    consider_rooting(now, neighbours, era.has_value());
+    consider_rooting(now, neighbours, tenure.has_value());
   } else if (has_time_ && !trusted_) {
     waiting_.reset();  // its wait is for a better time to reach it, which none can while it is cut off
   }
@@ -124,9 +124,9 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
   offers_.clear();
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Advert* advert = neighbours[port].advert(now);
-    if (advert == nullptr || advert->timescale.era.root >= processes_) continue;
+    if (advert == nullptr || advert->timescale.tenure.root >= processes_) continue;
     const bool direct =
-        neighbours[port].is_router() || (advert->timescale.era.of_hosts() && advert->hops == 0);
+        neighbours[port].is_router() || (advert->timescale.tenure.of_hosts() && advert->hops == 0);
     if (!direct && stands_down(now)) continue;
     Offer& offer = offers_.emplace_back(Offer{port, advert->timescale, direct, advert->hops});
     offer.timescale.base =
@@ -154,20 +154,20 @@ void Follower::compare_grades(LocalTime now, std::span<const Neighbour> neighbou
     best_known_ = std::min(best_known_, neighbour.best_known(now));
 }
 
-std::optional<Era> Follower::best_era(LocalTime now) const {
+std::optional<Tenure> Follower::best_tenure(LocalTime now) const {
   const Timescale* best = fresh(now) ? &timescale_ : nullptr;
   for (const Offer& offer : offers_) {
     if (live(offer.timescale, now) && (best == nullptr || offer.timescale.precedes(*best, now)))
       best = &offer.timescale;
   }
-  return best != nullptr ? std::optional(best->era) : std::nullopt;
+  return best != nullptr ? std::optional(best->tenure) : std::nullopt;
 }
 
 // An echo of this clock's own interval is wider and no newer, so it never replaces it, and loops die out.
-void Follower::follow(LocalTime now, const Era& era) {
-  const bool member = trusted_ && timescale_.era.same(era);
+void Follower::follow(LocalTime now, const Tenure& tenure) {
+  const bool member = trusted_ && timescale_.tenure.same(tenure);
   if (member && (rooted_ || on_host_)) return;
-  std::erase_if(offers_, [&](const Offer& offer) { return !offer.timescale.era.same(era); });
+  std::erase_if(offers_, [&](const Offer& offer) { return !offer.timescale.tenure.same(tenure); });
   BaseTime newest = member ? timescale_.beat : BaseTime{};
   for (const Offer& offer : offers_) newest = std::max(newest, offer.timescale.beat);
   const BaseTime oldest = newest - 5 * kBeatPeriod / 2 - 2 * assumed_.longest_link;
@@ -194,7 +194,7 @@ void Follower::follow(LocalTime now, const Era& era) {
   if (!member) joined_ = now;
   if (!trusted_) trusted_since_ = now;
   if (trusted_) check_continuity(now, best->timescale);
-  // The new root's bridge is from the old era as it knew it, which may be one side of a dispute.
+  // The new root's bridge is from the old tenure as it knew it, which may be one side of a dispute.
   if (!member) old_doubt_ = trusted_ ? std::max(timescale_.doubt, lurch_) : 0;
   timescale_ = best->timescale;
   timescale_.bridge = std::max(timescale_.bridge, old_doubt_);
@@ -209,15 +209,15 @@ void Follower::follow(LocalTime now, const Era& era) {
 // If the root's time is not where this clock had proved it to be, a step has been taken for the truth. Other
 // clocks still hold to the old time, with as good a proof, until they have heard too.
 void Follower::check_continuity(LocalTime now, const Timescale& next) {
-  const Era& era = timescale_.era;
+  const Tenure& tenure = timescale_.tenure;
   double bridge = kUnknown;
-  if (era.same(next.era)) {
+  if (tenure.same(next.tenure)) {
     bridge = 0;
-  } else if (next.era.previous == era.id) {
+  } else if (next.tenure.previous == tenure.id) {
     bridge = next.last_bridge;
-  } else if (era.previous == next.era.id) {
+  } else if (tenure.previous == next.tenure.id) {
     bridge = timescale_.last_bridge;
-  } else if (era.previous == next.era.previous) {
+  } else if (tenure.previous == next.tenure.previous) {
     bridge = timescale_.last_bridge + next.last_bridge;
   }
   const double apart = to_double(abs(next.base.value_at(now) - timescale_.base.value_at(now)));
@@ -249,17 +249,17 @@ void Follower::cross_check(LocalTime now, const Offer& chosen) {
   checker_ = second != nullptr ? std::optional(second->port) : std::nullopt;
 }
 
-void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live) {
+void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool tenure_live) {
   // A root's time is exact by definition, so one that has only guessed it would carry the others off.
   const bool guessing = trusted_ && flywheel_.line().error > to_double(kGuess);
   const Nanos own_turn = turn(ranking_.as_root(self_)) + (guessing ? turn(kLastTurn) + kTurn : 0ms);
-  if (era_live) {
+  if (tenure_live) {
     waiting_.reset();
-    // Stamps bridge one change of era at a time, so each era but the first is left to spread.
-    const Nanos settle = timescale_.era.began == timescale_.era.founded ? 0s : 2s;
+    // Stamps bridge one change of tenure at a time, so each tenure but the first is left to spread.
+    const Nanos settle = timescale_.tenure.began == timescale_.tenure.founded ? 0s : 2s;
     const bool more_central =
-        !timescale_.era.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.era.root);
-    if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_era(now, -1);
+        !timescale_.tenure.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.tenure.root);
+    if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_tenure(now, -1);
     return;
   }
   // A neighbour that still has the time will make a better root, or soon offer one.
@@ -271,18 +271,18 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
   if (now - *waiting_ < wait) return;
   if (const auto host = host_.time(now)) return keep_host_time(*host, now);
   if (!trusted_ && best_known_.first < grade_ && now - *waiting_ < wait + kDeference) return;
-  begin_era(now, trusted_ ? 1 + static_cast<std::int32_t>(ranking_.as_root(self_))
-                          : kUnbridgedGenerations * (1 + grade_));
+  begin_tenure(now, trusted_ ? 1 + static_cast<std::int32_t>(ranking_.as_root(self_))
+                             : kUnbridgedGenerations * (1 + grade_));
 }
 
-// The new era is the line that this clock held to be the old one, so nothing moves.
-void Follower::begin_era(LocalTime now, std::int32_t generations) {
+// The new tenure is the line that this clock held to be the old one, so nothing moves.
+void Follower::begin_tenure(LocalTime now, std::int32_t generations) {
   previous_ = trusted_ ? std::optional(timescale_) : std::nullopt;
-  Era& era = timescale_.era;
+  Tenure& tenure = timescale_.tenure;
   if (!has_time_) {
-    era.founded = BaseTime{now.time_since_epoch()};
-    timescale_.base = {now, era.founded};
-    timescale_.slew = {.from = era.founded};
+    tenure.founded = BaseTime{now.time_since_epoch()};
+    timescale_.base = {now, tenure.founded};
+    timescale_.slew = {.from = tenure.founded};
     election_.on_founded(now);
     turn_flywheel(now);
   }
@@ -292,13 +292,13 @@ void Follower::begin_era(LocalTime now, std::int32_t generations) {
     previous_->base.rate_error += std::abs(flywheel_.line().rate - previous_->base.rate);
   }
   timescale_.base = {now, shown, flywheel_.line().rate};
-  constexpr std::uint32_t kEras = kHostEra;
-  era.previous = era.id;
-  era.id = static_cast<std::uint16_t>((era.id + 1 + io_.random() % (kEras - 1)) % kEras);
-  era.root = self_;
-  era.began = timescale_.base.value;
-  era.generation = static_cast<std::int32_t>(
-      std::clamp(std::int64_t{era.generation} + generations, -kMaxGeneration, kMaxGeneration));
+  constexpr std::uint32_t kTenures = kHostTenure;
+  tenure.previous = tenure.id;
+  tenure.id = static_cast<std::uint16_t>((tenure.id + 1 + io_.random() % (kTenures - 1)) % kTenures);
+  tenure.root = self_;
+  tenure.began = timescale_.base.value;
+  tenure.generation = static_cast<std::int32_t>(
+      std::clamp(std::int64_t{tenure.generation} + generations, -kMaxGeneration, kMaxGeneration));
   has_time_ = trusted_ = rooted_ = true;
   parent_.reset();
   checker_.reset();

@@ -45,7 +45,7 @@ class Follower {
 
   bool has_time() const { return has_time_; }
   bool trusted() const { return trusted_; }
-  bool is_root() const { return trusted_ && timescale_.era.root == self_ && rooted_; }
+  bool is_root() const { return trusted_ && timescale_.tenure.root == self_ && rooted_; }
   bool on_host() const { return on_host_; }
   const HostWatch& host() const { return host_; }
   std::uint64_t host_refusals() const { return host_refusals_; }
@@ -65,7 +65,7 @@ class Follower {
   // does.
   double error_by(LocalTime now, std::span<const Neighbour> neighbours, Plane plane) const;
 
-  // The most that this era differs from the previous.
+  // The most that this tenure differs from the previous.
   double bridge(LocalTime now) const;
 
   // More error, for comparing this clock with another.
@@ -107,12 +107,12 @@ class Follower {
   void turn_flywheel(LocalTime now);
   void gather(LocalTime now, std::span<const Neighbour> neighbours);
   void compare_grades(LocalTime now, std::span<const Neighbour> neighbours, Grade since);
-  std::optional<Era> best_era(LocalTime now) const;
-  void follow(LocalTime now, const Era& era);
+  std::optional<Tenure> best_tenure(LocalTime now) const;
+  void follow(LocalTime now, const Tenure& tenure);
   void cross_check(LocalTime now, const Offer& chosen);
   void check_continuity(LocalTime now, const Timescale& next);
-  void consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live);
-  void begin_era(LocalTime now, std::int32_t generations);
+  void consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool tenure_live);
+  void begin_tenure(LocalTime now, std::int32_t generations);
   void beat(LocalTime now, LocalTime confirmed);
 
   ProcessId self_;
@@ -126,23 +126,23 @@ class Follower {
 
   bool has_time_ = false;
   bool trusted_ = false;
-  bool rooted_ = false;  // this era began here, since this process started
+  bool rooted_ = false;  // this tenure began here, since this process started
   bool on_host_ = false;
   std::uint64_t host_refusals_ = 0;
   Timescale timescale_;
   Flywheel flywheel_;
   double lurch_ = 0;  // how far the time that it follows has lately moved under this clock
   LocalTime lurched_;
-  double old_doubt_ = 0;               // of the era that it left for this one
-  std::optional<Timescale> previous_;  // at the root: the era before, held over
+  double old_doubt_ = 0;               // of the tenure that it left for this one
+  std::optional<Timescale> previous_;  // at the root: the tenure before, held over
   std::optional<PortId> parent_;
   std::optional<PortId> checker_;
   std::uint16_t hops_ = 0;
   Grade grade_ = kBareOscillator;
   std::pair<Grade, unsigned> best_known_;  // while it is not trusted: of this clock or another, with its hops
   LocalTime trusted_since_;
-  LocalTime joined_;                  // this era
-  std::optional<LocalTime> waiting_;  // since when no era has been live
+  LocalTime joined_;                  // this tenure
+  std::optional<LocalTime> waiting_;  // since when no tenure has been live
   std::optional<LocalTime> stood_down_;
   bool astray_ = false;
   std::vector<Offer> offers_;

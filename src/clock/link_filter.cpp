@@ -119,8 +119,9 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
   return usable ? measure(in.here, *usable) : Verdict::agreed;
 }
 
-// Word of an outward message takes a round trip. Set against the latest inward one, its round trip would
-// depend on the rate, which depends on the round trip. So it is set against the one that came in as it left.
+// Confirmation of an outward message takes a round trip. Set against the latest inward one, its round trip
+// would depend on the rate, which depends on the round trip. So it is set against the one that came in as it
+// left.
 std::optional<LinkFilter::Pair> LinkFilter::contemporary(const Pair& pair) {
   constexpr std::size_t kMostWaiting = 2048;
   inward_.push_back(pair.in);
@@ -161,7 +162,8 @@ bool LinkFilter::is_blunted_by_its_past() const {
 }
 
 // On a busy host most of one end's messages can be a little late for a while. Those that still agree show
-// that the path is as it was, and to measure afresh would leave the link without word for half a second.
+// that the path is as it was, and to measure afresh would leave the link without confirmation for half a
+// second.
 bool LinkFilter::is_noise(LocalTime now, double excess_in, double excess_out) const {
   const auto [least, most] = std::minmax(excess_in, excess_out);
   return std::abs(least) < tolerance_ / 2 && most < kSlightlyLate * tolerance_ && !slipping_ &&

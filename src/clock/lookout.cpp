@@ -32,23 +32,24 @@ Testimony Lookout::silence(const Post& post, PlantTime from) {
           .blind = std::uint64_t{1} << post.port};
 }
 
-std::vector<Testimony> Lookout::review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
+std::vector<Testimony> Lookout::review(LocalTime now, const SlewedClock& slewed_clock,
+                                       std::span<const Neighbour> neighbours,
                                        std::pair<LocalTime, LocalTime> gap) {
   std::vector<Testimony> due;
   for (Post& post : posts_) {
-    const Vigil& vigil = neighbours[post.port].vigil();
-    if (const auto [from, until] = vigil.outage(); std::exchange(post.told_until, until) != until) {
-      Testimony& outage = due.emplace_back(silence(post, dial.plant_time(from)));
+    const StepDetector& step_detector = neighbours[post.port].step_detector();
+    if (const auto [from, until] = step_detector.outage(); std::exchange(post.told_until, until) != until) {
+      Testimony& outage = due.emplace_back(silence(post, slewed_clock.plant_time(from)));
       outage.open = false;
       outage.lasted = std::min<std::int64_t>(abs(until - from) / kLastedUnit + 1, UINT8_MAX);
     }
-    const LocalTime heard = vigil.on_time_at();
-    // The far end may have stalled too, and word is held back after a gap anyway.
+    const LocalTime heard = step_detector.on_time_at();
+    // The far end may have stalled too, and confirmation is held back after a gap anyway.
     const bool stalled = !post.testimony && heard < gap.second && gap.first - heard <= post.patience;
-    const bool silent = !vigil.blunt() && abs(now - (stalled ? gap.second : heard)) > post.patience;
+    const bool silent = !step_detector.blunt() && abs(now - (stalled ? gap.second : heard)) > post.patience;
     if (!post.testimony) {
       if (!silent) continue;
-      post.testimony = silence(post, heard == LocalTime{} ? PlantTime{} : dial.plant_time(heard));
+      post.testimony = silence(post, heard == LocalTime{} ? PlantTime{} : slewed_clock.plant_time(heard));
       post.repeats.begin(now);
     } else if (silent) {
       if (!post.repeats.is_due(now)) continue;

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "clock/dial.h"
 #include "clock/neighbour.h"
+#include "clock/slewed_clock.h"
 
 namespace fabric::clock {
 
@@ -20,8 +20,8 @@ class Lookout {
   std::uint64_t ports() const;
 
   // The testimonies that are due. `gap` is the latest long one between this process's wake-ups.
-  std::vector<Testimony> review(LocalTime now, const Dial& dial, std::span<const Neighbour> neighbours,
-                                std::pair<LocalTime, LocalTime> gap);
+  std::vector<Testimony> review(LocalTime now, const SlewedClock& slewed_clock,
+                                std::span<const Neighbour> neighbours, std::pair<LocalTime, LocalTime> gap);
 
  private:
   struct Post {

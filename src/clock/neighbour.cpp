@@ -11,8 +11,8 @@ namespace {
 
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
 constexpr std::uint32_t kFollowUpToken = 0x20000;
-constexpr int kOutUses = 3;            // two Syncs may come for one of ours, and the second be followed up
-constexpr unsigned kFurthestWord = 8;  // in hops
+constexpr int kOutUses = 3;  // two Syncs may come for one of ours, and the second be followed up
+constexpr unsigned kFurthestConfirmation = 8;  // in hops
 
 // Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
 constexpr Nanos kSilence = 60ms;
@@ -64,7 +64,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
-      vigil_(assumed),
+      step_detector_(assumed),
       last_entrusted_(port),
       last_returned_(plant.processes[self].ports[port].peer_port),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
@@ -110,8 +110,8 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   peer_watches_ = sync.watches;
-  // Media from that time may yet be repaired, and word would then pass over the gap.
-  if (sync.objects && follows_loss) vigil_.on_objection(now);
+  // Media from that time may yet be repaired, and confirmation would then pass over the gap.
+  if (sync.objects && follows_loss) step_detector_.on_objection(now);
   for (const SentBaseline& sent : sync.own) {
     entrusted_.keep(now, sent);
     if (sent.port + 1 == message.port) link_.hear_baseline(sent.arrived(now));
@@ -128,7 +128,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   if (!waited) verdict = measure(in);
   look_for_outage(now, sync, follows_loss);
   if (in && is_router() && !captures_ && peer_watches_)
-    vigil_.review_doubts(now, link_, unanswered_ ? LocalTime{} : resumed_);
+    step_detector_.review_doubts(now, link_, unanswered_ ? LocalTime{} : resumed_);
   promptly_ = sync.awaits || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
   return verdict;
 }
@@ -161,14 +161,15 @@ void Neighbour::look_for_outage(LocalTime now, const ptp::Sync& sync, bool follo
   const bool stalled = gap_.until != deaf_until_ && gap_.until - gap_.from > kPlainStall &&
                        abs(now - gap_.until) < answer_time_;
   const bool unseen = (sync.deaf && follows_loss) || (sync.lost && stalled);
-  const bool glimpsed = beside_loss && is_router() && vigil_.one_way_is_plainly_late(link_);
-  if ((unseen || glimpsed) && vigil_.outage().from != gap_.from) vigil_.on_outage({gap_.from, now});
+  const bool glimpsed = beside_loss && is_router() && step_detector_.one_way_is_plainly_late(link_);
+  if ((unseen || glimpsed) && step_detector_.outage().from != gap_.from)
+    step_detector_.on_outage({gap_.from, now});
 }
 
 bool Neighbour::missed_both_ways(LocalTime now) const {
   const Nanos lately = answer_time_ + 3 * kShortestBlip;
-  const bool gap =
-      abs(now - vigil_.gap_ended()) < lately || abs(now - vigil_.on_time_at()) > 2 * kShortestBlip;
+  const bool gap = abs(now - step_detector_.gap_ended()) < lately ||
+                   abs(now - step_detector_.on_time_at()) > 2 * kShortestBlip;
   return gap && abs(now - loss_seen_) < lately;
 }
 
@@ -177,19 +178,19 @@ void Neighbour::on_receipt(LocalTime now, const ptp::Stamped& received) {
   if (!left) return;
   out_ = {*left, received.time};
   out_uses_left_ = kOutUses;
-  vigil_.on_outward(now, link_, out_);
+  step_detector_.on_outward(now, link_, out_);
 }
 
 std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped& sent) {
   const auto arrived = arrivals_.take(sent.sequence);
   if (!arrived) return std::nullopt;
   const Crossing in{*arrived, sent.time};
-  vigil_.on_inward(now, link_, in);
+  step_detector_.on_inward(now, link_, in);
   return in;
 }
 
 std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossing>& in) {
-  if (in && out_uses_left_ == 0) early_ = vigil_.early(link_);
+  if (in && out_uses_left_ == 0) early_ = step_detector_.early(link_);
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   round_trip_ = latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
@@ -207,9 +208,10 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
 void Neighbour::send_sync(LocalTime now, Haste haste) {
   const bool follow_up = haste == Haste::follow_up;
   next_sync_.awaits = haste == Haste::prompt_answer;
-  next_sync_.objects = vigil_.saw_a_step(now);
+  next_sync_.objects = step_detector_.saw_a_step(now);
   next_sync_.lost = deaf_until_ - out_.here > kShortestBlip;
-  next_sync_.deaf = next_sync_.lost || abs(now - sync_heard_) > kShortestBlip || vigil_.has_plain_doubt();
+  next_sync_.deaf =
+      next_sync_.lost || abs(now - sync_heard_) > kShortestBlip || step_detector_.has_plain_doubt();
   if (abs(now - asked_) > kShortestBlip) resumed_ = now;
   asked_ = now;
   followed_up_ = follow_up;
@@ -266,8 +268,8 @@ bool Neighbour::has_time(LocalTime now) const {
 
 std::pair<Grade, unsigned> Neighbour::best_known(LocalTime now) const {
   if (has_time(now)) return {kSound, 1};
-  // Word of a clock that has gone dies out as it goes round.
-  const bool heard = abs(now - advert_arrived_) < 2 * patience_ && advert_.hops < kFurthestWord;
+  // Confirmation of a clock that has gone dies out as it goes round.
+  const bool heard = abs(now - advert_arrived_) < 2 * patience_ && advert_.hops < kFurthestConfirmation;
   return {heard ? advert_.grade : kUngraded, advert_.hops + 1};
 }
 

@@ -7,7 +7,7 @@
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
 #include "clock/ranking.h"
-#include "clock/vigil.h"
+#include "clock/step_detector.h"
 
 namespace fabric::clock {
 
@@ -68,7 +68,7 @@ class Neighbour {
   // Starts measuring afresh.
   void restart();
   void restart_after_jump(LocalTime now) {
-    vigil_.on_jump(now);
+    step_detector_.on_jump(now);
     restart();
   }
 
@@ -92,8 +92,8 @@ class Neighbour {
   ProcessId peer() const { return peer_; }
   bool is_router() const { return peer_duty_ == Duty::router; }
   const LinkFilter& link() const { return link_; }
-  const Vigil& vigil() const { return vigil_; }
-  void on_comparison(LocalTime now, bool accord) { vigil_.on_comparison(now, accord); }
+  const StepDetector& step_detector() const { return step_detector_; }
+  void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
   double returned_doubt() const { return advert_.returned_doubt; }
   std::optional<Nanos> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
@@ -101,7 +101,7 @@ class Neighbour {
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
 
-  std::optional<Nanos> take_waver() { return vigil_.take_waver(); }
+  std::optional<Nanos> take_waver() { return step_detector_.take_waver(); }
 
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
@@ -169,7 +169,7 @@ class Neighbour {
   double drift_;
   Nanos patience_;
   LinkFilter link_;
-  Vigil vigil_;
+  StepDetector step_detector_;
   Baselines entrusted_;  // by the neighbour
   PortId last_entrusted_;
   PortId last_returned_;
@@ -202,7 +202,7 @@ class Neighbour {
   LocalTime resumed_;  // the end of the latest gap in this end's Syncs
   LocalTime heard_;
   LocalTime sync_heard_;
-  Vigil::Outage gap_;  // the latest between its Syncs that could hide a blip
+  StepDetector::Outage gap_;  // the latest between its Syncs that could hide a blip
   bool followed_loss_ = false;
   LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip
   Advert advert_;

@@ -218,12 +218,12 @@ void layout(Codec& codec, const Kind& /*kind*/, Is<FollowUp> auto& follow_up) {
 
 template <class Codec>
 void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
-  codec.template number<2>(timescale.era.id);
-  codec.template number<2>(timescale.era.previous);
-  codec.template number<4>(timescale.era.root);
-  codec.time(timescale.era.founded);
-  codec.template number<4>(timescale.era.generation);
-  codec.time(timescale.era.began);
+  codec.template number<2>(timescale.tenure.id);
+  codec.template number<2>(timescale.tenure.previous);
+  codec.template number<4>(timescale.tenure.root);
+  codec.time(timescale.tenure.founded);
+  codec.template number<4>(timescale.tenure.generation);
+  codec.time(timescale.tenure.began);
   codec.time(timescale.beat);
   codec.error(timescale.bridge);
   codec.error(timescale.last_bridge);
@@ -330,7 +330,7 @@ void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
 std::uint16_t flags_of(const Message& message) {
   if (std::holds_alternative<Sync>(message.body)) return kTwoStep;
   const auto* advert = std::get_if<Advert>(&message.body);
-  return advert != nullptr && advert->timescale.era.of_hosts() ? kPtpTimescale : 0;
+  return advert != nullptr && advert->timescale.tenure.of_hosts() ? kPtpTimescale : 0;
 }
 
 template <class Codec>

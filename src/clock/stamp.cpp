@@ -10,24 +10,24 @@ namespace fabric {
 namespace {
 
 constexpr unsigned kNoBound = ClockStamp::kNoBound;
-constexpr unsigned kEraMask = (1U << clock::kEraBits) - 1;
+constexpr unsigned kTenureMask = (1U << clock::kTenureBits) - 1;
 
 // What two bounds may sum to. Rounding down to whole units leaves room for the nanoseconds of the sample
 // grid.
 constexpr unsigned kBudget =
     (Nanos{kNanosPerSecond / kSampleRate} - clock::kUndetectableStep) / ClockStamp::kBoundUnit;
 
-// Of an assumed stamp's previous era.
-constexpr unsigned kHasCohort = 1U << (clock::kEraBits - 1);
-constexpr int kCohortShift = clock::kEraBits - 1 - Cohort::kFamilyBits - Cohort::kRankBits;
+// Of an assumed stamp's previous tenure.
+constexpr unsigned kHasCohort = 1U << (clock::kTenureBits - 1);
+constexpr int kCohortShift = clock::kTenureBits - 1 - Cohort::kFamilyBits - Cohort::kRankBits;
 
 // The first eight bytes of a stamp.
 struct Claim {
   bool assumed;
   unsigned pass;
   unsigned run;
-  unsigned era;
-  unsigned previous_era;
+  unsigned tenure;
+  unsigned previous_tenure;
   unsigned bound;
   unsigned bridge;
   Cohort cohort{};
@@ -36,39 +36,38 @@ struct Claim {
     const auto field = [bits](int shift, unsigned mask) {
       return static_cast<unsigned>(bits >> shift) & mask;
     };
-    Claim claim{field(63, 1) != 0,   field(48, ClockStamp::kPassMask),
-                field(44, 15),       field(30, kEraMask),
-                field(16, kEraMask), field(8, 255),
+    Claim claim{field(63, 1) != 0,      field(48, ClockStamp::kPassMask), field(44, 15),
+                field(30, kTenureMask), field(16, kTenureMask),           field(8, 255),
                 field(0, 255)};
-    if (claim.assumed && claim.previous_era >= kHasCohort)
-      claim.cohort = Cohort::unpack(claim.previous_era >> kCohortShift);
+    if (claim.assumed && claim.previous_tenure >= kHasCohort)
+      claim.cohort = Cohort::unpack(claim.previous_tenure >> kCohortShift);
     return claim;
   }
 
   unsigned previous_mask() const {
-    return !assumed ? kEraMask : (cohort.family == 0 ? kHasCohort : 1U << kCohortShift) - 1;
+    return !assumed ? kTenureMask : (cohort.family == 0 ? kHasCohort : 1U << kCohortShift) - 1;
   }
 
   std::uint64_t bits() const {
     const auto field = [](unsigned value, int shift) { return std::uint64_t{value} << shift; };
     const unsigned spared = cohort.family == 0 ? 0 : kHasCohort | cohort.packed() << kCohortShift;
     return field(assumed, 63) | field(pass & ClockStamp::kPassMask, 48) | field(run & 15, 44) |
-           field(era & kEraMask, 30) | field(spared | (previous_era & previous_mask()), 16) |
+           field(tenure & kTenureMask, 30) | field(spared | (previous_tenure & previous_mask()), 16) |
            field(std::min(bound, kNoBound), 8) | std::min(bridge, kNoBound);
   }
 
-  unsigned bound_from(unsigned some_era) const {
-    if (some_era == era) return bound;
-    return ((some_era ^ previous_era) & previous_mask()) == 0 ? bound + bridge : kNoBound;
+  unsigned bound_from(unsigned some_tenure) const {
+    if (some_tenure == tenure) return bound;
+    return ((some_tenure ^ previous_tenure) & previous_mask()) == 0 ? bound + bridge : kNoBound;
   }
 
-  // A claim that is true of both, counted from an era that both know.
+  // A claim that is true of both, counted from a tenure that both know.
   Claim with(const Claim& added) const {
     Claim both = *this;
-    if (added.bound_from(era) >= kNoBound) both.era = previous_era;
+    if (added.bound_from(tenure) >= kNoBound) both.tenure = previous_tenure;
     const auto worst_from = [&](unsigned some) { return std::max(bound_from(some), added.bound_from(some)); };
-    both.bound = run == added.run ? worst_from(both.era) : kNoBound;
-    both.bridge = std::max(worst_from(both.previous_era), both.bound) - both.bound;
+    both.bound = run == added.run ? worst_from(both.tenure) : kNoBound;
+    both.bridge = std::max(worst_from(both.previous_tenure), both.bound) - both.bound;
     return both;
   }
 };
@@ -76,10 +75,11 @@ struct Claim {
 bool narrow_together(std::uint64_t a, std::uint64_t b) {
   const Claim first = Claim::of(a);
   const Claim second = Claim::of(b);
-  const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
-  // An assumed claim does not have the whole of its previous era.
+  const auto sum_from = [&](unsigned tenure) { return first.bound_from(tenure) + second.bound_from(tenure); };
+  // An assumed claim does not have the whole of its previous tenure.
   const Claim& whole = first.assumed ? second : first;
-  return std::min({sum_from(first.era), sum_from(second.era), sum_from(whole.previous_era)}) <= kBudget;
+  return std::min({sum_from(first.tenure), sum_from(second.tenure), sum_from(whole.previous_tenure)}) <=
+         kBudget;
 }
 
 unsigned in_units(Nanos bound) {
@@ -104,8 +104,8 @@ ClockStamp ClockStamp::of(const Fields& fields) {
   const Claim claim{false,
                     fields.pass,
                     fields.run,
-                    fields.era,
-                    fields.previous_era,
+                    fields.tenure,
+                    fields.previous_tenure,
                     in_units(fields.bound),
                     in_units(fields.bridge)};
   ClockStamp stamp;
@@ -124,10 +124,10 @@ ClockStamp::Gate ClockStamp::Gate::broken(bool outward, bool objects) {
   return gate;
 }
 
-std::uint32_t ClockStamp::Gate::with_break(std::uint32_t word) const {
-  const unsigned breaks = word >> kBreaksShift;
+std::uint32_t ClockStamp::Gate::with_break(std::uint32_t confirmation) const {
+  const unsigned breaks = confirmation >> kBreaksShift;
   const bool counts = breaks < kMostBreaks && (outward_ || breaks > 0);
-  return counts ? word + (1U << kBreaksShift) : word | void_ << kTimeBits;
+  return counts ? confirmation + (1U << kBreaksShift) : confirmation | void_ << kTimeBits;
 }
 
 Nanos ClockStamp::budget() { return kBudget * kBoundUnit; }
@@ -167,16 +167,16 @@ ClockStamp ClockStamp::as_assumed(Cohort cohort) const {
 
 Cohort StampSpan::cohort() const { return Claim::of(claim_).cohort; }
 
-// Where the era changes within the frame, each era's packets keep a claim of their own. One claim for both
-// would count the bridge against packets that have no need of it.
+// Where the tenure changes within the frame, each tenure's packets keep a claim of their own. One claim for
+// both would count the bridge against packets that have no need of it.
 void StampSpan::merge(std::uint64_t claim) {
   Claim held = Claim::of(claim_);
   const Claim added = Claim::of(claim);
   if (held.pass != added.pass) sources_ = Sources::several;
-  if (added.era == held.era || added.run != held.run) {
+  if (added.tenure == held.tenure || added.run != held.run) {
     held = held.with(added);
   } else {
-    other_era_ = other_era_ ? Claim::of(*other_era_).with(added).bits() : claim;
+    other_tenure_ = other_tenure_ ? Claim::of(*other_tenure_).with(added).bits() : claim;
   }
   held.assumed = held.assumed || added.assumed;
   claim_ = held.bits();
@@ -191,18 +191,19 @@ void ClockLedger::note_news(ProcessId node, const ClockStamp& stamp, Plane plane
   const auto by = static_cast<std::size_t>(plane);
   record.objected[by] = stamp.has(ClockStamp::objected) ? now_ : 0;
   if (stamp.has(ClockStamp::void_)) return;
-  Words& words = record.runs[stamp.run() % record.runs.size()];
-  if (words.run != stamp.run()) words = {stamp.run()};
+  Confirmations& confirmations = record.runs[stamp.run() % record.runs.size()];
+  if (confirmations.run != stamp.run()) confirmations = {stamp.run()};
   const std::int64_t through = stamp.confirmed(now_);
   if (stamp.breaks() > 0) {
     if (stamp.has(ClockStamp::thin)) return;
-    const bool as_before = std::exchange(words.breaks[by], stamp.breaks()) == stamp.breaks();
-    if (!as_before || !shortly_after(words.firm_before_breaks[by], through))
-      words.firm_before_breaks[by] = through;
+    const bool as_before = std::exchange(confirmations.breaks[by], stamp.breaks()) == stamp.breaks();
+    if (!as_before || !shortly_after(confirmations.firm_before_breaks[by], through))
+      confirmations.firm_before_breaks[by] = through;
     return;
   }
-  if (!shortly_after(words.any[by], through)) words.any[by] = through;
-  if (!stamp.has(ClockStamp::thin) && !shortly_after(words.firm[by], through)) words.firm[by] = through;
+  if (!shortly_after(confirmations.any[by], through)) confirmations.any[by] = through;
+  if (!stamp.has(ClockStamp::thin) && !shortly_after(confirmations.firm[by], through))
+    confirmations.firm[by] = through;
 }
 
 Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start,
@@ -214,9 +215,9 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   if (SABOTAGED("clock-ignores-bounds") || SABOTAGED("clock-handover-jumps")) return Agreement::proven;
 
   const auto fits_b = [&](std::uint64_t claim) {
-    return narrow_together(claim, b.claim_) && (!b.other_era_ || narrow_together(claim, *b.other_era_));
+    return narrow_together(claim, b.claim_) && (!b.other_tenure_ || narrow_together(claim, *b.other_tenure_));
   };
-  const bool narrow = fits_b(a.claim_) && (!a.other_era_ || fits_b(*a.other_era_));
+  const bool narrow = fits_b(a.claim_) && (!a.other_tenure_ || fits_b(*a.other_tenure_));
   if (a.sources_ == several || b.sources_ == several || !narrow) return Agreement::too_wide;
   // The sound's clock may have stepped with the router that they share, after the picture was taken.
   const auto needed = [&](const StampSpan& span) { return suspect ? end : std::min(end, span.captured_by_); };
@@ -227,8 +228,8 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;
 }
 
-bool ClockLedger::has_word(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
-                           Plane plane) const {
+bool ClockLedger::has_confirmation(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
+                                   Plane plane) const {
   constexpr unsigned kWithAnyBreaks = 0b0101'0101;
   const Standing found = standing(span, start, std::min(end, span.captured_by_) + beyond);
   return ((found.any | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
@@ -238,17 +239,17 @@ ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime sta
   if (span.clock() >= clocks_.size()) return {};
   const Record& record = clocks_[span.clock()];
   const unsigned run = ClockStamp::run_of(span.claim_);
-  const Words& words = record.runs[run % record.runs.size()];
-  if (words.run != run) return {};
+  const Confirmations& confirmations = record.runs[run % record.runs.size()];
+  if (confirmations.run != run) return {};
   // Both times were rounded down, so only a later unit is sure to be later.
   const std::int64_t captured = in_units(end);
   Standing standing;
-  for (std::size_t by = 0; by < words.any.size(); ++by) {
-    const bool any = shortly_after(words.any[by], captured);
+  for (std::size_t by = 0; by < confirmations.any.size(); ++by) {
+    const bool any = shortly_after(confirmations.any[by], captured);
     standing.any |= unsigned{any} << by;
-    standing.firm |= unsigned{shortly_after(words.firm[by], captured)} << by;
-    standing.firm |= unsigned{shortly_after(words.firm_before_breaks[by], captured)}
-                     << (2 * words.breaks[by] + by);
+    standing.firm |= unsigned{shortly_after(confirmations.firm[by], captured)} << by;
+    standing.firm |= unsigned{shortly_after(confirmations.firm_before_breaks[by], captured)}
+                     << (2 * confirmations.breaks[by] + by);
     standing.objected |= !any && shortly_after(record.objected[by], in_units(start - kLedgerLag));
   }
   return standing;

@@ -18,13 +18,13 @@ namespace fabric {
 // Part of each label on a trunk: the pass, timescale, bound and confirmed-through time of its flow's node.
 //
 //   bits:  1        15    4    14   14            8      8       2       3      19
-//          assumed  pass  run  era  previous era  bound  bridge  breaks  flaws  confirmed through
+//          assumed  pass  run  tenure  previous tenure  bound  bridge  breaks  flaws  confirmed through
 //
-// The last three fields are the word: how far the clock is confirmed against every link that the stamp has
-// crossed.
+// The last three fields are the confirmation: how far the clock is confirmed against every link that the
+// stamp has crossed.
 //
-// An assumed stamp proves nothing, so it spares some of the previous era: that field is 0 and the era's low
-// 13 bits, or 1, a cohort and its low 4 bits.
+// An assumed stamp proves nothing, so it spares some of the previous tenure: that field is 0 and the tenure's
+// low 13 bits, or 1, a cohort and its low 4 bits.
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
@@ -42,28 +42,30 @@ struct ClockStamp {
     void_ = 4,     // it confirms nothing
   };
 
-  // What one link lets a word say.
+  // What one link lets a confirmation say.
   class Gate {
    public:
     Gate() = default;
     explicit Gate(unsigned flaws, std::optional<PlantTime> limit = {});
 
-    // A broken link, beyond which the word still holds of the routers behind it. If it leads away from the
-    // plant's middle, any step is more likely on this side. Otherwise it voids all word that had no break.
+    // A broken link, beyond which the confirmation still holds of the routers behind it. If it leads away
+    // from the plant's middle, any step is more likely on this side. Otherwise it voids all confirmation that
+    // had no break.
     static Gate broken(bool outward, bool objects);
 
     bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
 
     void pass(std::array<std::uint8_t, kBytes>& stamp) const {
-      std::uint32_t word = boost::endian::load_big_u24(&stamp[8]);
-      if (limits_ && lead(word, limit_) > 0) word = word >> kTimeBits << kTimeBits | limit_;
+      std::uint32_t confirmation = boost::endian::load_big_u24(&stamp[8]);
+      if (limits_ && lead(confirmation, limit_) > 0)
+        confirmation = confirmation >> kTimeBits << kTimeBits | limit_;
       if (breaks_) [[unlikely]]
-        word = with_break(word);
-      boost::endian::store_big_u24(&stamp[8], word | flaws_);
+        confirmation = with_break(confirmation);
+      boost::endian::store_big_u24(&stamp[8], confirmation | flaws_);
     }
 
    private:
-    std::uint32_t with_break(std::uint32_t word) const;
+    std::uint32_t with_break(std::uint32_t confirmation) const;
 
     std::uint32_t flaws_ = 0;  // in their place
     std::uint32_t limit_ = 0;
@@ -73,12 +75,12 @@ struct ClockStamp {
   };
 
   struct Fields {
-    unsigned pass = 0;  // changes at a restart or a jump, which makes it another clock to a receiver
-    unsigned run = 0;   // changes whenever confirmation breaks off
-    unsigned era = 0;   // the root's term, which `bound` counts from
-    unsigned previous_era = 0;
+    unsigned pass = 0;    // changes at a restart or a jump, which makes it another clock to a receiver
+    unsigned run = 0;     // changes whenever confirmation breaks off
+    unsigned tenure = 0;  // the root's term, which `bound` counts from
+    unsigned previous_tenure = 0;
     Nanos bound{0};
-    Nanos bridge{0};      // the most that the two eras differ
+    Nanos bridge{0};      // the most that the two tenures differ
     PlantTime confirmed;  // the oscillator had not stepped by then, in this run
   };
   static ClockStamp of(const Fields& fields);
@@ -165,8 +167,8 @@ class StampSpan {
   void merge(std::uint64_t claim);
   Cohort cohort() const;
 
-  std::uint64_t claim_ = 0;                 // as in a stamp, and true of every packet in the first one's era
-  std::optional<std::uint64_t> other_era_;  // and of the rest
+  std::uint64_t claim_ = 0;  // as in a stamp, and true of every packet in the first one's tenure
+  std::optional<std::uint64_t> other_tenure_;  // and of the rest
   PlantTime captured_by_ = PlantTime::max();
   ProcessId clock_ = 0;
   Sources sources_ = Sources::none;
@@ -182,8 +184,9 @@ enum class Agreement : std::uint8_t {
 
 // What the stamps that reach one node have said about every sender's clock.
 //
-// Firm word of two clocks by one plane shows that both kept step with a router that they share. So does
-// firm word that has the same breaks after that. Any other will do only while nothing speaks against it.
+// Firm confirmation of two clocks by one plane shows that both kept step with a router that they share. So
+// does firm confirmation that has the same breaks after that. Any other will do only while nothing speaks
+// against it.
 class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
@@ -194,7 +197,7 @@ class ClockLedger {
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
 
   // Fetches what note() will write.
-  void expect(ProcessId node, const ClockStamp& stamp) const {
+  void prefetch_for(ProcessId node, const ClockStamp& stamp) const {
     if (node >= clocks_.size()) return;
     const Record& record = clocks_[node];
     __builtin_prefetch(&record.objected, 1);
@@ -216,13 +219,14 @@ class ClockLedger {
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
-  // Whether that plane has brought any word that the span's clock was confirmed `beyond` its capture.
-  bool has_word(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond, Plane plane) const;
+  // Whether that plane has brought any confirmation that the span's clock was confirmed `beyond` its capture.
+  bool has_confirmation(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
+                        Plane plane) const;
 
  private:
   using ByPlane = std::array<std::int64_t, 2>;
 
-  struct Words {
+  struct Confirmations {
     unsigned run = 0;
     ByPlane any{};
     ByPlane firm{};
@@ -231,8 +235,8 @@ class ClockLedger {
   };
 
   struct Record {
-    std::array<Words, 4> runs;  // by the low bits of the run
-    ByPlane objected{};         // when, unless a later word has had no objection
+    std::array<Confirmations, 4> runs;  // by the low bits of the run
+    ByPlane objected{};                 // when, unless a later confirmation has had no objection
   };
 
   // Of one essence's frame, as masks of planes.

@@ -40,7 +40,7 @@ inline constexpr Nanos kLargestSlip = 250ms;  // after a longer leap a node hold
 // An open testimony is repeated at least this often.
 inline constexpr Nanos kTestimonyPeriod = 256ms;
 
-// Repeats begin quickly, since a frame that is written before the word comes cannot be taken back.
+// Repeats begin quickly, since a frame that is written before the confirmation comes cannot be taken back.
 class Repeats {
  public:
   void begin(LocalTime now) {

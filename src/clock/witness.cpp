@@ -59,7 +59,7 @@ bool Witness::sees(LocalTime now, const Neighbour& neighbour) const {
 std::optional<Testimony> Witness::withdraw(LocalTime now, std::span<const Neighbour> neighbours) {
   if (!unsure_ || !slips_.empty()) return std::nullopt;
   Testimony testimony = unsure_->testimony;
-  const bool noise = neighbours[unsure_->port].vigil().only_noise_since(unsure_->from);
+  const bool noise = neighbours[unsure_->port].step_detector().only_noise_since(unsure_->from);
   if (noise || abs(now - unsure_->closed) > assumed_.frame_life) unsure_.reset();
   ++testimony.serial;
   testimony.slipped = 0;
@@ -75,7 +75,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
     const Neighbour& neighbour = neighbours[slip.port];
     // A removed link joins nothing.
     slip.over = slip.over || neighbour.removed() ||
-                (sees(now, neighbour) && !neighbour.link().slipping() && !neighbour.vigil().late()) ||
+                (sees(now, neighbour) && !neighbour.link().slipping() && !neighbour.step_detector().late()) ||
                 abs(now - slip.seen) > kLostForGood;
     any_over = any_over || slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
@@ -92,7 +92,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
     // Noise can keep a blip from making two messages equally late, but not from making one late.
     const bool doubted =
         border && charge.unproved &&
-        neighbour.vigil().most_late() > std::max(*charge.unproved * 3 / 4, ClockStamp::budget());
+        neighbour.step_detector().most_late() > std::max(*charge.unproved * 3 / 4, ClockStamp::budget());
     if ((charge.watched >> port & 1) != 0 &&
         (doubted || neighbour.missed_both_ways(now) ||
          !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))

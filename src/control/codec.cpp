@@ -19,7 +19,7 @@ Take decode(const pb::Take& take) {
           .force = take.force(),
           .repair = take.repair(),
           .immediate = take.immediate(),
-          .renames = static_cast<std::uint8_t>(take.renames()),
+          .reschedules = static_cast<std::uint8_t>(take.reschedules()),
           .closing = take.closing(),
           .overdue = take.overdue(),
           .restates = take.restates(),
@@ -52,7 +52,7 @@ void encode(const RouteResult& route, pb::Note& note) {
   note.set_state(static_cast<std::uint32_t>(route.state));
   if (!route.name.empty()) note.set_name(route.name);
   if (!route.reason.empty()) note.set_reason(route.reason);
-  note.set_renamed(route.renamed);
+  note.set_rescheduled(route.rescheduled);
   note.set_locked(route.locked);
   encode_levels(route.levels, *note.mutable_levels());
   encode_levels(route.cancelled, *note.mutable_cancelled());
@@ -64,7 +64,7 @@ void decode(const pb::Note& note, RouteResult& route) {
   route.state = decode_enum(note.state(), kLastTakeState);
   route.name = note.name();
   route.reason = note.reason();
-  route.renamed = note.renamed();
+  route.rescheduled = note.rescheduled();
   route.locked = note.locked();
   route.levels = decode_levels(note.levels());
   route.cancelled = decode_levels(note.cancelled());
@@ -194,8 +194,8 @@ void encode(const SalvoResult& result, pb::Result& out) {
   out.set_require_all(result.require_all);
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
-    if (route.state != TakeState::accepted || route.renamed || !route.reason.empty() || !route.name.empty() ||
-        !route.cancelled.empty() || (result.dry_run && !route.levels.empty())) {
+    if (route.state != TakeState::accepted || route.rescheduled || !route.reason.empty() ||
+        !route.name.empty() || !route.cancelled.empty() || (result.dry_run && !route.levels.empty())) {
       pb::Note& note = *out.add_notes();
       note.set_route(out.destinations_size());
       encode(route, note);
@@ -263,7 +263,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_force(take.force);
   out.set_repair(take.repair);
   out.set_immediate(take.immediate);
-  out.set_renames(take.renames);
+  out.set_reschedules(take.reschedules);
   out.set_closing(take.closing);
   out.set_overdue(take.overdue);
   out.set_restates(take.restates);

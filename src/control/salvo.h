@@ -127,10 +127,10 @@ struct RouteResult {
   DestinationId destination = kNoDestination;
   std::string name;  // only where the destination is unknown
   TakeState state = TakeState::accepted;
-  FrameNumber frame;     // named for it, at the destination's own rate, unless rejected
-  bool renamed = false;  // it missed the salvo's frame, and `frame` is the one named since
-  bool locked = false;   // a lock rejected it, or was overridden
-  std::string reason;    // why it was rejected or failed; on an accepted route, a warning
+  FrameNumber frame;         // named for it, at the destination's own rate, unless rejected
+  bool rescheduled = false;  // it missed the salvo's frame, and `frame` is the one named since
+  bool locked = false;       // a lock rejected it, or was overridden
+  std::string reason;        // why it was rejected or failed; on an accepted route, a warning
 
   // The record has these once the take has left its timeline. Until then they are read from that.
   std::vector<LevelChange> levels;

@@ -39,7 +39,7 @@ struct Take {
   bool force = false;
   bool repair = false;  // the registry's own: it sets every level to what the takes before it say
   bool immediate = false;
-  std::uint8_t renames = 0;
+  std::uint8_t reschedules = 0;
   bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
   bool overdue = false;   // unless its cut was reported, or was due before the leader started
   bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing

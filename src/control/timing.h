@@ -49,7 +49,8 @@ constexpr Nanos prefetch(Nanos link_offset) { return std::max<Nanos>(300ms, 2 * 
 
 // Takes that miss.
 inline constexpr Nanos kMissRepeat = 25ms;  // at first: a node's reports of one grow rarer
-inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and doubled each time
+inline constexpr Nanos kRescheduleLead =
+    12ms;  // added for a frame that is named again, and doubled each time
 inline constexpr int kMostDoublings = 4;
 inline constexpr Nanos kMissGather = 120ms;  // the longest wait to hear from every node of the salvo
 inline constexpr Nanos kStarvation = 1s;     // then the take fails

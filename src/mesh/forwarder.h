@@ -29,7 +29,7 @@ class Forwarder {
     return kept;
   }
 
-  void expect(StreamId stream) const { prefetch<true>(&fanouts_[stream], sizeof(Fanout)); }
+  void prefetch_for(StreamId stream) const { prefetch<true>(&fanouts_[stream], sizeof(Fanout)); }
 
   [[gnu::always_inline]] void forward_live(const Run& run) {
     Fanout& fanout = fanouts_[run.stream];

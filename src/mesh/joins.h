@@ -16,7 +16,7 @@ class Joins {
   void take_edition(const Plant& plant);  // after the trunks
 
   bool joined(StreamId stream) const { return port_of_[stream] != kNotJoined; }
-  void expect(StreamId stream) const { prefetch(&port_of_[stream], 1); }
+  void prefetch_for(StreamId stream) const { prefetch(&port_of_[stream], 1); }
   bool comes_from(StreamId stream, PortId port) const { return port_of_[stream] == port; }
 
   // Joins toward the stream's source, or as soon as there is a path. `from` asks for backfill too.

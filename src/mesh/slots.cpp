@@ -79,8 +79,8 @@ void Slots::on_cue(LocalTime now, PortId port, wire::Cue cue) {
   arrived_ = true;
 }
 
-// After a stall a source sends what it owes before its clock is confirmed again. That word is then late media
-// too, and must not wait for the next slot.
+// After a stall a source sends what it owes before its clock is confirmed again. That confirmation is then
+// late media too, and must not wait for the next slot.
 bool Slots::is_unconfirmed(LocalTime now, const Clock& clock) const {
   return confirms_ && clock.locked() && clock.confirmed_through(now) < frame_start({slot_ - 1}, slots_.rate);
 }

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Nanos kBackfillPause = 250us;
 
-// Wake-ups are a little late, so that a clock which runs slow by its dial does not wake just short of the
-// time.
+// Wake-ups are a little late, so that a clock which runs slow by its slewed clock does not wake just short of
+// the time.
 constexpr Nanos kSurely = 5us;
 
 // A replica tells a step of its clock from a sleep by how long it has been away.

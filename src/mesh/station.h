@@ -41,9 +41,9 @@ class Station : public Machine {
   virtual LocalTime work(LocalTime now, bool tick) = 0;
 
   // Acts on control datagrams, and calls media(runs, live) for the rest. Every stream is first shown to
-  // `expect`, so that the tables it needs can be fetched while the other labels are read.
-  template <class Expect, class Media>
-  void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
+  // `prefetch_for`, so that the tables it needs can be fetched while the other labels are read.
+  template <class Prefetch, class Media>
+  void receive(LocalTime now, PortId port, Datagrams datagrams, Prefetch prefetch_for, Media media) {
     if (!is_kin(port)) [[unlikely]] {
       return await_kin(now, port, datagrams);
     }
@@ -72,7 +72,7 @@ class Station : public Machine {
       const bool good = live || kind == wire::TrunkKind::backlog
                             ? wire::read_runs(body, streams_.count(), end)
                             : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
-      for (const Run* run = start; run != end; ++run) expect(run->stream);
+      for (const Run* run = start; run != end; ++run) prefetch_for(run->stream);
       // Each label says where the next is, so without this the walk would wait for every one.
       prefetch(body.data() + 2 * (body.size() + wire::kKindBytes) - wire::kKindBytes,
                end - start > 1 ? body.size() : 1);
@@ -94,9 +94,9 @@ class Station : public Machine {
   // For a hand-over.
   void ask_often(bool on) { clock_.ask_often(on); }
   void flush_live() { trunks_.flush_live(); }
-  std::string trunk_legacy(PortId port) const;
-  void inherit_trunk(LocalTime now, PortId port, const std::string& legacy);
-  bool inherit_clock(LocalTime now, const clock::Legacy& old) { return clock_.inherit(now, old); }
+  std::string trunk_state(PortId port) const;
+  void inherit_trunk(LocalTime now, PortId port, const std::string& handed);
+  bool inherit_clock(LocalTime now, const clock::HandOverState& old) { return clock_.inherit(now, old); }
 
   const Streams& streams() const { return streams_; }
   const StrainGauge& gauge() const { return gauge_; }

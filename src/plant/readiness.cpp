@@ -34,8 +34,8 @@ struct Carried {
   Need need(Nanos sent, Need::Wait wait) const { return {sent + transit, flow, plane, transit, wait}; }
 };
 
-// Every packet carries the latest word of its clock, so the first to bring it will do. Audio must be vouched
-// for to the frame's end. The rest need only its middle.
+// Every packet carries the latest confirmation of its clock, so the first to bring it will do. Audio must be
+// vouched for to the frame's end. The rest need only its middle.
 Need confirmation(const Plant& plant, Rate rate, std::span<const Carried> route, ProcessId clock) {
   const auto is_its_audio = [&](const Carried& each) {
     return each.spec->node == clock && each.spec->format.essence == Essence::audio;

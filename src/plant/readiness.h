@@ -1,5 +1,5 @@
 // The link offset that a route needs: until the last packet of a frame has come, and with two clocks, until
-// word has come from each that it had not stepped.
+// confirmation has come from each that it had not stepped.
 #pragma once
 
 #include <array>

@@ -33,8 +33,8 @@ Nanos earliest_closing(const Plant& plant, FlowId flow, Rate rate, bool confirms
   const Flow& spec = plant.flows[flow];
   Nanos sent = std::max(sent_after_end(spec.format, rate), 0ns);
   if (confirms && spec.format.essence != Essence::video) {
-    const Nanos word = spec.format.essence == Essence::audio ? kLinksChecked - spec.lag : 0ns;
-    sent = std::max(sent, next_packet(spec.format, rate, word));
+    const Nanos confirmation = spec.format.essence == Essence::audio ? kLinksChecked - spec.lag : 0ns;
+    sent = std::max(sent, next_packet(spec.format, rate, confirmation));
   }
   for (const Port& port : path) sent += inbound(plant, port).steady_delay();
   return spec.lag + kSlotMargin + sent;

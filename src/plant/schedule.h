@@ -10,8 +10,8 @@
 
 namespace fabric {
 
-// After a frame's end, its links have been checked twice over. Word of a clock that goes sooner may be held
-// back.
+// After a frame's end, its links have been checked twice over. Confirmation of a clock that goes sooner may
+// be held back.
 inline constexpr Nanos kLinksChecked = 1900us;
 
 struct Schedule {
@@ -24,7 +24,7 @@ struct Schedule {
 // When the process before one that `closes` must send, over `way`.
 Nanos closing_upstream(Nanos closes, Nanos gap, const Impairment& way);
 
-// A flow that `confirms` must also bring word of its clock. Paths are as Paths::path gives them.
+// A flow that `confirms` must also bring confirmation of its clock. Paths are as Paths::path gives them.
 Schedule schedule_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool confirms,
                         std::span<const Port> path);
 

@@ -46,7 +46,7 @@ Nanos audio_packet_time(const Format& format) {
   return format.essence == Essence::audio ? sample_time({format.samples_per_packet}).time_since_epoch() : 0ns;
 }
 
-// Noise may spoil the exchanges after a frame, and word of the clock then comes a slot later.
+// Noise may spoil the exchanges after a frame, and confirmation of the clock then comes a slot later.
 Nanos time_to_spend(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
                     std::span<const Port> path) {
   const Nanos slack = destination.link_offset - live_transit(plant, flow, path);
@@ -186,10 +186,11 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
   if (!ends_on_a_slot(plant, spec.format, rate))
     return latest_departure(plant, flow, two_clocks) + slot_journey(plant, path);
   const Nanos beat = beat_period(plant);
-  // Another route's hurry may send the frame's last packet before there is word of the clock. The next has
-  // it.
-  const Nanos word = two_clocks ? confirmed_after(plant, spec.node) : 0ns;
-  const Nanos ready = spec.lag < word ? std::max(word, spec.lag + audio_packet_time(spec.format)) : spec.lag;
+  // Another route's hurry may send the frame's last packet before there is confirmation of the clock. The
+  // next has it.
+  const Nanos confirmation = two_clocks ? confirmed_after(plant, spec.node) : 0ns;
+  const Nanos ready =
+      spec.lag < confirmation ? std::max(confirmation, spec.lag + audio_packet_time(spec.format)) : spec.lag;
   return kSlotMargin + beat + round_up(ready - beat, plant.tick) + slot_journey(plant, path);
 }
 

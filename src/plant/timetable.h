@@ -59,7 +59,7 @@ Nanos slot_journey(const Plant& plant, std::span<const Port> path);
 Nanos latest_departure(const Plant& plant, FlowId flow, bool two_clocks);
 
 // By slots alone: the longest from the end of a frame at `rate` until all of it has come to the start of
-// `path`, and on `two_clocks` word that its clock had not stepped.
+// `path`, and on `two_clocks` confirmation that its clock had not stepped.
 Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, std::span<const Port> path);
 
 // The same, allowing for data, which leaves as its frame starts.

@@ -132,7 +132,7 @@ TEST(Launch, AProcessWithNoLinksKeepsItsOwnTime) {
   EXPECT_EQ(network[0].clock->plant_time(LocalTime{1'800'000'005s}), PlantTime{1'800'000'005s});
 }
 
-TEST(Dial, LocalTimeUndoesPlantTimeAndThePastStaysPut) {
+TEST(SlewedClock, LocalTimeUndoesPlantTimeAndThePastStaysPut) {
   Network network(two_planes());
   settle(network);
   Host& host = network["west"];

@@ -128,7 +128,7 @@ void Network::send_media(ProcessId node) {
   const Clock& clock = *host.clock;
   const ClockStamp stamp = clock.stamp(host.local());
   ledger_.advance(PlantTime{now_.time_since_epoch()});
-  for (const Plane plane : kPlanes) send_word(node, stamp, plane);
+  for (const Plane plane : kPlanes) send_confirmation(node, stamp, plane);
   const FrameNumber frame = frame_at(clock.plant_time(host.local()), kRate);
   if (frame <= judged_) return;
   const auto add = [&](Capture& capture) {
@@ -152,7 +152,7 @@ void Network::send_media(ProcessId node) {
 }
 
 // It passes every gate on its way to the observer, in no time.
-void Network::send_word(ProcessId node, ClockStamp stamp, Plane plane) {
+void Network::send_confirmation(ProcessId node, ClockStamp stamp, Plane plane) {
   hosts_[node].clock->gate_out(hosts_[node].local(), plane).pass(stamp.bytes);
   for (const Port& port : paths_.path(observer.value_or(node), plant_.processes[node].flows.front(), plane)) {
     const Port& back = plant_.processes[port.peer].ports[port.peer_port];

@@ -110,8 +110,9 @@ class Network {
   std::uint64_t total(std::string_view counter) const;
 
   Nanos allowance = kAllowance;
-  int wakes_a_beat = 1;               // a hurried route has 2
-  std::optional<ProcessId> observer;  // where testimony and word are heard; by default, beside the sources
+  int wakes_a_beat = 1;  // a hurried route has 2
+  std::optional<ProcessId>
+      observer;  // where testimony and confirmation are heard; by default, beside the sources
 
  private:
   struct Capture {
@@ -122,7 +123,7 @@ class Network {
 
   void keep_to_beats();
   void send_media(ProcessId node);
-  void send_word(ProcessId node, ClockStamp stamp, Plane plane);
+  void send_confirmation(ProcessId node, ClockStamp stamp, Plane plane);
   void judge(FrameNumber frame, const std::map<ProcessId, Capture>& captures, Tally& tally) const;
 
   Plant plant_;

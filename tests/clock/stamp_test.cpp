@@ -15,12 +15,12 @@ constexpr Nanos kWrap{std::int64_t{1} << (ClockStamp::kTimeBits + ClockStamp::kT
 constexpr PlantTime kEnd{1'800'000'000s};
 
 Fields good(ProcessId clock, Nanos bound = 5us) {
-  return {{.era = 7, .previous_era = 6, .bound = bound, .bridge = 1s, .confirmed = kEnd + 1ms}, clock};
+  return {{.tenure = 7, .previous_tenure = 6, .bound = bound, .bridge = 1s, .confirmed = kEnd + 1ms}, clock};
 }
 
-Fields next_era(Fields fields, unsigned era, Nanos bridge) {
-  fields.previous_era = fields.era;
-  fields.era = era;
+Fields next_tenure(Fields fields, unsigned tenure, Nanos bridge) {
+  fields.previous_tenure = fields.tenure;
+  fields.tenure = tenure;
   fields.bridge = bridge;
   return fields;
 }
@@ -60,7 +60,7 @@ TEST_F(Ledger, ALockedSendersBoundCountsOnItsOwnNodeAndAcrossClocks) {
 }
 
 TEST_F(Ledger, OneClockNeedsNoBound) {
-  EXPECT_EQ(judge(span({{{.bound = 1s}, 1}}), span({{{.run = 3, .era = 9}, 1}})), proven);
+  EXPECT_EQ(judge(span({{{.bound = 1s}, 1}}), span({{{.run = 3, .tenure = 9}, 1}})), proven);
 }
 
 TEST_F(Ledger, AClockThatHasJumpedIsAnotherClock) {
@@ -113,23 +113,23 @@ TEST_F(Ledger, ARestartedProcessConfirmsNothingOfTheOneBefore) {
 }
 
 TEST_F(Ledger, ErasMeetOnlyByABridge) {
-  const Fields bridged = next_era(good(1), 8, 3us);
+  const Fields bridged = next_tenure(good(1), 8, 3us);
   EXPECT_EQ(judge(span({good(0)}), span({bridged})), proven);
   EXPECT_EQ(judge(span({good(0)}), span({good(1), bridged})), proven);
-  EXPECT_EQ(judge(span({next_era(good(0), 8, 3us)}), span({bridged, good(1)})), proven);
-  EXPECT_EQ(judge(span({next_era(good(0), 9, 3us)}), span({bridged})), proven);
-  EXPECT_EQ(judge(span({good(0)}), span({next_era(good(1), 8, 7us)})), too_wide);
-  EXPECT_EQ(judge(span({good(0)}), span({next_era(bridged, 9, 0us)})), too_wide);
+  EXPECT_EQ(judge(span({next_tenure(good(0), 8, 3us)}), span({bridged, good(1)})), proven);
+  EXPECT_EQ(judge(span({next_tenure(good(0), 9, 3us)}), span({bridged})), proven);
+  EXPECT_EQ(judge(span({good(0)}), span({next_tenure(good(1), 8, 7us)})), too_wide);
+  EXPECT_EQ(judge(span({good(0)}), span({next_tenure(bridged, 9, 0us)})), too_wide);
 }
 
-TEST_F(Ledger, AFrameThatSpansTwoErasCountsTheBridgeOnce) {
-  const auto both_eras = [&](ProcessId clock, Nanos bridge) {
-    return span({good(clock), next_era(good(clock), 8, bridge)});
+TEST_F(Ledger, AFrameThatSpansTwoTenuresCountsTheBridgeOnce) {
+  const auto both_tenures = [&](ProcessId clock, Nanos bridge) {
+    return span({good(clock), next_tenure(good(clock), 8, bridge)});
   };
-  EXPECT_EQ(judge(both_eras(0, 6us), both_eras(1, 6us)), proven);
-  EXPECT_EQ(judge(span({next_era(good(0), 8, 6us)}), both_eras(1, 6us)), proven);
-  EXPECT_EQ(judge(both_eras(0, 7us), both_eras(1, 6us)), too_wide);
-  EXPECT_EQ(judge(span({next_era(good(0), 8, 7us)}), both_eras(1, 1us)), too_wide);
+  EXPECT_EQ(judge(both_tenures(0, 6us), both_tenures(1, 6us)), proven);
+  EXPECT_EQ(judge(span({next_tenure(good(0), 8, 6us)}), both_tenures(1, 6us)), proven);
+  EXPECT_EQ(judge(both_tenures(0, 7us), both_tenures(1, 6us)), too_wide);
+  EXPECT_EQ(judge(span({next_tenure(good(0), 8, 7us)}), both_tenures(1, 1us)), too_wide);
 }
 
 TEST_F(Ledger, ConfirmationWorksAcrossTheWrap) {
@@ -157,7 +157,7 @@ TEST_F(Ledger, AConfirmationOneWrapOldConfirmsNothing) {
   EXPECT_EQ(judge(span({video}), span({audio}), end), unconfirmed);
 }
 
-class Words : public Ledger {
+class Confirmations : public Ledger {
  protected:
   using Gate = ClockStamp::Gate;
 
@@ -174,7 +174,7 @@ class Words : public Ledger {
   std::array<StampSpan, 2> spans{StampSpan(0), StampSpan(1)};
 };
 
-TEST_F(Words, GoNoFurtherThanTheLeastCheckedLink) {
+TEST_F(Confirmations, GoNoFurtherThanTheLeastCheckedLink) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(0, kEnd - 1ms), Gate(0, kEnd + 5ms)});
   EXPECT_FALSE(plays());
@@ -184,7 +184,7 @@ TEST_F(Words, GoNoFurtherThanTheLeastCheckedLink) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Words, ByDifferentPlanesWillDoUntilALinkObjects) {
+TEST_F(Confirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::blue);
   EXPECT_TRUE(plays());
@@ -195,7 +195,7 @@ TEST_F(Words, ByDifferentPlanesWillDoUntilALinkObjects) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Words, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
+TEST_F(Confirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   const Gate outward = Gate::broken(true, true);
   const Gate inward = Gate::broken(false, true);
   hear(0, Plane::red, {inward});
@@ -210,7 +210,7 @@ TEST_F(Words, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Words, ThatAreThinWillDoUntilALinkObjects) {
+TEST_F(Confirmations, ThatAreThinWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(ClockStamp::thin)});
   EXPECT_TRUE(plays());
@@ -234,7 +234,7 @@ TEST_F(Ledger, AForeignStreamsCohortCostsItNoBridge) {
     stamps.add(ClockStamp::of(fields).as_assumed(cohort));
     return stamps;
   };
-  const Fields later = next_era(good(0), 47, 1us);
+  const Fields later = next_tenure(good(0), 47, 1us);
   span({later});
   for (const Cohort cohort : {Cohort{}, Cohort{1, 0}, Cohort{31, 15}}) {
     const StampSpan stamps = foreign(0, later, cohort);

@@ -140,8 +140,8 @@ std::string Stage::reply(const std::string& id, std::string_view outcome, std::i
   for (const RouteAnswer& route : routes) {
     list.push_back({{"destination", route.destination},
                     {"state", route.state},
-                    {"frame", origin_.value + route.renamed_to.value_or(frame)},
-                    {"renamed", route.renamed_to.has_value()},
+                    {"frame", origin_.value + route.rescheduled_to.value_or(frame)},
+                    {"renamed", route.rescheduled_to.has_value()},
                     {"replaced", route.replaced},
                     {"reason", route.reason},
                     {"unconfirmed", !cancels_are_sure}});

@@ -43,7 +43,7 @@ struct RouteAnswer {
   std::string destination;
   std::string source;
   std::string state = "accepted";
-  std::optional<std::int64_t> renamed_to;
+  std::optional<std::int64_t> rescheduled_to;
   bool replaced = false;
   std::string level = "source";  // the request's key
   std::string reason;

@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Kind = FaultNote::Kind;
 
-constexpr std::int64_t kEnd = 350;  // long enough for any rename to be overdue
+constexpr std::int64_t kEnd = 350;  // long enough for any reschedule to be overdue
 const std::vector<RouteAnswer> kOne = {{"mon1", "cam2"}};
 const std::vector<RouteAnswer> kTwo = {{"mon1", "cam2"}, {"mon2", "cam2"}};
 
@@ -79,7 +79,8 @@ TEST(Takes, ARejectedTakeFailsAndShowsInThePercentiles) {
             R"({"count":2,"failed":1,"p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
 }
 
-// Without an answer since, the registry may have renamed the take or ended it. The drill fails either way.
+// Without an answer since, the registry may have rescheduled the take or ended it. The drill fails either
+// way.
 TEST(Takes, TheProductIsBlamedOnlyOnALookupThatIsLateEnough) {
   const auto judged = [](std::int64_t looked_up, const std::vector<CutAt>& cuts) {
     Stage stage;
@@ -92,7 +93,7 @@ TEST(Takes, TheProductIsBlamedOnlyOnALookupThatIsLateEnough) {
   EXPECT_THAT(judged(5, {{9, "mon1", "cam2"}}), ElementsAre("unnamed_cut"));
 }
 
-TEST(Takes, ATakeThatWasBeingRenamedIsLostOnlyIfALookupAtTheEndStillExpectsIt) {
+TEST(Takes, ATakeThatWasBeingRescheduledIsLostOnlyIfALookupAtTheEndStillExpectsIt) {
   const auto judged = [](std::int64_t looked_up) {
     Stage stage;
     stage.post("a", 10, "accepted", 10, kOne);
@@ -200,7 +201,7 @@ TEST(Takes, ATakeMayBeReplacedHoweverLateIfItsNodeHardlyPlayedInBetween) {
   EXPECT_EQ(judged(195, "rejected"), 1U);
 }
 
-TEST(Takes, ARenamedFrameIsFoundByLookupAndReportedApart) {
+TEST(Takes, ARescheduledFrameIsFoundByLookupAndReportedApart) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
   stage.post("b", 10, "accepted", 10, {{"mon2", "cam2"}});
@@ -298,7 +299,7 @@ TEST(Takes, OnOneFrameTheLaterEntryMustWin) {
   }
 }
 
-TEST(Takes, ARenamedTakeMustNotUndoALaterOne) {
+TEST(Takes, ARescheduledTakeMustNotUndoALaterOne) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
   stage.post("b", 12, "accepted", 12, {{"mon1", "cam3"}});

@@ -33,7 +33,7 @@ TEST(Undo, OfATakeThatNeverPlayedRestoresWhatPlayedMeanwhile) {
   const auto judged = [](const std::string& shown) {
     Stage stage({.strict = false});
     stage.post("b", 20, "accepted", 20,
-               {{.destination = "mon1", .source = "cam2", .renamed_to = 110, .replaced = true}});
+               {{.destination = "mon1", .source = "cam2", .rescheduled_to = 110, .replaced = true}});
     stage.post("c", 30, "accepted", 30, {{"mon1", "cam3"}});
     stage.post("d", 50, "accepted", 50, {{"mon1", "cam1"}});
     stage.record("POST", "/api/v1/undo", R"({"id": "u", "salvo": "b"})", 100, 201,

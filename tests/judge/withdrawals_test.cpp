@@ -49,7 +49,7 @@ TEST(Withdrawals, ATakeThatMissedGetsNoNewFrameAfterALockOrACancel) {
   EXPECT_THAT(judged(false, 200), IsEmpty());
 }
 
-TEST(Withdrawals, ACancelledTakeIsNeverRenamed) {
+TEST(Withdrawals, ACancelledTakeIsNeverRescheduled) {
   Stage stage;
   stage.post("a", 10, "accepted", 50, {{"mon1", "cam2"}});
   stage.ask("DELETE", "a", 20, "accepted", 50, {{"mon1", "cam2", "cancelled"}});

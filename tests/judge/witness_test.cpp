@@ -30,9 +30,9 @@ boost::json::value testimony_of(Stage& stage) {
 
 // What a witness on a host with no outputs has heard so far.
 void overhear(Stage& stage, Judge& judge) {
-  boost::json::value testimony = testimony_of(stage);
-  testimony.at("tapes").emplace_object();
-  judge.hear(testimony);
+  boost::json::value host_record = testimony_of(stage);
+  host_record.at("tapes").emplace_object();
+  judge.hear(host_record);
 }
 
 TEST(Witness, TheVerdictIsThatOfAJudgeWhoWasThere) {

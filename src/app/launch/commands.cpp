@@ -4,7 +4,7 @@
 
 #include "app/launch/credentials_command.h"
 #include "app/launch/succession.h"
-#include "app/launch/succession_words.h"
+#include "app/launch/succession_messages.h"
 #include "app/launch/up.h"
 
 namespace fabric::launch {
@@ -47,7 +47,7 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
       .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
       ->check(CLI::NonNegativeNumber);
   if (role == Role::node) {
-    command.add_flag(std::string(words::kTakeOverFlag), options->take_over,
+    command.add_flag(std::string(messages::kTakeOverFlag), options->take_over,
                      "Take over from the process that now runs this node, with no frame lost");
   }
   command.callback([options, &exit_code] { exit_code = run_process(*options); });

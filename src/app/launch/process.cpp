@@ -23,7 +23,7 @@
 #include "app/launch/occupants.h"
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
-#include "app/launch/succession_words.h"
+#include "app/launch/succession_messages.h"
 #include "app/launch/urls.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/roles.h"
@@ -175,7 +175,7 @@ std::jthread look_out(Lookout lookout, const editions::Editions& editions,
 }
 
 [[noreturn]] void start_again(Origin origin) {
-  std::erase(origin.argv, words::kTakeOverFlag);
+  std::erase(origin.argv, messages::kTakeOverFlag);
   if (std::ranges::count(origin.argv, "--as-kept") == 0) origin.argv.emplace_back("--as-kept");
   std::vector<char*> argv(origin.argv.size() + 1);
   std::ranges::transform(origin.argv, argv.begin(), [](std::string& word) { return word.data(); });

@@ -13,7 +13,7 @@
 #include <iostream>
 #include <sstream>
 
-#include "app/launch/succession_words.h"
+#include "app/launch/succession_messages.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
@@ -25,10 +25,10 @@ namespace {
 constexpr Nanos kTimeToWelcome = 5s;
 constexpr Nanos kPortLook = 1ms;
 constexpr Nanos kWatchLook = 10ms;
-constexpr Nanos kTimeToRestart = words::kTimeToStart + 30s;
+constexpr Nanos kTimeToRestart = messages::kTimeToStart + 30s;
 
 runtime::LocalSocket knock(const std::filesystem::path& dir, const std::string& node) {
-  auto socket = runtime::LocalSocket::connect(words::doors(dir) / node);
+  auto socket = runtime::LocalSocket::connect(messages::doors(dir) / node);
   if (!socket)
     throw std::runtime_error(fmt::format("no node named \"{}\" is running from {}", node, dir.string()));
   return std::move(*socket);
@@ -44,7 +44,7 @@ std::vector<std::string> command_line_of(const std::string& process) {
 std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
   std::vector<std::string> nodes;
   std::error_code no_folder;
-  for (const auto& door : std::filesystem::directory_iterator(words::doors(dir), no_folder)) {
+  for (const auto& door : std::filesystem::directory_iterator(messages::doors(dir), no_folder)) {
     if (running_node(dir, door.path().filename())) nodes.push_back(door.path().filename());
   }
   if (nodes.empty()) throw std::runtime_error(fmt::format("no node is running from {}", dir.string()));
@@ -54,7 +54,7 @@ std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
 
 // Returns whether the message has one. A process that is on air opens its own.
 bool keep_socket(runtime::LocalSocket::Message& message, bool wanted = true) {
-  const auto name = words::after(words::kSocket, message.text);
+  const auto name = messages::after(messages::kSocket, message.text);
   if (name && wanted) runtime::tenure::add_to_bequest({*name, std::move(message.file)});
   return name.has_value();
 }
@@ -63,7 +63,7 @@ bool keep_socket(runtime::LocalSocket::Message& message, bool wanted = true) {
 
 HandOverHooks hooks_of(runtime::Loop& loop) {
   return {.set_on_air = std::bind_front(&runtime::Loop::set_on_air, &loop),
-          .bequeath = std::bind_front(&runtime::Loop::bequeath, &loop),
+          .write_hand_over = std::bind_front(&runtime::Loop::write_hand_over, &loop),
           .inherit = std::bind_front(&runtime::Loop::inherit, &loop),
           .name_of = std::bind_front(&runtime::Edges::name_of, &loop.edges()),
           .socket_named = std::bind_front(&runtime::Edges::socket_named, &loop.edges()),
@@ -72,7 +72,7 @@ HandOverHooks hooks_of(runtime::Loop& loop) {
 
 Origin::Origin() : argv(command_line_of("self")), cpus(runtime::allowed_cpus()) {
   argv.front() = std::filesystem::read_symlink("/proc/self/exe");
-  if (std::ranges::count(argv, words::kTakeOverFlag) == 0) argv.emplace_back(words::kTakeOverFlag);
+  if (std::ranges::count(argv, messages::kTakeOverFlag) == 0) argv.emplace_back(messages::kTakeOverFlag);
   if (int signal = 0; prctl(PR_GET_PDEATHSIG, &signal) == 0 && signal != 0)
     guardian = runtime::watch_process(getppid());
 }
@@ -96,18 +96,19 @@ void check_succession(const ProcessOptions& options, const std::string& web_addr
 
 Inheritance::Inheritance(const ProcessOptions& options, Origin& origin) {
   const runtime::Descriptor file(runtime::checked(memfd_create("relay", MFD_CLOEXEC), "cannot have memory"));
-  runtime::checked(fallocate(file.get(), 0, 0, words::kRelayBytes), "cannot have memory for the hand-over");
-  memory_ = std::make_unique<runtime::Mapping>(words::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
+  runtime::checked(fallocate(file.get(), 0, 0, messages::kRelayBytes),
+                   "cannot have memory for the hand-over");
+  memory_ = std::make_unique<runtime::Mapping>(messages::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
   predecessor_.emplace(knock(options.plant.dir, options.name));  // only now: it hangs up on a silent caller
-  predecessor_->send(words::say(words::kSucceed, std::to_string(Relay::kVersion)), file.get());
+  predecessor_->send(messages::say(messages::kSucceed, std::to_string(Relay::kVersion)), file.get());
   while (auto message = predecessor_->receive(kTimeToWelcome)) {
-    if (const auto cause = words::after(words::kRefused, message->text))
+    if (const auto cause = messages::after(messages::kRefused, message->text))
       throw std::runtime_error("cannot take over: " + *cause);
     keep_socket(*message);
-    if (message->text == words::kGuardian) origin.guardian = std::move(message->file);
-    if (const auto anchor = words::after(words::kAnchor, message->text))
+    if (message->text == messages::kGuardian) origin.guardian = std::move(message->file);
+    if (const auto anchor = messages::after(messages::kAnchor, message->text))
       runtime::set_time_anchor(Nanos{std::stoll(*anchor)});
-    if (const auto started = words::after(words::kWelcome, message->text)) {
+    if (const auto started = messages::after(messages::kWelcome, message->text)) {
       started_ns_ = std::stoll(*started);
       runtime::tenure::set_on_air(false);
       return;
@@ -117,12 +118,12 @@ Inheritance::Inheritance(const ProcessOptions& options, Origin& origin) {
       "cannot take over: the running node does not answer, or is handing over to another");
 }
 
-bool Inheritance::hear_last_word(Nanos patience) {
-  while (!heard_last_word_ && runtime::is_readable(predecessor_->descriptor(), patience)) {
+bool Inheritance::hear_last_message(Nanos patience) {
+  while (!heard_last_message_ && runtime::is_readable(predecessor_->descriptor(), patience)) {
     auto message = predecessor_->receive(patience);
-    heard_last_word_ = !message || !keep_socket(*message, !runtime::tenure::on_air());
+    heard_last_message_ = !message || !keep_socket(*message, !runtime::tenure::on_air());
   }
-  return heard_last_word_;
+  return heard_last_message_;
 }
 
 std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
@@ -153,7 +154,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
   watcher_ = std::jthread([this, &loop](const std::stop_token& stop) {
     runtime::run_in_turn();
     while (!stop.stop_requested() && !runtime::tenure::on_air()) {
-      if (!hear_last_word(kWatchLook)) continue;
+      if (!hear_last_message(kWatchLook)) continue;
       return loop.post([this, &loop](LocalTime) {
         if (runtime::tenure::on_air() || !failure_.empty()) return;
         failure_ = "the running node has ended, or called the hand-over off";
@@ -169,7 +170,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
 void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
   watcher_ = {};
   // It has given up the node, so it can only be in the way by now.
-  if (!hear_last_word(kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
+  if (!hear_last_message(kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
   // A server that has been stopped keeps its port for a moment.
   for (Nanos waited{0};; waited += kPortLook) try {
       return open();
@@ -182,13 +183,13 @@ void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
 }
 
 std::optional<pid_t> running_node(const std::filesystem::path& dir, const std::string& node) {
-  const auto socket = runtime::LocalSocket::connect(words::doors(dir) / node);
+  const auto socket = runtime::LocalSocket::connect(messages::doors(dir) / node);
   return socket ? std::optional(socket->peer()) : std::nullopt;
 }
 
 std::optional<pid_t> running_successor(const std::filesystem::path& dir, const std::string& node) {
   const std::optional<pid_t> pid = running_node(dir, node);
-  return pid && std::ranges::count(command_line_of(std::to_string(*pid)), words::kTakeOverFlag) != 0
+  return pid && std::ranges::count(command_line_of(std::to_string(*pid)), messages::kTakeOverFlag) != 0
              ? pid
              : std::nullopt;
 }
@@ -197,14 +198,14 @@ void restart_nodes(const RestartOptions& options) {
   for (const std::string& node : options.nodes.empty() ? running_nodes(options.dir) : options.nodes) {
     const runtime::LocalSocket socket = knock(options.dir, node);
     const runtime::Descriptor old = runtime::watch_process(socket.peer());
-    socket.send(words::kRestart);
+    socket.send(messages::kRestart);
     const auto answer = socket.receive(kTimeToRestart);
     if (!answer) throw std::runtime_error(fmt::format("{} gave no answer: see its log", node));
-    if (const auto cause = words::after(words::kRefused, answer->text))
+    if (const auto cause = messages::after(messages::kRefused, answer->text))
       throw std::runtime_error(fmt::format("{} plays on, and was not restarted: {}", node, *cause));
     std::int64_t frame = 0;
     pid_t pid = 0;
-    std::istringstream(words::after(words::kPassed, answer->text).value_or("")) >> frame >> pid;
+    std::istringstream(messages::after(messages::kPassed, answer->text).value_or("")) >> frame >> pid;
     runtime::is_readable(old.get(), kTimeToWelcome);
     if (options.json) {
       std::cout << boost::json::object{{"name", node}, {"frame", frame}, {"pid", pid}} << std::endl;

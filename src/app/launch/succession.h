@@ -43,10 +43,10 @@ class Inheritance {
  private:
   // Takes the sockets that the old process has opened since. Returns whether it has said anything else, or
   // ended.
-  bool hear_last_word(Nanos patience);
+  bool hear_last_message(Nanos patience);
 
   std::optional<runtime::LocalSocket> predecessor_;
-  bool heard_last_word_ = false;
+  bool heard_last_message_ = false;
   std::unique_ptr<runtime::Mapping> memory_;
   std::int64_t started_ns_ = 0;
   std::string failure_;

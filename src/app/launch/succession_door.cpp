@@ -12,7 +12,7 @@
 
 #include "app/launch/estimate.h"
 #include "app/launch/succession.h"
-#include "app/launch/succession_words.h"
+#include "app/launch/succession_messages.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
@@ -42,7 +42,7 @@ pid_t spawn(const Origin& origin) {
 
 bool pass_new_sockets(const runtime::LocalSocket& successor) {
   return std::ranges::all_of(runtime::tenure::copy_new(), [&](const runtime::tenure::NamedSocket& each) {
-    return successor.send(words::say(words::kSocket, each.name), each.socket.get());
+    return successor.send(messages::say(messages::kSocket, each.name), each.socket.get());
   });
 }
 
@@ -55,7 +55,7 @@ bool is_ready(const std::future<Value>& future, Nanos patience = kDoorLook) {
 
 // What the machine's thread tells the session's. It outlives whichever of them ends first.
 struct Door::Ending {
-  explicit Ending(int file) : memory(words::kRelayBytes, MAP_SHARED | MAP_POPULATE, file) {}
+  explicit Ending(int file) : memory(messages::kRelayBytes, MAP_SHARED | MAP_POPULATE, file) {}
 
   runtime::Mapping memory;
   std::promise<std::variant<FrameNumber, std::string>> outcome;
@@ -65,7 +65,8 @@ struct Door::Ending {
 
 Door::Door(Surroundings surroundings)
     : around_(std::move(surroundings)),
-      listener_(runtime::LocalSocket::listen(words::doors(around_.options.plant.dir) / around_.options.name)),
+      listener_(
+          runtime::LocalSocket::listen(messages::doors(around_.options.plant.dir) / around_.options.name)),
       watch_(around_.context, listener_.descriptor()) {
   await_caller();
 }
@@ -90,11 +91,11 @@ void Door::serve(const std::stop_token& stop) {
   try {
     if (may_carry_big_pictures(*around_.edition(), around_.edition()->process_ids.at(around_.options.name)))
       throw std::runtime_error("a node that may carry pictures of 200 Mbit/s or more cannot hand over");
-    caller->send(request->text == words::kRestart ? restart(stop) : hand_over(stop, *caller, *request));
+    caller->send(request->text == messages::kRestart ? restart(stop) : hand_over(stop, *caller, *request));
   } catch (const std::exception& error) {
     runtime::tenure::end_bequest();
     spdlog::warn("did not hand over, and plays on: {}", error.what());
-    caller->send(words::say(words::kRefused, error.what()));
+    caller->send(messages::say(messages::kRefused, error.what()));
   }
 }
 
@@ -102,14 +103,14 @@ std::string Door::restart(const std::stop_token& stop) {
   const pid_t pid = spawn(around_.origin);
   const runtime::Descriptor ended = runtime::watch_process(pid);
   try {
-    for (Nanos waited{0}; waited < words::kTimeToStart && !stop.stop_requested(); waited += kDoorLook) {
+    for (Nanos waited{0}; waited < messages::kTimeToStart && !stop.stop_requested(); waited += kDoorLook) {
       if (runtime::is_readable(ended.get()))
         throw std::runtime_error("the successor ended: see the node's log");
       if (!runtime::is_readable(listener_.descriptor(), kDoorLook)) continue;
       const auto caller = listener_.accept();
       const auto request = caller ? caller->receive(kTimeToSpeak) : std::nullopt;
       if (request && caller->peer() == pid) return hand_over(stop, *caller, *request);
-      if (request) caller->send(words::say(words::kRefused, "it is being restarted already"));
+      if (request) caller->send(messages::say(messages::kRefused, "it is being restarted already"));
     }
     throw std::runtime_error("the successor did not start in time");
   } catch (const std::exception&) {
@@ -122,17 +123,17 @@ std::string Door::restart(const std::stop_token& stop) {
 
 void Door::welcome(const runtime::LocalSocket& successor) const {
   if (!pass_new_sockets(successor)) throw std::runtime_error("the successor did not take the sockets");
-  if (around_.origin.guardian.get() >= 0) successor.send(words::kGuardian, around_.origin.guardian.get());
-  successor.send(words::say(words::kAnchor, std::to_string(runtime::time_anchor().count())));
-  successor.send(words::say(words::kWelcome, std::to_string(around_.started_ns)));
+  if (around_.origin.guardian.get() >= 0) successor.send(messages::kGuardian, around_.origin.guardian.get());
+  successor.send(messages::say(messages::kAnchor, std::to_string(runtime::time_anchor().count())));
+  successor.send(messages::say(messages::kWelcome, std::to_string(around_.started_ns)));
 }
 
 // Throws only if the baton was not taken, and never can be.
 std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSocket& successor,
                             const runtime::LocalSocket::Message& request) {
   struct stat memory {};
-  if (request.text != words::say(words::kSucceed, std::to_string(Relay::kVersion)) ||
-      fstat(request.file.get(), &memory) != 0 || std::cmp_not_equal(memory.st_size, words::kRelayBytes))
+  if (request.text != messages::say(messages::kSucceed, std::to_string(Relay::kVersion)) ||
+      fstat(request.file.get(), &memory) != 0 || std::cmp_not_equal(memory.st_size, messages::kRelayBytes))
     throw std::runtime_error("these two releases cannot hand over to each other");
   const auto ending = std::make_shared<Ending>(request.file.get());
   auto outcome = ending->outcome.get_future();
@@ -159,7 +160,7 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
     // The loop has ended, so nothing can be offered any more, and the caller's wait is all that is left.
     if (stop.stop_requested()) {
       Relay(ending->memory.bytes()).close();
-      return words::say(words::kRefused, "it was stopped");
+      return messages::say(messages::kRefused, "it was stopped");
     }
     pass_new_sockets(successor);  // as for a foreign stream that has just been connected
     if (gone || !(gone = runtime::is_readable(successor.descriptor()))) continue;
@@ -176,11 +177,11 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
   passed_ = true;
   runtime::notify_service_manager(fmt::format("MAINPID={}", successor.peer()));
   around_.close_web_server();
-  successor.send(words::kWebPortFree);
+  successor.send(messages::kWebPortFree);
   const FrameNumber frame = std::get<FrameNumber>(result);
   spdlog::info("handed over to process {} in frame {}", successor.peer(), frame.value);
   while (!is_ready(done) && !stop.stop_requested()) continue;
-  return words::say(words::kPassed, fmt::format("{} {}", frame.value, successor.peer()));
+  return messages::say(messages::kPassed, fmt::format("{} {}", frame.value, successor.peer()));
 }
 
 }  // namespace fabric::launch

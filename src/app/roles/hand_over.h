@@ -7,7 +7,7 @@
 
 #include "app/roles/node_role.h"
 #include "app/roles/relay.h"
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 
 namespace fabric {
 
@@ -17,7 +17,7 @@ struct HandOverHooks {
   std::function<void(bool)> set_on_air;
 
   // The runtime's own state. The second returns why it cannot be used, or nothing.
-  std::function<std::string()> bequeath = [] { return std::string(); };
+  std::function<std::string()> write_hand_over = [] { return std::string(); };
   std::function<std::string(const std::string&)> inherit = [](const std::string&) { return std::string(); };
 
   // Each process numbers its sockets for plain RTP in its own way. These names are the same in both.
@@ -68,7 +68,7 @@ class NodeFront : public Machine {
   NodeRole& node_;
   Relay relay_;
   HandOverHooks hooks_;
-  pb::Legacy legacy_;
+  pb::HandOverState handed_;
 };
 
 class Predecessor final : public NodeFront {
@@ -88,7 +88,7 @@ class Predecessor final : public NodeFront {
   enum class Step : std::uint8_t { copying, offering, lingering, failed, gone };
 
   bool copy(const Relay::Record& record, Bytes bytes = {});  // returns whether the node is to have it too
-  void send_legacy(LocalTime now, Relay::Kind kind);
+  void send_state(LocalTime now, Relay::Kind kind);
   LocalTime play(LocalTime now);
   void look_for_failure(LocalTime now);
   bool is_time_to_offer(LocalTime now, LocalTime wake);
@@ -119,7 +119,7 @@ class Successor final : public NodeFront {
 
   void replay(LocalTime now, const Relay::Record& record, Bytes bytes);
   void catch_up(LocalTime then);
-  void follow_clock(LocalTime then, const pb::ClockLegacy& old);
+  void follow_clock(LocalTime then, const pb::ClockHandOver& old);
   bool study(LocalTime then);
   std::string obstacle(LocalTime then);
   void answer(LocalTime now, const Relay::Record& offer);

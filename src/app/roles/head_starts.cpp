@@ -23,7 +23,7 @@ void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each eac
   }
 }
 
-void HeadStarts::on_word(LocalTime now, const pb::HeadStart& start) {
+void HeadStarts::on_notice(LocalTime now, const pb::HeadStart& start) {
   PlantTime captured = decode_time(start.captured_from());
   const Process& process = plant_->processes[self_];
   if (!clock_.locked() || abs(captured - clock_.plant_time(now)) > timing::kHintLife + forwarder_.retention())

@@ -17,7 +17,7 @@ class HeadStarts {
       : plant_(&plant), self_(self), clock_(clock), paths_(paths), forwarder_(forwarder), hurries_(hurries) {}
 
   void take_edition(const Plant& plant) { plant_ = &plant; }
-  void on_word(LocalTime now, const pb::HeadStart& start);
+  void on_notice(LocalTime now, const pb::HeadStart& start);
 
   // See registry/planning/standby.h. A list counts as flowing once its backlog has had time to fill.
   void on_standby(LocalTime now, const pb::Standby& list);

@@ -29,7 +29,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
     frame_ends_.on_hurry(at, port_bit(port), flow, hurry);
   };
   tight_routes_.on_timing = std::bind_front(&Playout::expect_after, &playout_);
-  agent_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
+  agent_.on_head_start = std::bind_front(&HeadStarts::on_notice, &head_starts_);
   agent_.report_stalls(stalls());
 }
 
@@ -58,7 +58,7 @@ Input* NodeRole::open_input(FlowId flow) {
 
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
   receive(
-      now, port, datagrams, [&](StreamId stream) { feeds_.expect(stream); },
+      now, port, datagrams, [&](StreamId stream) { feeds_.prefetch_for(stream); },
       [&](std::span<const Run> runs, bool live) {
         now_ = now;
         if (!live) agent_.time_fetches(now, false);

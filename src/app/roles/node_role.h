@@ -14,7 +14,7 @@
 namespace fabric {
 
 namespace pb {
-class ClockLegacy;
+class ClockHandOver;
 }
 
 class NodeRole final : public Station, private MediaAccess {
@@ -31,19 +31,21 @@ class NodeRole final : public Station, private MediaAccess {
   void on_signal_fault(FlowId flow, bool present) override { capture_.set_present(flow, present); }
   void count(const CounterSink& sink) const override;
 
-  // For hand_over.h, in node_legacy.cpp. Call them between polls.
+  // For hand_over.h, in node_hand_over.cpp. Call them between polls.
   const Plant& plant() const { return *plant_; }
   bool has_sources() const { return !plant_->processes[self_].flows.empty(); }
   using Station::ask_often;
   bool captures_steadily(LocalTime now) const { return capture_.is_steady(now); }
   void send_what_waits() { flush_live(); }
-  void bequeath_clock(LocalTime now, pb::ClockLegacy& out) const;
-  void bequeath(LocalTime now, pb::Legacy& out, Revision settings_after) const;
-  bool inherit_clock(LocalTime now, const pb::ClockLegacy& old);
-  bool has_edition_of(const pb::Legacy& old) const;    // which the rest assume
-  std::string shortfall(const pb::Legacy& old) const;  // what it does worse than the old process, if anything
-  std::string inherit(LocalTime now, const pb::Legacy& old);   // likewise, what it had to put right
-  bool take_up_sending(LocalTime now, const pb::Legacy& old);  // while still off air; false if it cannot now
+  void write_clock_hand_over(LocalTime now, pb::ClockHandOver& out) const;
+  void write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const;
+  bool inherit_clock(LocalTime now, const pb::ClockHandOver& old);
+  bool has_edition_of(const pb::HandOverState& old) const;  // which the rest assume
+  std::string shortfall(
+      const pb::HandOverState& old) const;  // what it does worse than the old process, if anything
+  std::string inherit(LocalTime now, const pb::HandOverState& old);  // likewise, what it had to put right
+  bool take_up_sending(LocalTime now,
+                       const pb::HandOverState& old);  // while still off air; false if it cannot now
   void take_up_rings() { playout_.reopen_rings(*plant_, self_); }  // once on air
 
  private:

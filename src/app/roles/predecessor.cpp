@@ -3,7 +3,7 @@
 namespace fabric {
 namespace {
 
-// The successor's dial cannot stray from this one by more than 2 us in that time.
+// The successor's slewed clock cannot stray from this one by more than 2 us in that time.
 constexpr Nanos kDialPeriod = 4ms;
 constexpr Nanos kBriefingPeriod = 100ms;
 constexpr Nanos kLongestHandOver = 20s;
@@ -90,34 +90,34 @@ LocalTime Predecessor::play(LocalTime now) {
     stepped_ = now;
     named_.reset();
     relay_.offer(++offers_);
-    send_legacy(now, Relay::Kind::offer);
+    send_state(now, Relay::Kind::offer);
     return now + kAnswerLook;
   } else if (heard_ && node_.clock().locked() && abs(now - briefed_) >= kBriefingPeriod) {
-    send_legacy(now, Relay::Kind::briefing);
+    send_state(now, Relay::Kind::briefing);
   } else if (heard_ && abs(now - dialled_) >= kDialPeriod) {
     dialled_ = now;
-    legacy_.Clear();
-    node_.bequeath_clock(now, *legacy_.mutable_clock());
-    copy({.kind = Relay::Kind::dial, .now = now}, bytes_of_text(legacy_.clock().SerializeAsString()));
+    handed_.Clear();
+    node_.write_clock_hand_over(now, *handed_.mutable_clock());
+    copy({.kind = Relay::Kind::slewed_clock, .now = now}, bytes_of_text(handed_.clock().SerializeAsString()));
   }
   return wake;
 }
 
-void Predecessor::send_legacy(LocalTime now, Relay::Kind kind) {
+void Predecessor::send_state(LocalTime now, Relay::Kind kind) {
   briefed_ = dialled_ = now;
-  legacy_.Clear();
+  handed_.Clear();
   // Thousands of settings would outlast an offer, and a successor that is ready has had them.
   const bool has_settings =
       relay_.successor() == Relay::Successor::ready && briefed_era_ == node_.agent().era();
-  node_.bequeath(now, legacy_, has_settings ? briefed_settings_ : 0);
+  node_.write_hand_over(now, handed_, has_settings ? briefed_settings_ : 0);
   if (!has_settings) {
     briefed_era_ = node_.agent().era();
     briefed_settings_ = 0;
-    for (const pb::Setting& each : legacy_.settings())
+    for (const pb::Setting& each : handed_.settings())
       briefed_settings_ = std::max(briefed_settings_, each.revision());
   }
-  legacy_.set_runtime(hooks_.bequeath());
-  copy({.kind = kind, .now = now, .number = offers_}, bytes_of_text(legacy_.SerializeAsString()));
+  handed_.set_runtime(hooks_.write_hand_over());
+  copy({.kind = kind, .now = now, .number = offers_}, bytes_of_text(handed_.SerializeAsString()));
 }
 
 void Predecessor::look_for_failure(LocalTime now) {

@@ -24,9 +24,9 @@ class Relay {
     control,
     edge,
     polled,
-    dial,      // a ClockLegacy
-    briefing,  // a Legacy
-    offer,     // the same, with the baton
+    slewed_clock,  // a ClockHandOver
+    briefing,      // a HandOverState
+    offer,         // the same, with the baton
   };
 
   struct Record {

@@ -13,7 +13,7 @@ RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now
       heartbeat_(plant, self, io, now),
       head_starts_(plant, self, clock(), paths(), forwarder(), hurries()),
       priority_(plant.processes[self].clock.priority) {
-  heartbeat_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
+  heartbeat_.on_head_start = std::bind_front(&HeadStarts::on_notice, &head_starts_);
   heartbeat_.on_standby = std::bind_front(&HeadStarts::on_standby, &head_starts_);
   heartbeat_.report_stalls(stalls());
 }
@@ -28,8 +28,8 @@ void RouterRole::take_edition(LocalTime now, const Plant& plant) {
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
   const bool kept = is_kin(port) && forwarder().take_in(now, port, datagrams, hold);
   const auto expect = [&](StreamId stream) {
-    joins().expect(stream);
-    forwarder().expect(stream);
+    joins().prefetch_for(stream);
+    forwarder().prefetch_for(stream);
   };
   const ClockStamp::Gate gate = clock().gate_in(now, port);
   receive(now, port, datagrams, expect, [&](std::span<Run> runs, bool live) {

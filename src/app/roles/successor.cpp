@@ -78,12 +78,12 @@ void Successor::replay(LocalTime now, const Relay::Record& record, Bytes bytes) 
     case Relay::Kind::polled:
       if (rehearsing) wake_ = node_.poll(then);
       return;
-    case Relay::Kind::dial:
-      if (legacy_.mutable_clock()->ParseFromArray(bytes.data(), size)) follow_clock(then, legacy_.clock());
+    case Relay::Kind::slewed_clock:
+      if (handed_.mutable_clock()->ParseFromArray(bytes.data(), size)) follow_clock(then, handed_.clock());
       return;
     case Relay::Kind::briefing:
     case Relay::Kind::offer:
-      if (!legacy_.ParseFromArray(bytes.data(), size)) return fail("the running node's state cannot be read");
+      if (!handed_.ParseFromArray(bytes.data(), size)) return fail("the running node's state cannot be read");
       if (record.kind == Relay::Kind::offer) return answer(now, record);
       study(then);
       return;
@@ -92,23 +92,23 @@ void Successor::replay(LocalTime now, const Relay::Record& record, Bytes bytes) 
   }
 }
 
-void Successor::follow_clock(LocalTime then, const pb::ClockLegacy& old) {
+void Successor::follow_clock(LocalTime then, const pb::ClockHandOver& old) {
   if (!node_.inherit_clock(then, old) || !node_.captures_steadily(then)) clock_differed_ = then;
 }
 
 // Returns whether it could take over now.
 bool Successor::study(LocalTime then) {
-  const std::string unusable = node_.has_edition_of(legacy_)
-                                   ? hooks_.inherit(legacy_.runtime())
+  const std::string unusable = node_.has_edition_of(handed_)
+                                   ? hooks_.inherit(handed_.runtime())
                                    : "the successor has another edition of the plant than the running node";
   if (!unusable.empty()) {
     fail(unusable);
     return false;
   }
-  follow_clock(then, legacy_.clock());
-  const std::string worse = node_.shortfall(legacy_);
+  follow_clock(then, handed_.clock());
+  const std::string worse = node_.shortfall(handed_);
   const std::string mended =
-      node_.clock().locked() ? node_.inherit(then, legacy_) : "its clock has not locked";
+      node_.clock().locked() ? node_.inherit(then, handed_) : "its clock has not locked";
   if (!worse.empty() || !mended.empty()) {
     output_differed_ = then;
     shortfall_ = worse.empty() ? mended : worse;
@@ -123,14 +123,14 @@ std::string Successor::obstacle(LocalTime then) {
   const Nanos trial = kTrial + backlog_time(node_.plant());
   if (abs(then - clock_differed_) < trial) return "its clock does not keep step with the running node's";
   if (abs(then - output_differed_) < trial) return shortfall_.empty() ? "it has only just begun" : shortfall_;
-  const std::optional<Nanos> bound = node_.clock().legacy(then).bound;
-  const bool wider = legacy_.clock().has_bound() && bound > Nanos{legacy_.clock().bound()} + kAsNarrow;
+  const std::optional<Nanos> bound = node_.clock().handed(then).bound;
+  const bool wider = handed_.clock().has_bound() && bound > Nanos{handed_.clock().bound()} + kAsNarrow;
   return wider && node_.has_sources() && abs(then - began_) < kTimeToNarrow ? "its clock is still settling"
                                                                             : "";
 }
 
 void Successor::answer(LocalTime now, const Relay::Record& offer) {
-  if (!study(offer.now) || !node_.take_up_sending(offer.now, legacy_))
+  if (!study(offer.now) || !node_.take_up_sending(offer.now, handed_))
     return void(relay_.put_down(offer.number));
   if (!relay_.take(offer.number)) return;
   step_ = Step::playing;

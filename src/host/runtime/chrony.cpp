@@ -53,7 +53,7 @@ bool shows_source(const Message& reply, const HostClockSpec& spec, Nanos utc) {
 }  // namespace tracking
 }  // namespace
 
-DaemonWord Chrony::ask(const HostClockSpec& spec, TrueTime now, Nanos utc) {
+DaemonStatus Chrony::ask(const HostClockSpec& spec, TrueTime now, Nanos utc) {
   if (socket_.get() < 0) socket_ = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   tracking::Message reply{};
   for (ssize_t size = 0; (size = recv(socket_.get(), reply.data(), reply.size(), 0)) >= 0;) {
@@ -63,7 +63,7 @@ DaemonWord Chrony::ask(const HostClockSpec& spec, TrueTime now, Nanos utc) {
   // Connected, so that nobody else can answer for it.
   if (connect(socket_.get(), Address("127.0.0.1", spec.chrony_port).generic(), sizeof(sockaddr_in)) == 0)
     send(socket_.get(), tracking::kQuestion.data(), tracking::kQuestion.size(), 0);
-  return answers_.word(now);
+  return answers_.status(now);
 }
 
 }  // namespace fabric::runtime

@@ -10,7 +10,7 @@ namespace fabric::runtime {
 class Chrony {
  public:
   // Reads the answer to the last question, and asks again. It never waits. `utc` is by the host's clock.
-  DaemonWord ask(const HostClockSpec& spec, TrueTime now, Nanos utc);
+  DaemonStatus ask(const HostClockSpec& spec, TrueTime now, Nanos utc);
 
  private:
   Descriptor socket_;

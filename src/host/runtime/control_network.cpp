@@ -9,11 +9,11 @@
 #include <mutex>
 
 #include "host/runtime/control_connection.h"
-#include "host/runtime/gang.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
 #include "host/runtime/worker.h"
+#include "host/runtime/worker_pool.h"
 #include "plant/record.h"
 
 namespace fabric::runtime {
@@ -286,7 +286,7 @@ class ControlNetwork::Exchange {
   std::atomic<std::uint64_t> sent_, unconnected_, overflowed_, made_, refused_;
 
   Worker worker_{"control"};
-  Gang gang_{"writer", /*jobs_for_a_helper=*/24, /*most_helpers=*/3};
+  WorkerPool gang_{"writer", /*jobs_for_a_helper=*/24, /*most_helpers=*/3};
   std::optional<tcp::acceptor> acceptor_;
   std::vector<std::shared_ptr<ControlConnection>> connections_;  // by peer
 };

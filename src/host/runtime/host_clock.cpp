@@ -25,9 +25,9 @@ bool is_disciplined(int state, const timex& status, const HostClockSpec& spec) {
 
 // chronyd gives the kernel an estimate. phc2sys gives none, and copies the interface's clock for ever. A
 // chronyd that runs beside it, only to watch, has no say.
-bool has_source(const timex& status, std::optional<DaemonWord> ptp4l, std::optional<DaemonWord> chrony) {
-  if (status.esterror * 1us >= kNoEstimate) return !ptp4l || ptp4l == DaemonWord::following;
-  return ptp4l != DaemonWord::lost && chrony != DaemonWord::lost;
+bool has_source(const timex& status, std::optional<DaemonStatus> ptp4l, std::optional<DaemonStatus> chrony) {
+  if (status.esterror * 1us >= kNoEstimate) return !ptp4l || ptp4l == DaemonStatus::following;
+  return ptp4l != DaemonStatus::lost && chrony != DaemonStatus::lost;
 }
 
 // Where no daemon has set the offset, the kernel's figure counts only the leap seconds since it booted.
@@ -43,8 +43,8 @@ HostTime HostClock::read(const HostClockSpec& spec) {
   timex status{};
   const int state = adjtimex(&status);
   const Nanos offset = tai_minus_utc(status) - to_true;
-  std::optional<DaemonWord> ptp4l;
-  std::optional<DaemonWord> chrony;
+  std::optional<DaemonStatus> ptp4l;
+  std::optional<DaemonStatus> chrony;
   if (!spec.ptp4l.empty()) ptp4l = ptp4l_.ask(spec, now, now.time_since_epoch() + offset);
   if (spec.chrony_port != 0) chrony = chrony_.ask(spec, now, now.time_since_epoch() - to_true);
   known_ = {.disciplined = is_disciplined(state, status, spec) && has_source(status, ptp4l, chrony),

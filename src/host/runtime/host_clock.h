@@ -14,7 +14,7 @@ bool is_disciplined(int state, const timex& status, const HostClockSpec& spec);
 
 // Whether whatever sets the kernel's status has the time itself.
 // A daemon that is not to be asked has no word.
-bool has_source(const timex& status, std::optional<DaemonWord> ptp4l, std::optional<DaemonWord> chrony);
+bool has_source(const timex& status, std::optional<DaemonStatus> ptp4l, std::optional<DaemonStatus> chrony);
 
 Nanos tai_minus_utc(const timex& status);
 

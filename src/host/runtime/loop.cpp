@@ -131,16 +131,16 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   pin_ = pin;
   prctl(PR_SET_TIMERSLACK, 1);
   if (process_.role == Role::registry && sched_getscheduler(0) == SCHED_RR) precedence_.emplace();
-  if (pin) understudy_.emplace(dir_, self_, process_count_, [&] { return step(machine, true); });
+  if (pin) standby_thread_.emplace(dir_, self_, process_count_, [&] { return step(machine, true); });
   Sleep plan;
   bool urgent = true;
-  const Understudy::Turn turn = [&] {
+  const StandbyThread::Turn turn = [&] {
     plan_sleep(step(machine, urgent), plan);
     return plan.until;
   };
   for (; running_; urgent = sleep(plan))
-    understudy_ ? understudy_->lead(turn, !pin_->crowded()) : void(turn());
-  if (understudy_) understudy_->stop();
+    standby_thread_ ? standby_thread_->lead(turn, !pin_->crowded()) : void(turn());
+  if (standby_thread_) standby_thread_->stop();
   shards_.stop();
   if (disk_) disk_->stop();
   if (aside_) aside_->stop();
@@ -153,7 +153,7 @@ void Loop::stop() {
 
 // Returns when to wake next.
 TrueTime Loop::step(Machine& role, bool urgent) {
-  const std::lock_guard stage(shards_.stage());
+  const std::lock_guard machine_lock(shards_.machine_lock());
   const std::shared_ptr<Machine> front = front_;
   Machine& machine = *(machine_ = front ? front.get() : &role);
   if (process_.role == Role::node) shards_.await_jobs();
@@ -315,7 +315,7 @@ void Loop::count(const CounterSink& sink) const {
   sink("wake_ups", wake_ups_);
   sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
   sink("precedence_given_up", precedence_ ? precedence_->times_given_up() : 0);
-  sink("turns_by_understudy", understudy_ ? understudy_->turns() : 0);
+  sink("turns_by_understudy", standby_thread_ ? standby_thread_->turns() : 0);
   sink("overflows_under_low_limit", buffers_.blamed());
   sink("turns_by_shards", shards_.turns());
   links_.count(sink, shards_.counts());

@@ -20,8 +20,8 @@
 #include "host/runtime/pin.h"
 #include "host/runtime/precedence.h"
 #include "host/runtime/shards.h"
+#include "host/runtime/standby_thread.h"
 #include "host/runtime/tenure.h"
-#include "host/runtime/understudy.h"
 #include "host/runtime/worker.h"
 #include "host/security/credentials.h"
 
@@ -46,7 +46,7 @@ class Loop final : public Io {
 
   LocalTime now() const;
 
-  // A pinned thread has an understudy, so the machine may be run by either, one at a time.
+  // A pinned thread has a standby thread, so the machine may be run by either, one at a time.
   void run(Machine& machine, const std::optional<Pin>& pin = {});
 
   // For any thread.
@@ -59,8 +59,8 @@ class Loop final : public Io {
   void set_on_air(bool on);
   void stop_dialling() { network_.set_dialling(false); }
   void drop_stand_ins();  // for any thread
-  std::string bequeath();
-  std::string inherit(const std::string& legacy);  // returns why it cannot, or nothing
+  std::string write_hand_over();
+  std::string inherit(const std::string& handed);  // returns why it cannot, or nothing
   const Edges& edges() const { return edges_; }
 
   FaultInjector& faults() { return faults_; }
@@ -73,7 +73,7 @@ class Loop final : public Io {
     shards_.spread(count, job);
   }
   void expect_big_pictures(Machine& machine) {  // before run(), so that the first of them finds all in place
-    const std::lock_guard stage(shards_.stage());
+    const std::lock_guard machine_lock(shards_.machine_lock());
     shards_.receive_for(machine);
   }
   void hand_off(std::function<void()> job) override { shards_.hand_off(std::move(job)); }
@@ -112,7 +112,7 @@ class Loop final : public Io {
   void count(const CounterSink& sink) const override;
 
  private:
-  // All that the machine's thread uses between its turns, when the understudy may be taking one.
+  // All that the machine's thread uses between its turns, when the standby thread may be taking one.
   struct Sleep {
     TrueTime until;
     bool lulled = false;
@@ -173,7 +173,7 @@ class Loop final : public Io {
   std::optional<Pin> pin_;
   std::optional<Precedence> precedence_;  // for a replica in real time
   TrueTime slept_;
-  std::optional<Understudy> understudy_;
+  std::optional<StandbyThread> standby_thread_;
   std::uint64_t wake_ups_ = 0;
 };
 

@@ -42,7 +42,7 @@ void Loop::drop_stand_ins() {
   stand_ins_.clear();
 }
 
-std::string Loop::bequeath() {
+std::string Loop::write_hand_over() {
   const TrueTime now = true_now();
   std::ostringstream out;
   out << epoch_ns(now) << ' ' << epoch_ns(oscillator_.read(now));
@@ -51,8 +51,8 @@ std::string Loop::bequeath() {
   return out.str();
 }
 
-std::string Loop::inherit(const std::string& legacy) {
-  std::istringstream in(legacy);
+std::string Loop::inherit(const std::string& handed) {
+  std::istringstream in(handed);
   std::int64_t time = 0;
   std::int64_t reading = 0;
   in >> time >> reading;

@@ -6,7 +6,7 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kLate = 6ms;       // the understudy makes up for less, and moving costs a cold cache
+constexpr Nanos kLate = 6ms;       // the standby thread makes up for less, and moving costs a cold cache
 constexpr Nanos kFreeTime = 30ms;  // outlasts the work of a salvo
 
 // Shares of the host. A thread that moves costs a tenth more, so the second is well below the first.

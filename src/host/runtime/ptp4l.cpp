@@ -41,7 +41,7 @@ Descriptor answerable_socket() {
 
 }  // namespace
 
-DaemonWord Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
+DaemonStatus Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
   if (socket_.get() < 0) socket_ = answerable_socket();
   read_answers(spec, now, tai);
 
@@ -52,7 +52,7 @@ DaemonWord Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
   if (connected || errno != ENOENT) answers_.note_presence();
   const auto question = time_status_question(spec.ptp_domain);
   if (connected) send(socket_.get(), question.data(), question.size(), MSG_NOSIGNAL);
-  return answers_.word(now);
+  return answers_.status(now);
 }
 
 void Ptp4l::read_answers(const HostClockSpec& spec, TrueTime now, Nanos tai) {

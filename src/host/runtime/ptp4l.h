@@ -11,7 +11,7 @@ namespace fabric::runtime {
 class Ptp4l {
  public:
   // Reads the answer to the last question, and asks again. It never waits. `tai` is by the host's clock.
-  DaemonWord ask(const HostClockSpec& spec, TrueTime now, Nanos tai);
+  DaemonStatus ask(const HostClockSpec& spec, TrueTime now, Nanos tai);
 
  private:
   void read_answers(const HostClockSpec& spec, TrueTime now, Nanos tai);

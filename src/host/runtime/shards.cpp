@@ -16,7 +16,7 @@ namespace {
 constexpr std::uint32_t kShards = 61;
 constexpr int kShardBufferBytes = 16 << 20;
 
-// Beyond these, threads would mostly wait: for the stage, or for memory.
+// Beyond these, threads would mostly wait: for the machine lock, or for memory.
 constexpr std::size_t kMostHands = 16;
 constexpr std::size_t kMostCopiers = 8;
 
@@ -166,7 +166,7 @@ void Shards::spread(std::size_t count, const std::function<void(std::size_t)>& j
 }
 
 void Shards::hand_off(std::function<void()> job) {
-  on_stage_ != nullptr&& usable_ ? on_stage_->jobs.push_back(std::move(job)) : job();
+  holds_machine_ != nullptr&& usable_ ? holds_machine_->jobs.push_back(std::move(job)) : job();
 }
 
 void Shards::await_jobs() {
@@ -230,10 +230,10 @@ void Shards::serve(Hand& hand, Shard& shard) {
   bool more = true;
   for (std::size_t served = 0; more && served < kServedBytes; served += kTurnBytes) {
     more = receive(hand, socket);
-    std::unique_lock stage(stage_);
+    std::unique_lock machine_lock(machine_lock_);
     take_turn(hand, shard);
     const std::lock_guard working(hand.working);
-    stage.unlock();
+    machine_lock.unlock();
     for (const auto& job : hand.jobs) job();
     hand.jobs.clear();
   }
@@ -255,7 +255,8 @@ bool Shards::receive(Hand& hand, UdpSocket& socket) {
   return hand.chunk.hold != nullptr;
 }
 
-// Its lock is not held while waiting for the stage, since whoever has the stage may be dropping it.
+// Its lock is not held while waiting for the machine lock, since whoever has the machine lock may be dropping
+// it.
 void Shards::serve(Hand& hand, Input& input) {
   constexpr int kMostBatches = 8;
   if (!hand.packets) hand.packets.emplace(kMaxReceiveBytes);
@@ -265,7 +266,7 @@ void Shards::serve(Hand& hand, Input& input) {
     const std::span<const Received> packets = hand.packets->receive(input.descriptor);
     receiving.unlock();
     {
-      const std::lock_guard stage(stage_);
+      const std::lock_guard machine_lock(machine_lock_);
       ++turns_;
       if (input.uses == use) input.take(packets, *machine_);
     }
@@ -275,7 +276,7 @@ void Shards::serve(Hand& hand, Input& input) {
   if (input.descriptor >= 0 && input.uses == use) watch(EPOLL_CTL_MOD, input.descriptor, input, kOneReader);
 }
 
-// Holds are let go only here, since the pool belongs to the stage.
+// Holds are let go only here, since the pool belongs to the machine lock.
 void Shards::take_turn(Hand& hand, Shard& shard) {
   ++turns_;
   hand.holds.clear();
@@ -284,13 +285,13 @@ void Shards::take_turn(Hand& hand, Shard& shard) {
 
   const TrueTime now = true_now();
   const LocalTime local = oscillator_.read(now);
-  on_stage_ = &hand;
+  holds_machine_ = &hand;
   shard.held_back.release(now, [&](TrueTime, Links::Arrival& arrival) {
     machine_->on_trunk(local, arrival.port, arrival.datagrams, arrival.hold);
     if (arrival.hold != hand.chunk.hold) hand.holds.push_back(std::move(arrival.hold));
   });
   machine_->pass_on();
-  on_stage_ = nullptr;
+  holds_machine_ = nullptr;
 
   // This thread's jobs end before it receives again, so a chunk that nothing else holds can be used afresh.
   if (hand.chunk.hold.use_count() == 1) hand.used = 0;

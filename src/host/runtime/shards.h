@@ -2,35 +2,35 @@
 //
 // The machine stays one, and decides everything, on one thread at a time. What is sharded is the copying. The
 // kernel deals each big stream to one of many sockets on the trunk's port. A thread empties such a socket,
-// takes the stage for a moment to show the machine the labels, and then runs the jobs that the machine handed
-// off, while the bytes are still in its cache. A socket has one thread at a time, so a stream keeps its
-// order.
+// takes the machine lock for a moment to show the machine the labels, and then runs the jobs that the machine
+// handed off, while the bytes are still in its cache. A socket has one thread at a time, so a stream keeps
+// its order.
 #pragma once
 
 #include <deque>
 
 #include "host/runtime/footing.h"
-#include "host/runtime/gang.h"
 #include "host/runtime/links.h"
+#include "host/runtime/machine_lock.h"
 #include "host/runtime/semaphore.h"
-#include "host/runtime/stage.h"
+#include "host/runtime/worker_pool.h"
 
 namespace fabric::runtime {
 
-// Every call but stop() and send() is for a thread that holds the stage.
+// Every call but stop() and send() is for a thread that holds the machine lock.
 class Shards {
  public:
   Shards(Links& links, const Oscillator& oscillator, const Footing& footing);
   ~Shards() { stop(); }
 
-  Stage& stage() { return stage_; }
+  MachineLock& machine_lock() { return machine_lock_; }
 
   void receive_for(Machine& machine);  // from now on
   void take_edition();                 // after the links
   void stop();
 
-  // The threads read this socket too, until it is dropped, and call `take` with the stage. False if they
-  // cannot.
+  // The threads read this socket too, until it is dropped, and call `take` with the machine lock. False if
+  // they cannot.
   using TakePackets = std::function<void(std::span<const Received>, Machine&)>;
   bool add_input(UdpSocket& socket, TakePackets take);
   void drop_input(const UdpSocket& socket);
@@ -82,7 +82,7 @@ class Shards {
     std::optional<ReceiveBatch> packets;
     std::vector<BufferHold> holds;  // of what its jobs read
     std::vector<std::function<void()>> jobs;
-    std::mutex working;  // held from the stage until they end
+    std::mutex working;  // held from the machine lock until they end
     std::jthread thread;
   };
 
@@ -105,13 +105,13 @@ class Shards {
   const Oscillator& oscillator_;
   Machine* machine_ = nullptr;
   const Footing& footing_;
-  Stage stage_;
+  MachineLock machine_lock_;
   std::deque<std::deque<Shard>> shards_;  // by the links' socket
   std::deque<Input> inputs_;
   bool opened_ = false;
   std::atomic<bool> usable_ = false;  // every trunk socket has its shards
   std::atomic<bool> roomy_ = false;   // their buffers are as large as is wanted
-  Hand* on_stage_ = nullptr;
+  Hand* holds_machine_ = nullptr;
   std::uint64_t turns_ = 0;
   Descriptor ready_;  // an epoll set
   Descriptor bell_;   // rung to stop
@@ -121,7 +121,7 @@ class Shards {
   std::atomic<int> resting_ = 0;
   Semaphore calls_;
   std::deque<Hand> hands_;
-  Gang gang_;
+  WorkerPool gang_;
 };
 
 }  // namespace fabric::runtime

@@ -21,7 +21,7 @@ struct Bound {
 std::atomic<bool> is_on_air = true;
 std::mutex lists_mutex;
 std::vector<Bound> bound_sockets;
-std::vector<NamedSocket> bequeathed;
+std::vector<NamedSocket> handed_over;
 
 ino_t inode_of(int file) {
   struct stat status {};
@@ -46,7 +46,7 @@ std::vector<NamedSocket> copy_new() {
     if (std::exchange(each.copied, true)) continue;
     Descriptor copy(fcntl(each.number, F_DUPFD_CLOEXEC, 0));
     if (inode_of(copy.get()) != each.inode) continue;
-    bequeathed.push_back({each.name, Descriptor(fcntl(copy.get(), F_DUPFD_CLOEXEC, 0))});
+    handed_over.push_back({each.name, Descriptor(fcntl(copy.get(), F_DUPFD_CLOEXEC, 0))});
     copies.push_back({each.name, std::move(copy)});
   }
   return copies;
@@ -54,18 +54,18 @@ std::vector<NamedSocket> copy_new() {
 
 void add_to_bequest(NamedSocket socket) {
   const std::lock_guard lock(lists_mutex);
-  bequeathed.push_back(std::move(socket));
+  handed_over.push_back(std::move(socket));
 }
 
 void end_bequest() {
   const std::lock_guard lock(lists_mutex);
-  bequeathed.clear();
+  handed_over.clear();
   for (Bound& each : bound_sockets) each.copied = false;
 }
 
 Descriptor claim(const std::string& name) {
   const std::lock_guard lock(lists_mutex);
-  for (const NamedSocket& each : bequeathed) {
+  for (const NamedSocket& each : handed_over) {
     if (each.name != name) continue;
     const ino_t inode = inode_of(each.socket.get());
     const auto uses_it = [inode](const Bound& user) {

@@ -7,7 +7,7 @@
 
 namespace fabric::runtime {
 
-enum class DaemonWord : std::uint8_t {
+enum class DaemonStatus : std::uint8_t {
   absent,     // no such daemon has been seen
   following,  // it has lately measured its source, and was within the stated bound
   lost,       // it has not, or it does not answer
@@ -22,9 +22,9 @@ class DaemonAnswers {
     vouched_ = following ? std::optional(now) : std::nullopt;
   }
 
-  DaemonWord word(TrueTime now) const {
-    if (!seen_) return DaemonWord::absent;
-    return vouched_ && now - *vouched_ < kLongestSilence ? DaemonWord::following : DaemonWord::lost;
+  DaemonStatus status(TrueTime now) const {
+    if (!seen_) return DaemonStatus::absent;
+    return vouched_ && now - *vouched_ < kLongestSilence ? DaemonStatus::following : DaemonStatus::lost;
   }
 
  private:

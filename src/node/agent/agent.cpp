@@ -149,7 +149,7 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
       refresh(slots_[destination]);
   }
   if (hint.destinations().empty()) return;
-  const bool first_word = arrivals_.on_hint(now, hint.key());
+  const bool first_notice = arrivals_.on_hint(now, hint.key());
   const PlantTime not_before = decode_time(hint.not_before());
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
   for (DestinationId destination : hint.destinations()) {
@@ -168,7 +168,7 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
       lines_[slots_[destination]].attention = {};
       refresh_later(slots_[destination]);
     }
-    if (first_word)
+    if (first_notice)
       arrivals_.await(destination, flows, first_due(plant_->destinations[destination], not_before));
   }
 }

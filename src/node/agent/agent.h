@@ -76,10 +76,10 @@ class Agent final : public Switcher {
   // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
   // inherits.
   bool awaits_answers() const { return !activations_.empty(); }
-  void bequeath(LocalTime now, pb::Legacy& out, Revision settings_after = 0) const;
-  bool lacks_settings_of(const pb::Legacy& old) const;  // even once it has inherited that
-  std::optional<DestinationId> plays_worse_than(const pb::Legacy& old) const;
-  void inherit(LocalTime now, const pb::Legacy& old);
+  void write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after = 0) const;
+  bool lacks_settings_of(const pb::HandOverState& old) const;  // even once it has inherited that
+  std::optional<DestinationId> plays_worse_than(const pb::HandOverState& old) const;
+  void inherit(LocalTime now, const pb::HandOverState& old);
 
  private:
   // Between two rounds of playout, in bytes of timelines: a millisecond or two.

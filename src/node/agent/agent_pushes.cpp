@@ -21,11 +21,11 @@ bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
       contacts_.report_by({});
       return true;
     }
-    waiting.first_word = arrivals_.on_push(now, waiting.from, push, push.revision() > revision_);
+    waiting.first_notice = arrivals_.on_push(now, waiting.from, push, push.revision() > revision_);
     // Another replica's copy can only vouch for a frame.
     if (push.revision() <= revision_ && awaiting_vouching_ == 0) return true;
   } else {
-    waiting.first_word = false;  // another salvo's hint may have come since
+    waiting.first_notice = false;  // another salvo's hint may have come since
   }
   for (Pooled<pb::Timeline> message; waiting.taken < push.timelines_size(); ++waiting.taken) {
     if (work_ >= kWorkInATurn) return false;
@@ -70,7 +70,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
   } else {
     waiting.incomplete = true;
   }
-  if (!waiting.first_word) return true;
+  if (!waiting.first_notice) return true;
   const auto& takes = crosspoint.timeline().takes;
   if (const auto take = std::ranges::find(takes, waiting.push.salvo(), &Take::key); take != takes.end())
     arrivals_.await(destination, take->flows, take->frame);

@@ -29,7 +29,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
     return std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
            decode_flows(run.active()) == route;
   };
-  std::vector<Run>& runs = runs_[frame.destination];
+  std::vector<MarkedSpan>& runs = runs_[frame.destination];
   if (runs.empty() || !goes_on(runs.back().blemish)) {
     pb::Blemish& begun = runs.emplace_back().blemish;
     begun.set_destination(frame.destination);
@@ -38,7 +38,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
     begun.set_marked_level(level);
     append_flows(*begun.mutable_active(), route);
   }
-  Run& run = runs.back();
+  MarkedSpan& run = runs.back();
   if (!run.blemish.open()) run.changed = 0;
   run.blemish.set_last_frame(last.value);
   run.blemish.set_frames(run.blemish.frames() + (last - first + 1));
@@ -47,16 +47,16 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
 void Blemishes::survey(PlantTime now, std::uint64_t number) {
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
-    const auto ended_for = [&](const Run& run) {
+    const auto ended_for = [&](const MarkedSpan& run) {
       return now - run.left_at.value_or(due_at(spec, FrameNumber{run.blemish.last_frame()} + 2));
     };
-    for (Run& run : runs) {
+    for (MarkedSpan& run : runs) {
       if (ended_for(run) < -timing::kFarAhead) run.left_at = now;
       const bool open = &run == &runs.back() && !run.left_at && ended_for(run) <= 0ns;
       if (run.changed == 0 || open != run.blemish.open()) run.changed = number;
       run.blemish.set_open(open);
     }
-    std::erase_if(runs, [&](const Run& run) {
+    std::erase_if(runs, [&](const MarkedSpan& run) {
       return run.changed != number && ended_for(run) > timing::kBlemishesKept;
     });
   }
@@ -65,7 +65,7 @@ void Blemishes::survey(PlantTime now, std::uint64_t number) {
 
 void Blemishes::report(std::uint64_t since, pb::Report& report) const {
   for (const auto& [destination, runs] : runs_) {
-    for (const Run& run : runs) {
+    for (const MarkedSpan& run : runs) {
       if (run.changed > since) *report.add_blemishes() = run.blemish;
     }
   }

@@ -11,7 +11,7 @@
 namespace fabric {
 
 namespace pb {
-class Legacy;
+class HandOverState;
 }
 
 class Blemishes {
@@ -29,11 +29,11 @@ class Blemishes {
   // Adds those that did so after report `since`, which a replica holds.
   void report(std::uint64_t since, pb::Report& report) const;
 
-  void bequeath(pb::Legacy& out) const;
-  void inherit(const pb::Legacy& old);
+  void write_hand_over(pb::HandOverState& out) const;
+  void inherit(const pb::HandOverState& old);
 
  private:
-  struct Run {
+  struct MarkedSpan {
     pb::Blemish blemish;
     std::uint64_t changed = 0;                        // the report; zero until one has had it as it is
     std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
@@ -42,7 +42,7 @@ class Blemishes {
   void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
 
   const Plant* plant_;
-  std::map<DestinationId, std::vector<Run>> runs_;  // in order
+  std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
 };
 
 }  // namespace fabric

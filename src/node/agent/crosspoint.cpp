@@ -55,7 +55,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
   keep_back(timeline);
-  std::vector<Run> dropped = drop(timeline.withdrawn);
+  std::vector<TakeProgress> dropped = drop(timeline.withdrawn);
   decltype(runs_) runs;
   runs.reserve(in_sight);
   for (std::size_t i = 0; i < in_sight; ++i) runs.push_back(carry_over(timeline.takes[i], now));
@@ -124,19 +124,20 @@ void Crosspoint::keep_back(const Timeline& next) {
   }
 }
 
-Crosspoint::Run Crosspoint::take_kept_back(SalvoKey key, PlantTime due) {
+Crosspoint::TakeProgress Crosspoint::take_kept_back(SalvoKey key, PlantTime due) {
   const auto kept = std::ranges::find_if(
       kept_back_, [&](const KeptBack& each) { return each.key == key && each.due == due; });
   if (kept == kept_back_.end()) return {};
-  Run run = std::move(kept->run);
+  TakeProgress run = std::move(kept->run);
   kept_back_.erase(kept);
   return run;
 }
 
-Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
+Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {
   const Take* known = find_same(take);
   const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
-  Run run = was < runs_.size() ? std::move(runs_[was]) : take_kept_back(take.key, due_at(spec_, take.place));
+  TakeProgress run =
+      was < runs_.size() ? std::move(runs_[was]) : take_kept_back(take.key, due_at(spec_, take.place));
   if (known != nullptr) note_wait(run, *known);
   if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
@@ -149,7 +150,7 @@ Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
 
 // A long wait with no news, as when this node was cut off, shows nothing about the source. One behind later
 // takes does, or each of those would get its second in turn, and one might cut long after it was asked for.
-void Crosspoint::note_wait(Run& run, const Take& take) const {
+void Crosspoint::note_wait(TakeProgress& run, const Take& take) const {
   const FrameNumber next = media_.next_frame(id_);
   const Nanos period = frame_period(spec_.rate);
   if (const std::int64_t waited = next - std::max(take.frame, updated_) - 1;
@@ -171,8 +172,8 @@ void Crosspoint::note_wait(Run& run, const Take& take) const {
 }
 
 // Those that it knows come first, in the order that they had.
-std::vector<Crosspoint::Run> Crosspoint::drop(std::span<const Withdrawal> withdrawals) {
-  std::vector<Run> dropped;
+std::vector<Crosspoint::TakeProgress> Crosspoint::drop(std::span<const Withdrawal> withdrawals) {
+  std::vector<TakeProgress> dropped;
   dropped.reserve(withdrawals.size());
   auto next = timeline_.withdrawn.begin();
   for (const Withdrawal& withdrawal : withdrawals) {
@@ -184,11 +185,11 @@ std::vector<Crosspoint::Run> Crosspoint::drop(std::span<const Withdrawal> withdr
   return dropped;
 }
 
-Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) {
+Crosspoint::TakeProgress Crosspoint::drop(const Withdrawal& withdrawal) {
   const std::span in_sight(timeline_.takes.data(), runs_.size());
   const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
-  Run run = held ? runs_[take] : take_kept_back(withdrawal.key, withdrawal.due);
+  TakeProgress run = held ? runs_[take] : take_kept_back(withdrawal.key, withdrawal.due);
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
   if (run.state == TakeState::resumed) run.from.assign(run.to.size(), kKeepFlow);
@@ -266,7 +267,7 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
 bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   cut_ = active_;
   FlowId lacking = kNoFlow;
-  for (Run& run : runs_) run.short_of_media = run.short_of_media && has_missed(run.state);
+  for (TakeProgress& run : runs_) run.short_of_media = run.short_of_media && has_missed(run.state);
   for (std::size_t level = 0; level < cut_.size(); ++level) {
     FlowId flow = timeline_.base[level];
     std::optional<std::size_t> setter;  // the last take of this frame that touches the level
@@ -295,7 +296,7 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   return lacking == kNoFlow;
 }
 
-// A take that was renamed onto this frame, or a repair, must not make the others miss and split their
+// A take that was rescheduled onto this frame, or a repair, must not make the others miss and split their
 // salvos.
 bool Crosspoint::leave_out_starved() {
   bool any = false;
@@ -325,7 +326,7 @@ Nanos Crosspoint::starved(std::size_t take) const {
 void Crosspoint::played(FrameNumber frame) {
   look_ahead(frame);
   if (frame == cut_frame_) note_cut(frame);
-  for (Run& run : runs_) {
+  for (TakeProgress& run : runs_) {
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
   }
   note_misses(frame + 1);
@@ -357,7 +358,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
   Levels credited;
   for (const std::size_t i : firing) {
-    Run& run = runs_[i];
+    TakeProgress& run = runs_[i];
     run.from = run.to = own_levels(i);
     for (std::size_t level = 0; level < cut_.size(); ++level) {
       if (timeline_.takes[i].repair && !credited[level] && cut_[level] != active_[level])
@@ -382,7 +383,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
 // It has started on a take, and has yet to output a frame of it.
 bool Crosspoint::is_resuming() const {
   return std::ranges::any_of(
-      runs_, [](const Run& run) { return run.state == TakeState::resumed && run.frame == kNever; });
+      runs_, [](const TakeProgress& run) { return run.state == TakeState::resumed && run.frame == kNever; });
 }
 
 // Whether a take that an earlier run of this node may or may not have fired sets this level.
@@ -399,7 +400,7 @@ void Crosspoint::note_misses(FrameNumber next) {
   Levels passed;  // by those, or by ones that were first named for a frame before `next`
   for (std::size_t i = runs_.size(); i-- > 0;) {
     const Take& take = timeline_.takes[i];
-    Run& run = runs_[i];
+    TakeProgress& run = runs_[i];
     const Levels own = levels_of(take);
     const auto is_left_nothing = [&](Levels later) {
       return take.repair ? !astray() : (own & ~later).none();
@@ -416,7 +417,7 @@ void Crosspoint::note_misses(FrameNumber next) {
 }
 
 void Crosspoint::miss(std::size_t take) {
-  Run& run = runs_[take];
+  TakeProgress& run = runs_[take];
   run.become(TakeState::missed);
   if (run.short_of_media && !run.starved_since) run.starved_since = timeline_.takes[take].frame;
   run.missed_at = media_.next_frame(id_);

@@ -10,7 +10,7 @@
 namespace fabric {
 
 namespace pb {
-class OutputLegacy;
+class OutputHandOver;
 }
 
 struct TakeCounts {
@@ -55,13 +55,13 @@ class Crosspoint {
   bool needs_new_frame() const;
   void report(pb::Report& report) const;  // in crosspoint_report.cpp
 
-  // In agent_legacy.cpp, which lists every field of a Run.
-  void bequeath(pb::OutputLegacy& out) const;
-  void inherit(const pb::OutputLegacy& old);
+  // In agent_hand_over.cpp, which lists every field of a TakeProgress.
+  void write_hand_over(pb::OutputHandOver& out) const;
+  void inherit(const pb::OutputHandOver& old);
 
  private:
   // How one take has gone here.
-  struct Run {
+  struct TakeProgress {
     TakeState state = TakeState::accepted;
     bool short_of_media = false;  // when last asked for its present frame
     FlowId lacking = kNoFlow;     // then one of the flows, or of another take that held that frame back
@@ -83,7 +83,7 @@ class Crosspoint {
   struct KeptBack {
     SalvoKey key = 0;
     PlantTime due;  // of its place
-    Run run;
+    TakeProgress run;
   };
   struct Hint {
     SalvoKey key = 0;
@@ -101,11 +101,11 @@ class Crosspoint {
 
   const Take* find_same(const Take& take) const;
   void keep_back(const Timeline& next);
-  Run take_kept_back(SalvoKey key, PlantTime due);
-  Run carry_over(const Take& take, PlantTime now);
-  void note_wait(Run& run, const Take& take) const;
-  std::vector<Run> drop(std::span<const Withdrawal> withdrawals);
-  Run drop(const Withdrawal& withdrawal);
+  TakeProgress take_kept_back(SalvoKey key, PlantTime due);
+  TakeProgress carry_over(const Take& take, PlantTime now);
+  void note_wait(TakeProgress& run, const Take& take) const;
+  std::vector<TakeProgress> drop(std::span<const Withdrawal> withdrawals);
+  TakeProgress drop(const Withdrawal& withdrawal);
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
@@ -123,7 +123,7 @@ class Crosspoint {
   TakeState unplayed(std::size_t take) const;
   Flows own_levels(std::size_t take, FrameNumber before = {}) const;
   bool superseded(std::size_t take, FrameNumber before = {}) const;
-  pb::TakeReport& add_word(SalvoKey key, const Run& run, pb::Report& report) const;
+  pb::TakeReport& add_report(SalvoKey key, const TakeProgress& run, pb::Report& report) const;
   void explain_miss(std::size_t take, pb::Miss& miss) const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);
@@ -135,9 +135,9 @@ class Crosspoint {
   std::int64_t prefetch_frames_;
 
   Timeline timeline_;
-  boost::container::small_vector<Run, 1> runs_;  // one for each take, as far as those in sight
-  std::vector<Run> dropped_;                     // one a withdrawal
-  std::vector<KeptBack> kept_back_;              // until each is released or withdrawn
+  boost::container::small_vector<TakeProgress, 1> runs_;  // one for each take, as far as those in sight
+  std::vector<TakeProgress> dropped_;                     // one a withdrawal
+  std::vector<KeptBack> kept_back_;                       // until each is released or withdrawn
   std::vector<Hint> hints_;
   std::vector<Hold> holds_;
   Route active_;

@@ -23,7 +23,7 @@ void Crosspoint::report(pb::Report& report) const {
   Flows before = timeline_.base;
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    const Run& run = runs_[i];
+    const TakeProgress& run = runs_[i];
     // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
     // If the time has gone back since a cut, silence would not tell of it.
     const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
@@ -31,7 +31,7 @@ void Crosspoint::report(pb::Report& report) const {
     for (std::size_t level = 0; level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
-      // Nor after a repair that put on something else, as one that was renamed past a later take does.
+      // Nor after a repair that put on something else, as one that was rescheduled past a later take does.
       if (take.repair && has_aired(run.state) && run.to[level] != kKeepFlow && run.to[level] != before[level])
         before[level] = kKeepFlow;
     }
@@ -40,18 +40,19 @@ void Crosspoint::report(pb::Report& report) const {
     if (undecided) leave_open(take.frame);
     // A replica that has yet to apply a take's new frame would read silence as a cut on the old one.
     if (plain || (undecided && take.frame == take.place)) continue;
-    pb::TakeReport& word = add_word(take.key, undecided ? Run{} : run, report);
-    word.set_named_by(take.named_by);
+    pb::TakeReport& reported = add_report(take.key, undecided ? TakeProgress{} : run, report);
+    reported.set_named_by(take.named_by);
     if (run.state == TakeState::resumed && !undecided && lost_a_take_)
-      append_flows(*word.mutable_from(), Flows(before.size(), kKeepFlow));
-    if (run.state == TakeState::missed && run.short_of_media) word.set_starved(starved(i).count());
-    if (run.state == TakeState::missed) explain_miss(i, *word.mutable_miss());
+      append_flows(*reported.mutable_from(), Flows(before.size(), kKeepFlow));
+    if (run.state == TakeState::missed && run.short_of_media) reported.set_starved(starved(i).count());
+    if (run.state == TakeState::missed) explain_miss(i, *reported.mutable_miss());
   }
   if (runs_.size() < timeline_.takes.size()) leave_open(timeline_.takes[runs_.size()].place);
   for (std::size_t i = 0; i < dropped_.size(); ++i) {
-    if (dropped_[i].state != TakeState::cancelled) add_word(timeline_.withdrawn[i].key, dropped_[i], report);
+    if (dropped_[i].state != TakeState::cancelled)
+      add_report(timeline_.withdrawn[i].key, dropped_[i], report);
   }
-  if (std::ranges::count(runs_, TakeState::missed, &Run::state) == 0 && needs_new_frame()) {
+  if (std::ranges::count(runs_, TakeState::missed, &TakeProgress::state) == 0 && needs_new_frame()) {
     pb::Stray& stray = *report.add_strays();
     stray.set_destination(id_);
     stray.set_revision(timeline_.revision);
@@ -59,7 +60,7 @@ void Crosspoint::report(pb::Report& report) const {
 }
 
 void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
-  const Run& run = runs_[take];
+  const TakeProgress& run = runs_[take];
   const PlantTime due = due_at(spec_, timeline_.takes[take].frame);
   const auto blame = [&](pb::Miss::Step step, Nanos by) {
     miss.set_step(step);
@@ -82,16 +83,16 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
   }
 }
 
-pb::TakeReport& Crosspoint::add_word(SalvoKey key, const Run& run, pb::Report& report) const {
-  pb::TakeReport& word = *report.add_takes();
-  word.set_destination(id_);
-  word.set_key(key);
-  word.set_state(static_cast<std::uint32_t>(run.state));
-  if (!has_aired(run.state)) return word;
-  append_flows(*word.mutable_from(), run.from);
-  append_flows(*word.mutable_to(), run.to);
-  word.set_frame(run.frame.value);
-  return word;
+pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb::Report& report) const {
+  pb::TakeReport& reported = *report.add_takes();
+  reported.set_destination(id_);
+  reported.set_key(key);
+  reported.set_state(static_cast<std::uint32_t>(run.state));
+  if (!has_aired(run.state)) return reported;
+  append_flows(*reported.mutable_from(), run.from);
+  append_flows(*reported.mutable_to(), run.to);
+  reported.set_frame(run.frame.value);
+  return reported;
 }
 
 }  // namespace fabric

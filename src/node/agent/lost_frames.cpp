@@ -24,16 +24,16 @@ Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber late
   const auto frames_in = [&](Nanos span) { return span / frame_period(rate); };
   const FrameNumber next = latest + 1;
   const FrameNumber since = next - frames_in(timing::kLossWindow);
-  std::vector<Run>& runs = found->second.runs;
-  std::erase_if(runs, [since](const Run& run) { return run.end <= since; });
+  std::vector<LostSpan>& runs = found->second.runs;
+  std::erase_if(runs, [since](const LostSpan& run) { return run.end <= since; });
   if (runs.empty()) {
     records_.erase(found);
     return {};
   }
 
   std::int64_t frames = 0;
-  for (const Run& run : runs) frames += run.end - std::max(run.first, since);
-  const Run& last = runs.back();
+  for (const LostSpan& run : runs) frames += run.end - std::max(run.first, since);
+  const LostSpan& last = runs.back();
   const bool recurs =
       swamped || runs.size() >= timing::kLossRuns || last.late > frames_in(timing::kLongestCatchUp);
   if (!recurs || frames < timing::kLossFrames || next - last.end > frames_in(timing::kLossRecovery))

@@ -10,7 +10,7 @@
 namespace fabric {
 
 namespace pb {
-class Legacy;
+class HandOverState;
 }
 
 class LostFrames {
@@ -23,17 +23,17 @@ class LostFrames {
   // if its node is swamped.
   Losses review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped = false);
 
-  void bequeath(pb::Legacy& out) const;
-  void inherit(const pb::Legacy& old);
+  void write_hand_over(pb::HandOverState& out) const;
+  void inherit(const pb::HandOverState& old);
 
  private:
-  struct Run {
+  struct LostSpan {
     FrameNumber first;
     FrameNumber end;
     std::int64_t late = 0;  // frames
   };
   struct Record {
-    std::vector<Run> runs;
+    std::vector<LostSpan> runs;
     Mark mark = Mark::none;  // of the latest
     std::uint8_t level = 0;
   };

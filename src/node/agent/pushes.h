@@ -16,8 +16,8 @@ class Pushes {
     pb::Push push;
     int taken = 0;  // timelines
     bool begun = false;
-    bool first_word = false;  // of its salvo
-    bool incomplete = false;  // a timeline could not be filled out
+    bool first_notice = false;  // of its salvo
+    bool incomplete = false;    // a timeline could not be filled out
     bool withdraws = false;
   };
 

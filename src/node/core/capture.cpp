@@ -108,7 +108,7 @@ void Capture::poll(LocalTime now) {
   for (const Sender& sender : senders_) {
     if (sender.due > polled_) continue;
     prefetch(sender.input, 1);
-    for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
+    for (const Plane plane : kPlanes) forwarder_.prefetch_for(streams_.of(sender.flow, plane));
   }
   const PlantTime confirmed = clock_.confirmed_in_all_planes(now);
   for (Sender& sender : senders_) {

@@ -70,7 +70,7 @@ PacketNumber Feed::next_present(PacketNumber packet, PacketNumber end) const {
   return packet >= latest_.end ? end : std::min(packet, end);
 }
 
-void Feed::expect_store(const wire::Run& run) const {
+void Feed::prefetch_store(const wire::Run& run) const {
   const PacketNumber first = number_of(run.first);
   if (first + run.count <= latest_.end) return;
   const std::size_t at = offset_of(first);
@@ -79,7 +79,7 @@ void Feed::expect_store(const wire::Run& run) const {
     prefetch<true>(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
 }
 
-void Feed::expect_copy(const FrameParts& parts) const {
+void Feed::prefetch_copy(const FrameParts& parts) const {
   const std::size_t at = offset_of(parts.first);
   const std::size_t size =
       packing_->format().essence == Essence::data ? kCacheLine : (parts.end - parts.first) * packet_bytes_;

@@ -67,8 +67,8 @@ class Feed {
   std::pair<MutableBytes, const std::uint8_t*> leave(const std::uint8_t* room);
 
   // Fetch the memory that store(), or copy(), is about to use.
-  void expect_store(const wire::Run& run) const;
-  void expect_copy(const FrameParts& parts) const;
+  void prefetch_store(const wire::Run& run) const;
+  void prefetch_copy(const FrameParts& parts) const;
 
  private:
   // Packets that are here, with one claim.

@@ -32,16 +32,16 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
   constexpr std::size_t kLead = 8;
   if (!runs.empty() && runs.front().big) return receive_big(runs, live);
   const auto index_of = [&](const Run& run) { return index_[streams_.flow(run.stream)]; };
-  const auto expect_store = [&](const Run& run) {
+  const auto prefetch_store = [&](const Run& run) {
     if (index_of(run) == kNotHeld) return;
     const Line& line = lines_[index_of(run)];
-    line.feed.expect_store(run);
-    ledger_.expect(line.node, stamp_of(run));
+    line.feed.prefetch_store(run);
+    ledger_.prefetch_for(line.node, stamp_of(run));
   };
-  for (const Run& run : runs) expect_feed(streams_.flow(run.stream));
-  for (std::size_t at = 0; at < std::min(kLead, runs.size()); ++at) expect_store(runs[at]);
+  for (const Run& run : runs) prefetch_feed(streams_.flow(run.stream));
+  for (std::size_t at = 0; at < std::min(kLead, runs.size()); ++at) prefetch_store(runs[at]);
   for (std::size_t at = 0; at < runs.size(); ++at) {
-    if (at + kLead < runs.size()) expect_store(runs[at + kLead]);
+    if (at + kLead < runs.size()) prefetch_store(runs[at + kLead]);
     const Run& run = runs[at];
     if (const std::uint32_t index = index_of(run); index != kNotHeld) {
       note_delivery(index, run, live);

@@ -62,9 +62,9 @@ class Feeds {
   const ClockLedger& ledger() const { return ledger_; }
   ClockLedger& ledger() { return ledger_; }
 
-  void expect(StreamId stream) const { prefetch(&index_[streams_.flow(stream)], 1); }
-  void expect_flow(FlowId flow) const { prefetch(&index_[flow], 1); }
-  void expect_feed(FlowId flow) const {
+  void prefetch_for(StreamId stream) const { prefetch(&index_[streams_.flow(stream)], 1); }
+  void prefetch_flow(FlowId flow) const { prefetch(&index_[flow], 1); }
+  void prefetch_feed(FlowId flow) const {
     if (index_[flow] != kNotHeld) prefetch(&lines_[index_[flow]], sizeof(Line));
   }
   void receive(std::span<const Run> runs, bool live);
@@ -81,8 +81,8 @@ class Feeds {
   void miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset);
   bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
   void count(const CounterSink& sink) const;
-  void bequeath(pb::Legacy& out) const { trust_.bequeath(out); }
-  void inherit(const pb::Legacy& old) { trust_.inherit(old); }
+  void write_hand_over(pb::HandOverState& out) const { trust_.write_hand_over(out); }
+  void inherit(const pb::HandOverState& old) { trust_.inherit(old); }
 
  private:
   static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two

@@ -48,7 +48,8 @@ void FrameEnds::start(Order& order, PlantTime time) const {
   move_to(order, frame_at(time - order.closes_after, order.rate));
 }
 
-// Audio must be vouched for to the frame's end, and the rest to its middle. Any later packet can bring word.
+// Audio must be vouched for to the frame's end, and the rest to its middle. Any later packet can bring
+// confirmation.
 PlantTime FrameEnds::to_confirm(const Order& order) const {
   const bool audio = order.packing.format().essence == Essence::audio;
   return frame_start(order.frame + 1, order.rate) - (audio ? 0ns : frame_period(order.rate) / 2);
@@ -100,9 +101,9 @@ void FrameEnds::send(LocalTime now, Slots& slots) {
   next_ = PlantTime::max();
   asks_after_.clear();
   for (Order& order : orders_) {
-    const bool needs_word_soon = order.confirms && order.closes_after < plant_->tick &&
-                                 order.packing.format().essence == Essence::audio;
-    if (needs_word_soon && std::ranges::count(asks_after_, order.rate) == 0)
+    const bool needs_confirmation_soon = order.confirms && order.closes_after < plant_->tick &&
+                                         order.packing.format().essence == Essence::audio;
+    if (needs_confirmation_soon && std::ranges::count(asks_after_, order.rate) == 0)
       asks_after_.push_back(order.rate);
     // A time that is far ahead is from before the clock went back.
     if (order.closes > time + order.closes_after + 2 * frame_period(order.rate)) start(order, time);
@@ -149,13 +150,14 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const std::vector<
   Nanos all_come{0};
   for (const FlowId flow : flows) {
     Nanos comes = Nanos::max();
-    // Data has few packets, so word of its clock comes sooner with any other flow of its source.
-    const auto brings_word = [&](FlowId other) {
+    // Data has few packets, so confirmation of its clock comes sooner with any other flow of its source.
+    const auto brings_confirmation = [&](FlowId other) {
       return plant_->flows[other].format.essence != Essence::data &&
              plant_->flows[other].node == plant_->flows[flow].node &&
              plant_->flow_sources[other] == plant_->flow_sources[flow];
     };
-    const bool confirms = two_clocks && (brings_word(flow) || std::ranges::none_of(flows, brings_word));
+    const bool confirms =
+        two_clocks && (brings_confirmation(flow) || std::ranges::none_of(flows, brings_confirmation));
     for (const Plane plane : kPlanes) {
       if (!destination.planes.has(plane)) continue;
       const std::vector<Port> path = paths_.path(self_, flow, plane);

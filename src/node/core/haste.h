@@ -48,7 +48,8 @@ class FrameEnds {
       return closes <= time ? ready : is_eager() ? std::min(ready, closes) : closes;
     }
 
-    // Word of its clock is tried for at once, to leave time for a second exchange if noise spoiled the first.
+    // Confirmation of its clock is tried for at once, to leave time for a second exchange if noise spoiled
+    // the first.
     bool is_eager() const {
       return confirms && packing.format().essence == Essence::audio && closes_after < 3 * kLinksChecked;
     }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 
 namespace fabric {
 namespace {
@@ -46,9 +46,9 @@ bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, 
   });
 }
 
-void PlaneTrust::bequeath(pb::Legacy& out) const {
+void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
   for (const auto& [way, time] : lossy_at_) {
-    pb::LossyPlaneLegacy& lossy = *out.add_lossy_planes();
+    pb::LossyPlaneHandOver& lossy = *out.add_lossy_planes();
     lossy.set_origin(way.first);
     lossy.set_plane(static_cast<std::uint32_t>(way.second));
     lossy.set_at(epoch_ns(time));
@@ -58,8 +58,8 @@ void PlaneTrust::bequeath(pb::Legacy& out) const {
   }
 }
 
-void PlaneTrust::inherit(const pb::Legacy& old) {
-  for (const pb::LossyPlaneLegacy& lossy : old.lossy_planes()) {
+void PlaneTrust::inherit(const pb::HandOverState& old) {
+  for (const pb::LossyPlaneHandOver& lossy : old.lossy_planes()) {
     PlantTime& time = lossy_at_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
     time = std::max(time, PlantTime{Nanos{lossy.at()}});
   }

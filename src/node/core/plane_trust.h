@@ -11,7 +11,7 @@
 namespace fabric {
 
 namespace pb {
-class Legacy;
+class HandOverState;
 }
 
 // A leg that has come whole for long enough is proven, and vouches for the links that it crosses, so that a
@@ -46,8 +46,8 @@ class PlaneTrust {
   bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);
 
   // For a hand-over. The successor earns its own trust, but keeps the old process's doubt.
-  void bequeath(pb::Legacy& out) const;
-  void inherit(const pb::Legacy& old);
+  void write_hand_over(pb::HandOverState& out) const;
+  void inherit(const pb::HandOverState& old);
 
   void count(const CounterSink& sink) const;
 

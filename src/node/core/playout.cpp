@@ -248,10 +248,10 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
                  last_chance);
     if (i + kFeedsLead < settled_.size()) {
       for (const FlowId flow : std::span(settled_[i + kFeedsLead].flows).first(group.formats.size())) {
-        if (flow != kNoFlow) feeds_.expect_feed(flow);
+        if (flow != kNoFlow) feeds_.prefetch_feed(flow);
       }
     }
-    if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
+    if (i + 1 < settled_.size()) prefetch_for(group, settled_[i + 1]);
     if (!try_output(now, switcher, group, settled_[i], last_chance))
       group.waiting.push_back(settled_[i].index);
     outputs_[settled_[i].index].told_after = std::max(told_by_, group.end) - group.end;
@@ -270,8 +270,8 @@ void Playout::look_up_routes() {
     std::ranges::copy(*settled.route, settled.flows.begin());
     for (const FlowId flow : *settled.route) {
       if (flow == kNoFlow) continue;
-      feeds_.expect_flow(flow);
-      ring_.expect_flow(flow);
+      feeds_.prefetch_flow(flow);
+      ring_.prefetch_flow(flow);
     }
   }
 }
@@ -292,14 +292,14 @@ void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_
 }
 
 // When media is late every frame is tried several times, and fetching for those tries would make it later.
-void Playout::expect(Group& group, const Settled& settled) const {
+void Playout::prefetch_for(Group& group, const Settled& settled) const {
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     const Feed* feed = settled.flows[i] == kNoFlow ? nullptr : feeds_.find(settled.flows[i]);
     if (feed == nullptr) continue;
     if (feed->newest() + 1 < parts_of(group, i, *feed).end) return;
-    feed->expect_copy(parts_of(group, i, *feed));
+    feed->prefetch_copy(parts_of(group, i, *feed));
   }
-  ring_.expect(settled.index);
+  ring_.prefetch_for(settled.index);
 }
 
 bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled,
@@ -309,7 +309,7 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   const std::span levels(levels_.data(), group.formats.size());
   const OutputFrame frame{output.id, group.frame, group.due, align(group, last_chance), levels};
   const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
-  // Word that noise has held back by a slot is worth a moment's wait, unless the sound is out anyway.
+  // Confirmation that noise has held back by a slot is worth a moment's wait, unless the sound is out anyway.
   const bool may_wait = !last_chance || (group.rescues && !output.sent_out && output.was_whole);
   if (may_wait && std::ranges::any_of(levels, unconfirmed)) return false;
   // On the very tightest link offsets, so is the testimony of a step that took the routers along.
@@ -407,7 +407,8 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
                            {},    group.start, group.end,       group.due};
     for (std::size_t other = 0; other < group.formats.size() && plays(i) && !feeds_.is_local(need.flow);
          ++other) {
-      if (plays(other) && parts_[other].stamps.clock() != part.stamps.clock()) need.word = part.stamps;
+      if (plays(other) && parts_[other].stamps.clock() != part.stamps.clock())
+        need.confirmation = part.stamps;
     }
     punctuality_.note(now, need);
   }

@@ -105,7 +105,7 @@ class Playout {
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
   void look_up_routes();
   void draw_ahead(Group& group, std::span<const Settled> some, bool last_chance);
-  void expect(Group& group, const Settled& settled) const;
+  void prefetch_for(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
   bool gather(LocalTime now, Group& group, const Settled& settled, bool last_chance);
   Alignment align(const Group& group, bool last_chance);

@@ -9,11 +9,12 @@ namespace {
 
 // A router that once woke late is not a slow plane.
 constexpr Nanos kOneDelay = 100ms;
-constexpr Nanos kOneDoubt = 1s;  // and noise that holds word back for a round trip is not a faulty link
+constexpr Nanos kOneDoubt =
+    1s;  // and noise that holds confirmation back for a round trip is not a faulty link
 constexpr Nanos kSpell = 500ms;  // late frames that are closer than this, and a frame, belong together
 
-constexpr Nanos kWordPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
-constexpr Nanos kInHand = 2ms;       // for late wake-ups on the way
+constexpr Nanos kConfirmationPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
+constexpr Nanos kInHand = 2ms;               // for late wake-ups on the way
 
 }  // namespace
 
@@ -31,12 +32,13 @@ void Punctuality::Record::note_saved(PlantTime now, Nanos window) {
   if (saved >= timing::kLossFrames) doubted_until = now + PlaneTrust::kDoubt;
 }
 
-// The plan leaves time for word that noise has put off. A plane that is behind the plan must show that time.
+// The plan leaves time for confirmation that noise has put off. A plane that is behind the plan must show
+// that time.
 bool Punctuality::is_met(PlantTime now, const Need& need, Plane plane) const {
   if (!feeds_.has_brought(need.flow, plane, need.packets.end)) return false;
-  if (!need.word) return true;
-  const Nanos spare = feeds_.is_behind_plan(need.flow, plane, now) ? kWordPutOff : 0ns;
-  return feeds_.ledger().has_word(*need.word, need.start, need.end, spare, plane);
+  if (!need.confirmation) return true;
+  const Nanos spare = feeds_.is_behind_plan(need.flow, plane, now) ? kConfirmationPutOff : 0ns;
+  return feeds_.ledger().has_confirmation(*need.confirmation, need.start, need.end, spare, plane);
 }
 
 // The plan is for the worst frame, which may be one in a hundred. A plane that is behind the plan must show
@@ -50,11 +52,12 @@ void Punctuality::note(PlantTime now, const Need& need) {
   if (need.output >= outputs_.size()) outputs_.resize(need.output + 1);
   Level& level = outputs_[need.output][need.level];
   if (level.flow != need.flow) level = {need.flow};
-  // Packets that came on time are no evidence that word does.
-  const bool word_is_new = !std::exchange(level.needs_word, need.word.has_value()) && need.word;
+  // Packets that came on time are no evidence that confirmation does.
+  const bool confirmation_is_new =
+      !std::exchange(level.needs_confirmation, need.confirmation.has_value()) && need.confirmation;
   for (const Plane plane : kPlanes) {
     Record& record = level.planes[static_cast<int>(plane)];
-    if (word_is_new) record.has_been_on_time = false;
+    if (confirmation_is_new) record.has_been_on_time = false;
     if (is_met(now, need, plane) && !is_close(now, need, plane)) {
       record.has_been_on_time = true;
     } else if (feeds_.is_delivering(need.flow, plane, now)) {
@@ -81,7 +84,7 @@ PlantTime Punctuality::review(PlantTime now) {
     }
     if (is_met(now, need, plane)) {
       record.caught_up = true;
-      record.has_been_on_time |= !close && (need.word || !level.needs_word);
+      record.has_been_on_time |= !close && (need.confirmation || !level.needs_confirmation);
       continue;
     }
     if (now < need.due) {
@@ -89,10 +92,10 @@ PlantTime Punctuality::review(PlantTime now) {
       continue;
     }
     record.caught_up = false;
-    const bool only_word = feeds_.has_brought(need.flow, plane, need.packets.end);
-    record.late.note(now, need.end - need.start, only_word ? kOneDoubt : kOneDelay);
+    const bool only_confirmation = feeds_.has_brought(need.flow, plane, need.packets.end);
+    record.late.note(now, need.end - need.start, only_confirmation ? kOneDoubt : kOneDelay);
     if (need.played && !feeds_.was_moving(need.flow, plane, need.packets.first))
-      record.note_saved(now, only_word ? PlaneTrust::kDoubt : timing::kLossWindow);
+      record.note_saved(now, only_confirmation ? PlaneTrust::kDoubt : timing::kLossWindow);
   }
   return PlantTime::max();
 }

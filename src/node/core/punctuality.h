@@ -16,7 +16,7 @@ class Punctuality {
     FlowId flow = 0;
     FrameParts packets;
     bool played = false;
-    std::optional<StampSpan> word;  // of its clock, if it played with another
+    std::optional<StampSpan> confirmation;  // of its clock, if it played with another
     PlantTime start;
     PlantTime end;
     PlantTime due;
@@ -58,7 +58,7 @@ class Punctuality {
 
   struct Level {
     FlowId flow = kNoFlow;
-    bool needs_word = false;
+    bool needs_confirmation = false;
     std::array<Record, std::size(kPlanes)> planes{};
   };
 

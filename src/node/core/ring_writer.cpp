@@ -147,7 +147,7 @@ FrameNumber RingWriter::last_dated_frame(std::size_t index) const {
   return mark == Mark::no_routes_yet ? FrameNumber{} : last_frame(index);
 }
 
-void RingWriter::expect(std::size_t index) const {
+void RingWriter::prefetch_for(std::size_t index) const {
   constexpr std::uint32_t kLongest = 3328;
   prefetch<true>(slot(places_[index]), std::min(places_[index].slot_bytes, kLongest));
 }

@@ -41,8 +41,8 @@ class RingWriter {
   }
 
   // Fetches the start of that slot.
-  void expect(std::size_t index) const;
-  void expect_flow(FlowId flow) const { prefetch(&source_of_[flow], 1); }
+  void prefetch_for(std::size_t index) const;
+  void prefetch_flow(FlowId flow) const { prefetch(&source_of_[flow], 1); }
 
   // Describes the levels, whose bytes lie in that room, and publishes the slot.
   void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats);

@@ -32,7 +32,8 @@ class Shutter {
   // which a reader can then work out exactly, whatever the clock did in between.
   TrueTime sample(SampleNumber sample);
 
-  // A successor's dial has been set to the old process's. A few microseconds of that are no step back.
+  // A successor's slewed clock has been set to the old process's. A few microseconds of that are no step
+  // back.
   void follow_dial(PlantTime now) {
     if (now < passed_ && passed_ - now < 5us) passed_ = now;
   }

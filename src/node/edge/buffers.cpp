@@ -22,7 +22,7 @@ class SampleBuffer final : public Buffer {
     const std::int64_t end = ticks + std::ssize(samples) / width_;
     const std::int64_t oldest = std::max(end, held_.end_or(end)) - capacity_;
     held_.drop_before(oldest);
-    const std::int64_t added = held_.add({std::max(ticks, oldest), end}, [&](Run fresh) {
+    const std::int64_t added = held_.add({std::max(ticks, oldest), end}, [&](Extent fresh) {
       pieces(fresh, [&](std::int64_t sample, std::size_t at, std::size_t size) {
         std::memcpy(&bytes_[at], &samples[(sample - ticks) * width_], size);
       });
@@ -31,7 +31,7 @@ class SampleBuffer final : public Buffer {
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
-    const Run run{index, index + std::ssize(out) / width_};
+    const Extent run{index, index + std::ssize(out) / width_};
     if (!held_.holds(run)) return 0;
     pieces(run, [&](std::int64_t sample, std::size_t at, std::size_t size) {
       std::memcpy(&out[(sample - index) * width_], &bytes_[at], size);
@@ -42,9 +42,9 @@ class SampleBuffer final : public Buffer {
 
   std::int64_t held_until(std::int64_t index) const override { return held_.held_until(index); }
 
-  void expect_fetch() const override { prefetch(&bytes_[0] + fetched_to_, expected(fetched_to_, 4ms)); }
+  void prefetch_fetch() const override { prefetch(&bytes_[0] + fetched_to_, expected(fetched_to_, 4ms)); }
 
-  void expect_store() const override {
+  void prefetch_store() const override {
     const std::size_t at = ring_slot(held_.end_or(0), capacity_) * width_;
     prefetch<true>(&bytes_[at], expected(at, 16ms));
   }
@@ -61,7 +61,7 @@ class SampleBuffer final : public Buffer {
 
   // A run lies in the ring in one piece or two. Gives each one's first sample, place and size.
   template <class Visit>
-  void pieces(Run run, const Visit& visit) const {
+  void pieces(Extent run, const Visit& visit) const {
     for (std::int64_t sample = run.first; sample < run.end;) {
       const auto slot = static_cast<std::int64_t>(ring_slot(sample, capacity_));
       const std::int64_t count = std::min(run.end - sample, capacity_ - slot);

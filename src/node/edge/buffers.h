@@ -31,8 +31,8 @@ class Buffer {
   virtual std::int64_t held_until(std::int64_t index) const { return index; }
 
   // These ask for the memory that the next fetch will read, or that the next few packets will fill.
-  virtual void expect_fetch() const {}
-  virtual void expect_store() const {}
+  virtual void prefetch_fetch() const {}
+  virtual void prefetch_store() const {}
 
   // Takes back the sound from that sample on.
   virtual void drop_from(std::int64_t /*index*/) {}

@@ -119,7 +119,7 @@ void Edges::send(PlantTime now) {
   }
   for (std::size_t i = 0; i < sending_.size(); ++i) {
     if (i + 4 < sending_.size()) prefetch<true>(&outputs_[sending_[i + 4]], sizeof(edge::RtpOutput));
-    if (i + 1 < sending_.size()) outputs_[sending_[i + 1]].expect_poll();
+    if (i + 1 < sending_.size()) outputs_[sending_[i + 1]].prefetch_poll();
     due_[sending_[i]] = outputs_[sending_[i]].poll(now);
   }
   outbox_->send();

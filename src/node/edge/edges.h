@@ -49,9 +49,9 @@ class Edges {
   // For a hand-over. Outputs with threads of their own cannot take part. The last returns whether every
   // output has come to the old process's next packet.
   bool has_threads() const;
-  void bequeath(PlantTime now, pb::Legacy& out) const;
-  void rehearse_sending(const pb::Legacy& old);
-  bool take_up_sending(const pb::Legacy& old);
+  void write_hand_over(PlantTime now, pb::HandOverState& out) const;
+  void rehearse_sending(const pb::HandOverState& old);
+  bool take_up_sending(const pb::HandOverState& old);
 
  private:
   struct SentLevel {

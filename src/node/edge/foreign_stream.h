@@ -15,7 +15,7 @@
 #include "node/edge/survey.h"
 
 namespace fabric::pb {
-class InputLegacy;
+class InputHandOver;
 }
 
 namespace fabric::edge {
@@ -96,8 +96,8 @@ class ForeignStream final : public Input {
   bool has_legs_apart() const;                         // by a step that only one made
 
   // For a hand-over. The second returns whether it had the old process's place already.
-  void bequeath(PlantTime now, pb::InputLegacy& out) const;
-  bool inherit(PlantTime now, const pb::InputLegacy& old);
+  void write_hand_over(PlantTime now, pb::InputHandOver& out) const;
+  bool inherit(PlantTime now, const pb::InputHandOver& old);
 
  private:
   // A timestamp this far from where its arrival puts it is of another timeline.
@@ -159,7 +159,7 @@ class ForeignStream final : public Input {
   std::int64_t place_of(std::int64_t ticks) const;
   void locate(Piece& piece, const Leg& leg) const;
   void count_across_gap(Piece& piece, const Leg& leg) const;
-  void take_numbering(PlantTime now, const pb::InputLegacy& old);
+  void take_numbering(PlantTime now, const pb::InputHandOver& old);
   std::int64_t off_grid(std::int64_t ticks) const;
   bool framed() const { return flow_.format.essence != Essence::audio; }
   Nanos frame() const { return frame_period(flow_.format.rate); }

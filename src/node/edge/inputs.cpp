@@ -237,12 +237,12 @@ void Inputs::read_due(PlantTime now) {
   }
   if (std::exchange(rebound_, false)) find_patient();
   for (const Foreign* foreign : patient_) prefetch<true>(foreign->stream.get(), sizeof(ForeignStream));
-  for (const Foreign* foreign : patient_) foreign->stream->buffer().expect_fetch();
+  for (const Foreign* foreign : patient_) foreign->stream->buffer().prefetch_fetch();
   for (Foreign* foreign : patient_) {
     ForeignStream& stream = *foreign->stream;
     if (now < stream.read_by() && stream.read_by() <= now + kLongestUnread) continue;  // or time went back
     if (foreign->left) {
-      stream.buffer().expect_store();
+      stream.buffer().prefetch_store();
       for (const EdgeSocket socket : foreign->sockets) io_.read_edge(socket);
     }
     // The first wait varies, so that streams which start together are not all read at the same tick.

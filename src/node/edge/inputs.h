@@ -8,7 +8,7 @@
 #include "node/edge/foreign_source.h"
 
 namespace fabric::pb {
-class Legacy;
+class HandOverState;
 }
 
 namespace fabric::edge {
@@ -46,8 +46,8 @@ class Inputs {
   void read_due(PlantTime now);
 
   // For a hand-over. The second returns a flow that did not yet have the old process's place, if any.
-  void bequeath(PlantTime now, pb::Legacy& out) const;
-  std::optional<FlowId> inherit(PlantTime now, const pb::Legacy& old);
+  void write_hand_over(PlantTime now, pb::HandOverState& out) const;
+  std::optional<FlowId> inherit(PlantTime now, const pb::HandOverState& old);
 
  private:
   struct Pairing {

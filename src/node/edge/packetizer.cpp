@@ -118,7 +118,7 @@ void Packetizer::find_next() {
 }
 
 // A picture's rows are long enough for the processor to fetch ahead by itself.
-void Packetizer::expect(std::size_t packets) const {
+void Packetizer::prefetch_for(std::size_t packets) const {
   if (format_.essence != Essence::audio) return;
   std::size_t left = packets * packet_bytes(format_);
   for (const Frame& frame : frames_) {

@@ -12,7 +12,7 @@
 #include "plant/plant.h"
 
 namespace fabric::pb {
-class StreamLegacy;
+class StreamHandOver;
 }
 
 namespace fabric::edge {
@@ -66,12 +66,12 @@ class Packetizer {
   bool may_leave(PlantTime now, Counts& counts);  // the next, which must then be packed
   Pacer* pacer() { return pacer_ ? &*pacer_ : nullptr; }
 
-  void expect(std::size_t packets) const;  // asks for the memory of the next few
+  void prefetch_for(std::size_t packets) const;  // asks for the memory of the next few
 
   // For a hand-over. The second returns whether it has come to the old process's next packet.
-  void bequeath(pb::StreamLegacy& out) const;
-  bool inherit(const pb::StreamLegacy& old);
-  void cut_like(const pb::StreamLegacy& old);
+  void write_hand_over(pb::StreamHandOver& out) const;
+  bool inherit(const pb::StreamHandOver& old);
+  void cut_like(const pb::StreamHandOver& old);
 
  private:
   struct Frame {

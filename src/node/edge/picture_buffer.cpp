@@ -38,7 +38,7 @@ class PictureBuffer final : public Buffer {
     if (added == 0) return Stored::repeated;
     const MutableBytes bytes = MutableBytes(*picture.bytes).first(format_.max_frame_bytes());
     wire::unpack_video(format_, packet.payload, bytes);
-    expect_next(bytes, packet.payload);
+    prefetch_next(bytes, packet.payload);
     return Stored::yes;
   }
 
@@ -99,7 +99,7 @@ class PictureBuffer final : public Buffer {
   }
 
   // A packet a little further on will need memory that is not in the cache.
-  void expect_next(Bytes picture, Bytes payload) const {
+  void prefetch_next(Bytes picture, Bytes payload) const {
     constexpr std::size_t kLead = 4;
     const wire::RowHeader header(&payload[wire::kSequenceBytes]);
     const std::size_t at = run_of(header).first + kLead * payload.size();
@@ -108,7 +108,7 @@ class PictureBuffer final : public Buffer {
   }
 
   // In the order of sending: one field after the other.
-  Run run_of(const wire::RowHeader& header) const {
+  Extent run_of(const wire::RowHeader& header) const {
     const std::size_t row = header.row + (header.second_field ? format_.height / 2 : 0);
     const auto first =
         static_cast<std::int64_t>(row * format_.row_bytes() + header.pixel / 2 * format_.group_bytes());

@@ -21,7 +21,7 @@ class RtpOutput {
   // `none` if no leg is leaving the host, `single` if one of two is, and otherwise `both`.
   Protection legs_sent() const;
 
-  void expect_poll() const { packets_.expect(turn_packets_); }
+  void prefetch_poll() const { packets_.prefetch_for(turn_packets_); }
 
   // These may leave packets in the outbox, and return when the next is to leave.
   PlantTime write(FrameNumber frame, Content content);
@@ -29,9 +29,9 @@ class RtpOutput {
 
   Pacer& pacer() { return *packets_.pacer(); }  // of a picture
 
-  void bequeath(pb::StreamLegacy& out) const;
-  bool inherit(const pb::StreamLegacy& old);
-  void cut_like(const pb::StreamLegacy& old) { packets_.cut_like(old); }
+  void write_hand_over(pb::StreamHandOver& out) const;
+  bool inherit(const pb::StreamHandOver& old);
+  void cut_like(const pb::StreamHandOver& old) { packets_.cut_like(old); }
 
  private:
   PlantTime next_turn() const;

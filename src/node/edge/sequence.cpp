@@ -77,7 +77,7 @@ void Sequence::add(const Place& place) {
     first_ticks_ = place.ticks;
   }
   if (!unsettled_) {
-    unsettled_ = Run{number, number};
+    unsettled_ = Extent{number, number};
     number_ = number;
   }
   if (number >= unsettled_->first) heard_.add({number, number + 1});
@@ -113,7 +113,7 @@ void Sequence::count_picture(const Place& place, std::int64_t number) {
 
 std::int64_t Sequence::settle() {
   if (!unsettled_) return 0;
-  const Run judged = std::exchange(*unsettled_, {unsettled_->end, number_ + 1});
+  const Extent judged = std::exchange(*unsettled_, {unsettled_->end, number_ + 1});
   return judged.size() - heard_.drop_before(judged.end);
 }
 

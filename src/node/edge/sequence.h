@@ -87,7 +87,7 @@ class Sequence {
   bool may_be_odd_ = false;  // the newest began a picture out of turn, and no other has borne it out
 
   Coverage heard_;
-  std::optional<Run> unsettled_;  // the numbers that the next settling judges
+  std::optional<Extent> unsettled_;  // the numbers that the next settling judges
 };
 
 }  // namespace fabric::edge

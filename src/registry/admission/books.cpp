@@ -79,9 +79,9 @@ void Books::make(const Change& change, Prospect& prospect) {
 
 void Books::make(std::span<const Change> changes, FlowTrees& trees) {
   for (std::size_t i = 0; i < changes.size() + 2 * kFetchedAhead; ++i) {
-    if (i < changes.size()) trees.expect_tree(changes[i].flow);
+    if (i < changes.size()) trees.prefetch_tree(changes[i].flow);
     if (const std::size_t next = i - kFetchedAhead; next < changes.size())
-      trees.expect_branches(changes[next].flow);
+      trees.prefetch_branches(changes[next].flow);
     if (i < 2 * kFetchedAhead) continue;
     const auto [flow, node, planes, kind, use] = changes[i - 2 * kFetchedAhead];
     for (const Plane plane : kPlanes) {

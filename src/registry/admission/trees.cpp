@@ -154,7 +154,7 @@ std::int64_t FlowTrees::displaced() const {
 }
 
 // A larger tree is a popular flow's, and so is likely to be in the cache.
-void FlowTrees::expect_branches(FlowId flow) const {
+void FlowTrees::prefetch_branches(FlowId flow) const {
   constexpr std::size_t kMost = 128;
   const std::vector<Branch>& branches = trees_[flow].branches;
   prefetch(branches.data(), std::min(branches.size(), kMost) * sizeof(Branch));

@@ -57,8 +57,8 @@ class FlowTrees {
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
   // For a flow that will soon be walked. The second reads what the first fetches.
-  void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
-  void expect_branches(FlowId flow) const;
+  void prefetch_tree(FlowId flow) const { prefetch(trees_[flow]); }
+  void prefetch_branches(FlowId flow) const;
 
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }

@@ -32,7 +32,7 @@ struct Witness {
   const Gleanings::Takes* held = nullptr;  // on its timelines, if it has said
 
   template <class Item>
-  TakeState word_on(const Item& item) const {
+  TakeState reported_on(const Item& item) const {
     const Era era = context.evidence.of(context.plant.destinations[id].node).era;
     return context.evidence.takes().of(context.plant, era, id, item).state;
   }
@@ -41,10 +41,10 @@ struct Witness {
     return !take.barred && due_at(context.plant.destinations[id], take.frame) <= context.time();
   }
 
-  bool has_passed(const Take& take) const { return same_log ? has_aired(word_on(take)) : is_due(take); }
+  bool has_passed(const Take& take) const { return same_log ? has_aired(reported_on(take)) : is_due(take); }
 
   bool awaits_put_back(const Take& take) const {
-    return take.repair && same_log && take.entry <= last && !is_over(word_on(take));
+    return take.repair && same_log && take.entry <= last && !is_over(reported_on(take));
   }
 
   // An entry that is lost may have stopped it long ago. Before this epoch, one may also have settled it.
@@ -57,7 +57,7 @@ struct Witness {
   bool may_have_cut(const Withdrawal& withdrawal) const {
     if (withdrawal.due > context.time() + timing::kReportPeriod) return false;  // frames are written ahead
     if (withdrawal.entry > last) return may_have_had(withdrawal);
-    return same_log && (word_on(withdrawal) != TakeState::cancelled ||
+    return same_log && (reported_on(withdrawal) != TakeState::cancelled ||
                         context.evidence.takes().is_astray(context.plant, id));
   }
 };

@@ -8,13 +8,13 @@ constexpr std::size_t kMostEarly = 4'096;    // a replica forwards them again
 
 }  // namespace
 
-std::vector<Errand> ArrivalOrder::admit(Errand errand, std::uint64_t after) {
-  std::vector<Errand> ready;
+std::vector<ForwardedRequest> ArrivalOrder::admit(ForwardedRequest forwarded, std::uint64_t after) {
+  std::vector<ForwardedRequest> ready;
   if (after != 0 && !seen_.contains(after)) {
-    if (early_.size() < kMostEarly) early_.insert_or_assign(after, std::move(errand));
+    if (early_.size() < kMostEarly) early_.insert_or_assign(after, std::move(forwarded));
     return ready;
   }
-  ready.push_back(std::move(errand));
+  ready.push_back(std::move(forwarded));
   for (;;) {
     note_seen(ready.back().call);
     auto next = early_.extract(ready.back().call);

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "registry/core/errand.h"
+#include "registry/core/forwarded_request.h"
 
 namespace fabric::registry {
 
@@ -13,7 +13,7 @@ class ArrivalOrder {
  public:
   // `after` is the call of the request before it that is still unanswered, or 0. Returns those that may now
   // be taken up, in order.
-  std::vector<Errand> admit(Errand errand, std::uint64_t after);
+  std::vector<ForwardedRequest> admit(ForwardedRequest forwarded, std::uint64_t after);
   void forget_expired(SteadyTime now);
 
  private:
@@ -21,7 +21,7 @@ class ArrivalOrder {
 
   boost::unordered_flat_set<std::uint64_t> seen_;
   std::deque<std::uint64_t> oldest_first_;
-  std::map<std::uint64_t, Errand> early_;  // by the call that each follows
+  std::map<std::uint64_t, ForwardedRequest> early_;  // by the call that each follows
 };
 
 }  // namespace fabric::registry

@@ -20,7 +20,7 @@ bool is_fewer(const std::vector<ProcessId>& some, const std::vector<ProcessId>& 
 std::vector<ProcessId> faint_nodes(const Context& context) { return silent_nodes(context, kFaintAfter); }
 
 bool hears_as_well(const Context& context, ProcessId replica) {
-  const Testimony& said = context.evidence.of(replica);
+  const LatestReport& said = context.evidence.of(replica);
   return std::ranges::includes(silent_nodes(context), said.silent) &&
          std::ranges::includes(faint_nodes(context), said.faint);
 }
@@ -42,7 +42,7 @@ std::optional<ProcessId> Earshot::keener(const Context& context) {
   const auto is_no_loss = [&](ProcessId node) {
     return std::ranges::binary_search(faint, node) || last_lapsed_.contains(node);
   };
-  const auto hears_more = [&](const Testimony& said) {
+  const auto hears_more = [&](const LatestReport& said) {
     return std::ranges::all_of(said.lapsed, is_no_loss) &&
            (!std::ranges::includes(said.faint, lapsed_) || is_fewer(said.silent, silent));
   };
@@ -51,7 +51,7 @@ std::optional<ProcessId> Earshot::keener(const Context& context) {
   };
   std::optional<ProcessId> best;
   for (const ProcessId replica : context.plant.replicas) {
-    const Testimony& said = context.evidence.of(replica);
+    const LatestReport& said = context.evidence.of(replica);
     if (replica == context.self || context.evidence.age(replica) > timing::kEvidenceAge ||
         said.edition != context.plant.edition.number() || !hears_more(said)) {
       keener_since_.erase(replica);

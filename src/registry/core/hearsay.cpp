@@ -56,12 +56,12 @@ void Hearsay::answer(ProcessId leader, const pb::Hearsay& question) {
   context_.channel.send(leader, out);
 }
 
-NodeWord Hearsay::of(DestinationId destination, const Take& take) const {
+ReportedTake Hearsay::of(DestinationId destination, const Take& take) const {
   const auto inquiry = inquiries_.find(context_.plant.destinations[destination].node);
   if (inquiry == inquiries_.end()) return {};
   for (const auto& [replica, answer] : inquiry->second.answers) {
-    const NodeWord word = answer.reports.of(context_.plant, context_.era(), destination, take);
-    if (has_aired(word.state)) return word;
+    const ReportedTake reported = answer.reports.of(context_.plant, context_.era(), destination, take);
+    if (has_aired(reported.state)) return reported;
   }
   return {};
 }

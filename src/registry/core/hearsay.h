@@ -21,7 +21,7 @@ class Hearsay {
   void forget() { inquiries_.clear(); }
 
   // `accepted` unless some replica has heard that the take is on air.
-  NodeWord of(DestinationId destination, const Take& take) const;
+  ReportedTake of(DestinationId destination, const Take& take) const;
 
  private:
   struct Answer {

@@ -37,70 +37,70 @@ void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
 
 // Its client has given up, and would not expect it to start now. Plant time counts too, since a step back can
 // hide a stall from the steady clock.
-bool Leader::has_expired(const Errand& errand) const {
-  return context_.steady() >= errand.expires || errand.request->patience.is_past(context_.time()) ||
-         (errand.asked && context_.time() - *errand.asked > timing::kRequestLife);
+bool Leader::has_expired(const ForwardedRequest& forwarded) const {
+  return context_.steady() >= forwarded.expires || forwarded.request->patience.is_past(context_.time()) ||
+         (forwarded.asked && context_.time() - *forwarded.asked > timing::kRequestLife);
 }
 
-void Leader::take_up(const Errand& errand) {
+void Leader::take_up(const ForwardedRequest& forwarded) {
   // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
   const bool elect = context_.log->leader() == context_.self && !context_.log->leading();
-  if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
-  if (!active() || has_expired(errand) || line_.has(errand)) return;
-  const SalvoKey key = digest(errand.request->id);
-  errand.cancel ? consider_cancel(errand, key) : consider_salvo(errand, key);
+  if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(forwarded);
+  if (!active() || has_expired(forwarded) || line_.has(forwarded)) return;
+  const SalvoKey key = digest(forwarded.request->id);
+  forwarded.cancel ? consider_cancel(forwarded, key) : consider_salvo(forwarded, key);
 }
 
-void Leader::consider_salvo(const Errand& asked, SalvoKey key) {
-  Errand errand = asked;
+void Leader::consider_salvo(const ForwardedRequest& asked, SalvoKey key) {
+  ForwardedRequest forwarded = asked;
   // Its replica hints again each time that it forwards it.
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
-    return courier_.revoke_hints(proposed->second->result);
+    return publisher_.revoke_hints(proposed->second->result);
   if (context_.state.history().knows(key)) return;
   using enum WaitingLine::Awaits;
   const SteadyTime now = context_.steady();
   const Nanos waited = now - asked.lined_up.value_or(now);
-  const auto wait = [&](WaitingLine::Awaits awaits) { line_.add(asked, *errand.request, now, awaits); };
-  if (is_stale(context_, *errand.request)) {  // its replica reads it again, once it has caught up
+  const auto wait = [&](WaitingLine::Awaits awaits) { line_.add(asked, *forwarded.request, now, awaits); };
+  if (is_stale(context_, *forwarded.request)) {  // its replica reads it again, once it has caught up
     if (waited < kPlaceHeld + context_.transit.longest_round_trip()) wait(reading);
     return;
   }
   if (line_.renew(asked)) return void(next_try_ = {});
-  const Intent& intent = errand.request->intent;
+  const Intent& intent = forwarded.request->intent;
   const auto* edition = std::get_if<ask::NewEdition>(&intent);
   if (verb_of(intent) == Verb::drain || (edition != nullptr && !edition->catalog.empty())) {
-    if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
+    if (!judging_) hold_for(forwarded, std::nullopt);  // one at a time: its replica forwards it again
     return;
   }
   // A cue could cut while its lock waited.
   const bool urgent = verb_of(intent) == Verb::lock && line_.awaits_node() && waited > kLockPatience;
-  if (urgent ? line_.has_edit_of(*errand.request) : line_.blocks(*errand.request, asked.via))
+  if (urgent ? line_.has_edit_of(*forwarded.request) : line_.blocks(*forwarded.request, asked.via))
     return wait(entry);
-  if (awaits_earlier(*errand.request)) return wait(verb_of(intent) == Verb::fire ? save : entry);
-  if (is_edit(verb_of(intent))) return propose_edit(errand, key);
-  errand.request = resolve(context_, under_way_, errand.request);
-  if (line_.blocks(*errand.request, asked.via)) return wait(entry);
-  if (awaits_reports(errand)) return wait(node);
+  if (awaits_earlier(*forwarded.request)) return wait(verb_of(intent) == Verb::fire ? save : entry);
+  if (is_edit(verb_of(intent))) return propose_edit(forwarded, key);
+  forwarded.request = resolve(context_, under_way_, forwarded.request);
+  if (line_.blocks(*forwarded.request, asked.via)) return wait(entry);
+  if (awaits_reports(forwarded)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
-  Plan plan = planner_.plan(*errand.request, errand.hinted);
-  if (verb_of(errand.request->intent) == Verb::undo) {
+  Plan plan = planner_.plan(*forwarded.request, forwarded.hinted);
+  if (verb_of(forwarded.request->intent) == Verb::undo) {
     plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
                        return passes_scheduled_take(context_, route);
                      });
   }
   if (plan.undecided) {
-    under_way_.release(*errand.request, plan);
+    under_way_.release(*forwarded.request, plan);
     return wait(under_way_.is_locking_any() ? entry : node);
   }
-  if (errand.asked) plan.result.asked = *errand.asked;
-  if (plan.needs_hint) courier_.hint(key, *errand.request, plan);
-  courier_.revoke_hints(plan.result);
-  frames_.note_proposed(*errand.request, plan);
-  propose_salvo(errand, std::move(plan), false);
+  if (forwarded.asked) plan.result.asked = *forwarded.asked;
+  if (plan.needs_hint) publisher_.hint(key, *forwarded.request, plan);
+  publisher_.revoke_hints(plan.result);
+  frames_.note_proposed(*forwarded.request, plan);
+  propose_salvo(forwarded, std::move(plan), false);
 }
 
 // Nodes that have not answered by the time they would be out of contact are skipped.
-bool Leader::awaits_reports(const Errand& undo) {
+bool Leader::awaits_reports(const ForwardedRequest& undo) {
   if (!undo.asked || context_.time() - *undo.asked > timing::kContact) return false;
   std::set<ProcessId> nodes;
   for (const RouteRequest& route : undo.request->routes) {
@@ -108,12 +108,13 @@ bool Leader::awaits_reports(const Errand& undo) {
       nodes.insert(context_.plant.destinations[route.destination].node);
   }
   std::erase_if(nodes, [&](ProcessId node) { return context_.evidence.silent_for(node, timing::kContact); });
-  for (const ProcessId node : nodes) courier_.probe(node);
+  for (const ProcessId node : nodes) publisher_.probe(node);
   return !nodes.empty();
 }
 
-bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled) {
-  const SalvoRequest& request = *errand.request;
+bool Leader::propose_salvo(const ForwardedRequest& forwarded, Plan plan, bool repair,
+                           std::function<void()> settled) {
+  const SalvoRequest& request = *forwarded.request;
   Pooled<pb::Entry> entry;
   entry->set_reach_by(epoch_ns(plan.reach_by));
   entry->set_hints_by(epoch_ns(plan.hints_by));
@@ -121,7 +122,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   pb::SalvoEntry& salvo = *entry->mutable_salvo();
   encode(plan.result, *salvo.mutable_result());
   salvo.set_content(content_digest(context_.plant, request));
-  salvo.set_call(errand.call);
+  salvo.set_call(forwarded.call);
   salvo.set_force(request.force);
   salvo.set_immediate(!request.frame);
   salvo.set_repair(repair);
@@ -144,7 +145,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
 
   const SalvoKey key = digest(request.id);
   const auto held = std::make_shared<const Plan>(std::move(plan));
-  const auto finish = [this, key, held, repair, request = errand.request, settled = std::move(settled)] {
+  const auto finish = [this, key, held, repair, request = forwarded.request, settled = std::move(settled)] {
     proposed_.erase(key);
     if (!repair) under_way_.release(*request, *held);
     if (settled) settled();
@@ -157,10 +158,10 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
 }
 
 // Even a refusal is an entry: a deposed leader could otherwise refuse what its successor has done.
-void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
-  if (proposed_cancels_.contains(errand.call) || std::ranges::count(recent_cancels_, errand.call) != 0)
+void Leader::consider_cancel(const ForwardedRequest& forwarded, SalvoKey key) {
+  if (proposed_cancels_.contains(forwarded.call) || std::ranges::count(recent_cancels_, forwarded.call) != 0)
     return;
-  if (line_.has_salvo(key)) return line_.add(errand, *errand.request, context_.steady());
+  if (line_.has_salvo(key)) return line_.add(forwarded, *forwarded.request, context_.steady());
   const auto record = context_.state.history().record(key);
   const SalvoResult* salvo = record ? &record->result : nullptr;
   if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
@@ -177,16 +178,16 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
       context_.clock.rough_bound(context_.now);  // as when this replica started behind a queue
   pb::Entry entry;
   entry.mutable_cancel()->set_key(key);
-  entry.mutable_cancel()->set_call(errand.call);
-  entry.mutable_cancel()->set_who(errand.request->who);
+  entry.mutable_cancel()->set_call(forwarded.call);
+  entry.mutable_cancel()->set_who(forwarded.request->who);
   entry.mutable_cancel()->set_leader_started(epoch_ns(context_.started()));
-  name_part(*errand.request, *entry.mutable_cancel());
+  name_part(*forwarded.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
       handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())
     entry.mutable_cancel()->set_near(frames_.earliest_setting() + behind > salvo->time);
-  if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
-    proposed_cancels_.emplace(errand.call, key);
+  if (propose(entry, [this, call = forwarded.call] { proposed_cancels_.erase(call); })) {
+    proposed_cancels_.emplace(forwarded.call, key);
   }
 }
 

@@ -4,28 +4,28 @@
 #include <deque>
 
 #include "registry/core/waiting_line.h"
-#include "registry/planning/courier.h"
 #include "registry/planning/planner.h"
+#include "registry/planning/publisher.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
 
 class Leader {
  public:
-  Leader(Context& context, UnderWay& under_way, Checker& checker, FrameNamer& frames, Planner& planner,
-         Courier& courier)
+  Leader(Context& context, UnderWay& under_way, Checker& checker, CutScheduler& frames, Planner& planner,
+         Publisher& publisher)
       : context_(context),
         under_way_(under_way),
         checker_(checker),
         frames_(frames),
         planner_(planner),
-        courier_(courier) {}
+        publisher_(publisher) {}
 
   bool active() const {
     return context_.log->leading() && context_.in_service() && !holding_ && in_sitting();
   }
 
-  void consider(const Errand& errand);  // now, or in a later poll
+  void consider(const ForwardedRequest& forwarded);  // now, or in a later poll
   bool has_queue() const { return !queue_.empty(); }
 
   // Stores this replica's catalog, if another is stored.
@@ -38,7 +38,8 @@ class Leader {
   // planned is planned on every entry before it. False if it was refused. A request whose entry is too large,
   // or would not apply, is recorded as rejected.
   bool propose(pb::Entry& entry, std::function<void()> settled);
-  bool propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled = {});
+  bool propose_salvo(const ForwardedRequest& forwarded, Plan plan, bool repair,
+                     std::function<void()> settled = {});
 
   bool has_planned(const pb::SalvoEntry& entry) const;  // and will release its plan once it is applied
   bool is_cancelling(SalvoKey key) const;               // by an entry that is not yet applied
@@ -48,29 +49,29 @@ class Leader {
 
  private:
   bool in_sitting() const;
-  bool has_expired(const Errand& errand) const;
+  bool has_expired(const ForwardedRequest& forwarded) const;
   void follow_quorum();
   void fail_impossible_takes();
   void work_off_queue();
   void try_line_again();
-  void take_up(const Errand& errand);
-  void consider_salvo(const Errand& asked, SalvoKey key);
-  void propose_edit(const Errand& errand, SalvoKey key);
-  void judge_again(const Errand& errand);
+  void take_up(const ForwardedRequest& forwarded);
+  void consider_salvo(const ForwardedRequest& asked, SalvoKey key);
+  void propose_edit(const ForwardedRequest& forwarded, SalvoKey key);
+  void judge_again(const ForwardedRequest& forwarded);
   bool is_void(const Intent& change) const;
-  void hold_for(const Errand& errand, std::optional<Verdict> verdict);
+  void hold_for(const ForwardedRequest& forwarded, std::optional<Verdict> verdict);
   void advance_change();
   void end_hold();
   bool awaits_earlier(const SalvoRequest& request) const;
-  bool awaits_reports(const Errand& undo);
-  void consider_cancel(const Errand& errand, SalvoKey key);
+  bool awaits_reports(const ForwardedRequest& undo);
+  void consider_cancel(const ForwardedRequest& forwarded, SalvoKey key);
 
   Context& context_;
   UnderWay& under_way_;
   Checker& checker_;
-  FrameNamer& frames_;
+  CutScheduler& frames_;
   Planner& planner_;
-  Courier& courier_;
+  Publisher& publisher_;
   std::map<std::uint64_t, std::function<void()>> unsettled_;  // in the order of proposing
   std::uint64_t proposals_ = 0;
   std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;
@@ -79,7 +80,7 @@ class Leader {
   bool catalog_proposed_ = false;
   bool swept_ = false;           // for impossible takes, since it began to lead
   bool knows_backfill_ = false;  // of earlier leaders' salvos
-  std::deque<Errand> queue_;
+  std::deque<ForwardedRequest> queue_;
   WaitingLine line_;
   SteadyTime next_try_;   // of those
   std::size_t work_ = 0;  // in routes, since the log was last polled
@@ -92,8 +93,8 @@ class Leader {
   bool hold_is_over_ = false;  // as of the next poll
   bool judging_ = false;
   bool holding_ = false;
-  std::vector<Errand> deferred_;
-  std::optional<std::pair<Errand, std::optional<Verdict>>>
+  std::vector<ForwardedRequest> deferred_;
+  std::optional<std::pair<ForwardedRequest, std::optional<Verdict>>>
       change_;  // while it waits for the salvos ahead of it to be applied
 };
 

@@ -14,31 +14,31 @@ bool Leader::is_void(const Intent& change) const {
          (edition != nullptr && edition->running != context_.catalog);
 }
 
-void Leader::hold_for(const Errand& errand, std::optional<Verdict> verdict) {
+void Leader::hold_for(const ForwardedRequest& forwarded, std::optional<Verdict> verdict) {
   holding_ = true;
-  change_ = {errand, std::move(verdict)};
+  change_ = {forwarded, std::move(verdict)};
   advance_change();
 }
 
 void Leader::advance_change() {
   if (!change_ || !proposed_.empty()) return;
-  auto [errand, verdict] = *std::exchange(change_, std::nullopt);
-  const SalvoKey key = digest(errand.request->id);
+  auto [forwarded, verdict] = *std::exchange(change_, std::nullopt);
+  const SalvoKey key = digest(forwarded.request->id);
   if (!context_.log->leading() || !context_.in_service() || context_.state.history().knows(key) ||
-      has_expired(errand))
+      has_expired(forwarded))
     return end_hold();
 
-  const Intent& intent = errand.request->intent;
+  const Intent& intent = forwarded.request->intent;
   const ask::Judgement& judged = *judgement_of(intent);
-  if (!context_.rejudge || !judged.objection.empty() || is_void(intent)) return propose_edit(errand, key);
+  if (!context_.rejudge || !judged.objection.empty() || is_void(intent)) return propose_edit(forwarded, key);
   const Revision seen = verdict ? verdict->revision : judged.revision;
   std::vector<DestinationId> moved;
   for (DestinationId id : present(context_.plant.destinations)) {
     if (context_.state.timeline(id).revision > seen) moved.push_back(id);
   }
   if (!verdict)
-    return moved.empty() && context_.used_off_timelines <= seen ? propose_edit(errand, key)
-                                                                : judge_again(errand);
+    return moved.empty() && context_.used_off_timelines <= seen ? propose_edit(forwarded, key)
+                                                                : judge_again(forwarded);
 
   for (DestinationId id : moved) {
     if (verdict->judge_later && verdict->objection.empty())
@@ -47,19 +47,19 @@ void Leader::advance_change() {
   if (verdict->judge_off_timelines && verdict->objection.empty())
     verdict->objection = verdict->judge_off_timelines();
   if (!verdict->objection.empty()) {
-    SalvoRequest request = *errand.request;
+    SalvoRequest request = *forwarded.request;
     request.intent = with_objection(std::move(request.intent), verdict->objection);
-    errand.request = std::make_shared<const SalvoRequest>(std::move(request));
+    forwarded.request = std::make_shared<const SalvoRequest>(std::move(request));
   }
-  propose_edit(errand, key);
+  propose_edit(forwarded, key);
   context_.io.aside([large = std::move(verdict)] {}, {});  // to be freed there
 }
 
-void Leader::judge_again(const Errand& errand) {
+void Leader::judge_again(const ForwardedRequest& forwarded) {
   judging_ = true;
-  context_.rejudge(*errand.request, [this, errand](std::optional<Verdict> verdict) {
+  context_.rejudge(*forwarded.request, [this, forwarded](std::optional<Verdict> verdict) {
     judging_ = false;
-    if (verdict) hold_for(errand, std::move(verdict));
+    if (verdict) hold_for(forwarded, std::move(verdict));
   });
   end_hold();
 }
@@ -76,7 +76,7 @@ void Leader::poll() {
 
 void Leader::end_hold() {
   holding_ = hold_is_over_ = false;
-  for (const Errand& deferred : std::exchange(deferred_, {})) consider(deferred);
+  for (const ForwardedRequest& deferred : std::exchange(deferred_, {})) consider(deferred);
 }
 
 }  // namespace fabric::registry

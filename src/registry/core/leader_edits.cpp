@@ -47,9 +47,9 @@ void spare_saved_salvos(const Context& context, std::span<const DestinationId> l
 
 }  // namespace
 
-void Leader::propose_edit(const Errand& errand, SalvoKey key) {
-  const SalvoRequest& request = *errand.request;
-  Plan plan{.result = blank_result(request, errand.asked.value_or(context_.time()))};
+void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
+  const SalvoRequest& request = *forwarded.request;
+  Plan plan{.result = blank_result(request, forwarded.asked.value_or(context_.time()))};
   pb::Entry entry;
   pb::SalvoEntry& salvo = *entry.mutable_salvo();
   std::vector<DestinationId> destinations;
@@ -61,7 +61,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
     } else if (auto target = find_target(context_, route.name)) {
       // A take that is on its way is not yet among those that wait for the receiver.
       if (std::ranges::any_of(proposed_, [](const auto& each) { return !each.second->orders.empty(); }))
-        return line_.add(errand, request, context_.steady());
+        return line_.add(forwarded, request, context_.steady());
       target->set_route(plan.result.routes.size());
       *salvo.add_third_parties() = std::move(*target);
       plan.result.routes.push_back({.name = route.name});
@@ -85,7 +85,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   salvo.mutable_intent()->set_override_locks(request.override_locks);
   salvo.mutable_intent()->mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
   salvo.set_content(content_digest(context_.plant, request));
-  salvo.set_call(errand.call);
+  salvo.set_call(forwarded.call);
   salvo.set_force(request.force);
   salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
   // A lock may cancel a whole salvo, which can concern any node.

@@ -11,8 +11,8 @@ constexpr std::size_t kMostQueued = 16'384;   // a replica forwards any other ag
 
 }  // namespace
 
-void Leader::consider(const Errand& errand) {
-  if (queue_.size() < kMostQueued) queue_.push_back(errand);
+void Leader::consider(const ForwardedRequest& forwarded) {
+  if (queue_.size() < kMostQueued) queue_.push_back(forwarded);
   if (queue_.size() == 1) work_off_queue();
 }
 
@@ -21,16 +21,16 @@ void Leader::try_line_again() {
   constexpr Nanos kRest = 5ms;
   constexpr Nanos kRestPerRoute = 20us;
   if (line_.empty() || !active() || context_.steady() < next_try_) return;
-  for (const Errand& errand : line_.take_all()) take_up(errand);
+  for (const ForwardedRequest& forwarded : line_.take_all()) take_up(forwarded);
   next_try_ = context_.steady() + kRest + kRestPerRoute * line_.routes();
 }
 
 void Leader::work_off_queue() {
   while (!queue_.empty() && work_ < kRoutesInATurn) {
-    const Errand errand = std::move(queue_.front());
+    const ForwardedRequest forwarded = std::move(queue_.front());
     queue_.pop_front();
-    work_ += kRoutesInARequest + errand.request->routes.size();
-    take_up(errand);
+    work_ += kRoutesInARequest + forwarded.request->routes.size();
+    take_up(forwarded);
   }
 }
 

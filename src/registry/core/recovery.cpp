@@ -179,7 +179,7 @@ Salvaged wanted_routes(const Context& context, const State& state) {
 
 bool nodes_are_estranged(const Context& context) {
   return std::ranges::any_of(context.evidence.all(),
-                             [&](const Testimony& said) { return shuns(said.era, context.era()); });
+                             [&](const LatestReport& said) { return shuns(said.era, context.era()); });
 }
 
 Salvaged held_routes(Context& context, const Restored* restored) {
@@ -206,7 +206,7 @@ void start_epoch(Context& context, const Restored* restored) {
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
-  for (const Testimony& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
+  for (const LatestReport& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
   std::vector<std::string> pieces = pieces_of(state);
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
   pieces.push_back(context.sittings.piece());  // for the nodes that it has not heard

@@ -44,22 +44,22 @@ LocalTime Registry::poll(LocalTime now) {
 
 void Registry::submit(LocalTime now, SalvoRequest request, SalvoCallback done) {
   replica_->wake(now);
-  replica_->desk.submit(std::move(request), std::move(done));
+  replica_->tracker.submit(std::move(request), std::move(done));
 }
 
 void Registry::lookup(LocalTime now, std::string id, SalvoCallback done) {
   replica_->wake(now);
-  replica_->desk.lookup(std::move(id), std::move(done));
+  replica_->tracker.lookup(std::move(id), std::move(done));
 }
 
 void Registry::find_stored(LocalTime now, std::string id, SalvoCallback done) {
   replica_->wake(now);
-  replica_->desk.lookup(std::move(id), std::move(done), false);
+  replica_->tracker.lookup(std::move(id), std::move(done), false);
 }
 
 void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
   replica_->wake(now);
-  replica_->desk.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
+  replica_->tracker.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
 }
 
 std::shared_ptr<const StatusSnapshot> Registry::unconfirmed_status(LocalTime now) {
@@ -77,7 +77,7 @@ void Registry::read_status(LocalTime now, StatusCallback done, std::optional<Sal
       return read_status(context.now, done, sought);  // it has only now learned the time
     done(replica_->status(confirmed, confirmed ? asked : earliest));
   };
-  replica_->desk.confirm(kStatusPatience, std::move(answer), now, sought);
+  replica_->tracker.confirm(kStatusPatience, std::move(answer), now, sought);
 }
 
 const SettingsByKey& Registry::settings(ProcessId node) const {
@@ -90,7 +90,7 @@ Context& Registry::wake(LocalTime now) {
 }
 
 void Registry::confirm(std::function<void(bool)> done) {
-  replica_->desk.confirm(kStatusPatience, std::move(done));
+  replica_->tracker.confirm(kStatusPatience, std::move(done));
 }
 
 std::shared_ptr<const Library> Registry::library() const {
@@ -108,10 +108,10 @@ void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> 
 
 void Registry::expect(LocalTime now, SalvoKey key) {
   replica_->wake(now);
-  replica_->desk.expect(key);
+  replica_->tracker.expect(key);
 }
 
-void Registry::stop_expecting(SalvoKey key) { replica_->desk.stop_expecting(key); }
+void Registry::stop_expecting(SalvoKey key) { replica_->tracker.stop_expecting(key); }
 
 Nanos Registry::time_to_hear_all() const {
   constexpr Nanos kRoundOfReports = 1500ms;
@@ -152,7 +152,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("routes_accepted", counts.routes_accepted);
   sink("routes_rejected", counts.routes_rejected);
   sink("reservation_changes", context.reservations.changes());
-  sink("takes_renamed", counts.takes_renamed);
+  sink("takes_renamed", counts.takes_rescheduled);
   sink("takes_failed", counts.takes_failed);
   sink("takes_put_back", counts.repairs);
   sink("entries_unsound", counts.unsound_entries);

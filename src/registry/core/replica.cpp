@@ -68,7 +68,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   });
   heartbeat_.add_to_report = [this](pb::Report& report) {
     add_to_report(report);
-    report.set_open_for(desk.open_for().count());
+    report.set_open_for(tracker.open_for().count());
   };
 }
 
@@ -94,11 +94,11 @@ void Replica::take_edition(const Plant& plant) {
   under_way_.take_edition();
   checker_.take_edition();
   frames_.take_edition();
-  courier_.take_edition();
+  publisher_.take_edition();
   status_.reset();
   context.log->set_roster(plant.replicas, round_trip());
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
-    if (!context.log->has_vote(id)) courier_.offer_edition(id);  // a voter has the log
+    if (!context.log->has_vote(id)) publisher_.offer_edition(id);  // a voter has the log
   }
 }
 
@@ -108,7 +108,7 @@ void Replica::wake(LocalTime now) {
   context.advance(now);
   context.transit.set_voters(context.log->voters());
   if (context.knows_time()) dated_ = context.earliest_time();
-  if (stalled) desk.on_stall(away);
+  if (stalled) tracker.on_stall(away);
   if (stalled || !context.log->has_quorum(now, kStall)) context.evidence.note_deafness();
   follow_service();
 }
@@ -121,7 +121,7 @@ LocalTime Replica::poll() {
     context.lateness.hear_stalls(context.steady(), context.self, stalls_->longest(context.now));
   }
   context.reservations.set_flooded(rush_.is_flood(context.steady()));
-  courier_.poll();
+  publisher_.poll();
   arrivals_.forget_expired(context.steady());
   leader_.poll();
   hand_over_if_unfit();
@@ -129,13 +129,13 @@ LocalTime Replica::poll() {
   while (!timers.empty() && timers.begin()->first <= context.steady())
     context.io.post(std::move(timers.extract(timers.begin()).mapped()));
   heartbeat_.set_locked(context.knows_time());
-  for (const ProcessId silent : drain_watch_.poll(context)) courier_.probe(silent);
+  for (const ProcessId silent : drain_watch_.poll(context)) publisher_.probe(silent);
   heartbeat_.set_stored(drain_watch_.stored(context), drain_watch_.unheard());
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =
-      std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
+      std::min({tracker.poll(), reconciler_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
   next = std::min(next, context.log->poll(context.now));
-  next = std::min(next, context.evidence.clock().local(std::min(courier_.poll(), soonest)));
+  next = std::min(next, context.evidence.clock().local(std::min(publisher_.poll(), soonest)));
   follow_service();
   if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
   if (in_service_) context.standby.poll(context);
@@ -163,16 +163,16 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
     return status_;
   const auto leader =
       context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
-  std::vector<Testimony> testimony = context.evidence.all();
-  testimony[context.self].stored = drain_watch_.stored(context);
-  testimony[context.self].unheard = drain_watch_.unheard();
-  testimony[context.self].silent = silent_nodes(context);
+  std::vector<LatestReport> latest = context.evidence.all();
+  latest[context.self].stored = drain_watch_.stored(context);
+  latest[context.self].unheard = drain_watch_.unheard();
+  latest[context.self].silent = silent_nodes(context);
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{
           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
           .observations = context.evidence.freeze_observations(),
-          .testimony = std::move(testimony),
+          .latest = std::move(latest),
           .taken = context.steady(),
           .time = asked,
           .guesswork = std::max(context.clock.rough_bound(context.now) - clock::kGuess, 0ns),
@@ -221,7 +221,7 @@ void Replica::follow_edition() {
 void Replica::stay() {
   if (dismissed_) return;
   if (parting_ || leaving_) context.log->set_roster(own_plant.replicas, round_trip());
-  if (leaving_) desk.set_closed(false);
+  if (leaving_) tracker.set_closed(false);
   behind_ = parting_ = leaving_ = false;
 }
 
@@ -232,9 +232,9 @@ void Replica::leave_service() {
 
 void Replica::follow_service() {
   if (std::exchange(in_service_, context.in_service()) || !in_service_) return;
-  courier_.resume();
+  publisher_.resume();
   context.reservations.touch_all();
-  desk.on_leading();
+  tracker.on_leading();
 }
 
 log::Roster Replica::kept_replicas() const {
@@ -268,7 +268,7 @@ bool Replica::begin_leaving() {
   if (kept.empty() || std::ranges::count(kept, context.self) != 0) return false;
   spdlog::info("this replica is removed, and stays until the others no longer need its vote");
   context.log->set_roster(std::move(kept), round_trip());
-  desk.set_closed(true);
+  tracker.set_closed(true);
   return true;
 }
 

@@ -5,10 +5,10 @@
 
 #include "control/heartbeat.h"
 #include "registry/core/arrival_order.h"
-#include "registry/core/desk.h"
 #include "registry/core/drain_watch.h"
 #include "registry/core/earshot.h"
-#include "registry/core/mender.h"
+#include "registry/core/reconciler.h"
+#include "registry/core/request_tracker.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
 #include "registry/planning/loans.h"
@@ -80,7 +80,7 @@ class Replica final : public log::Application {
   void on_report(ProcessId from, const pb::Report& report);
   bool has_lost(Era era, Revision revision, SittingId sitting) const;
   void check_history(ProcessId node);
-  void on_leaders_hints(ProcessId leader, const pb::Hint& word);
+  void on_leaders_hints(ProcessId leader, const pb::Hint& notice);
   void on_request(ProcessId from, const pb::Request& message);
   void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
 
@@ -93,11 +93,11 @@ class Replica final : public log::Application {
   Rush rush_;
   UnderWay under_way_{own_plant, context.reservations};
   Checker checker_{context, under_way_};
-  FrameNamer frames_{context};
+  CutScheduler frames_{context};
   Planner planner_{context, under_way_, checker_, frames_, rush_};
-  Courier courier_{context, rush_};
-  Leader leader_{context, under_way_, checker_, frames_, planner_, courier_};
-  Mender mender_{context, under_way_, frames_, courier_, leader_};
+  Publisher publisher_{context, rush_};
+  Leader leader_{context, under_way_, checker_, frames_, planner_, publisher_};
+  Reconciler reconciler_{context, under_way_, frames_, publisher_, leader_};
   Loans loans_;
   ArrivalOrder arrivals_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
@@ -125,7 +125,7 @@ class Replica final : public log::Application {
 
  public:
   std::multimap<SteadyTime, std::function<void(LocalTime)>> timers;  // looked at every kSettlePeriod at least
-  Desk desk{context, planner_, courier_, leader_, heartbeat_.contacts()};
+  RequestTracker tracker{context, planner_, publisher_, leader_, heartbeat_.contacts()};
 };
 
 }  // namespace fabric::registry

@@ -35,7 +35,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->salvo().has_intent()) publish_library();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
-    courier_.push(*entry, changed);
+    publisher_.push(*entry, changed);
     // What this replica planned is reserved already.
     if (!entry->has_salvo() || !leader_.has_planned(entry->salvo())) context.reservations.touch(changed);
     if (entry->has_salvo()) rush_.note(context.steady(), changed.size());
@@ -45,8 +45,8 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   }
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());
-  if (!context.state.closing().empty()) mender_.on_news();
-  if (context.same_plant() || ((leaving_ || parting_) && entry->has_salvo())) desk.on_applied(*entry);
+  if (!context.state.closing().empty()) reconciler_.on_news();
+  if (context.same_plant() || ((leaving_ || parting_) && entry->has_salvo())) tracker.on_applied(*entry);
 }
 
 log::SnapshotPieces Replica::snapshot() {
@@ -75,7 +75,7 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
 
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
   spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
-  leading ? desk.on_leading() : leader_.on_deposed();
+  leading ? tracker.on_leading() : leader_.on_deposed();
   poll_again_ = true;
 }
 
@@ -100,12 +100,12 @@ void Replica::publish_library() {
 void Replica::probe(const std::string& name) {
   const auto process = context.plant.process_ids.find(name);
   if (process != context.plant.process_ids.end() && process->second != context.self)
-    courier_.probe(process->second);
+    publisher_.probe(process->second);
 }
 
 void Replica::tally(const pb::Entry& entry, std::size_t changed) {
   Counts& counts = context.counts;
-  counts.takes_renamed += entry.amend().renamed_size();
+  counts.takes_rescheduled += entry.amend().rescheduled_size();
   counts.takes_failed += entry.amend().failed_size();
   if (entry.salvo().repair()) {
     counts.repairs += changed;

@@ -38,7 +38,7 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
   } else if (message->has_log() && (replica || context.log->has_vote(from))) {
     context.log->on_message(context.now, from, message->log());
   } else if (context.plant.processes[from].removed) {
-    if (!context.log->has_vote(from) && !message->has_edition()) courier_.offer_edition(from);
+    if (!context.log->has_vote(from) && !message->has_edition()) publisher_.offer_edition(from);
   } else if (message->has_edition() && replica) {
     on_offer(message->edition());
   } else if (message->has_annex() && replica) {
@@ -59,20 +59,20 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
   } else if (message->has_request()) {
     on_request(from, message->request());
   } else if (message->has_hearsay() && replica) {
-    mender_.on_hearsay(from, message->hearsay());
+    reconciler_.on_hearsay(from, message->hearsay());
   } else if (message->has_hint() && replica) {
     on_leaders_hints(from, message->hint());
   }
 }
 
-void Replica::on_leaders_hints(ProcessId leader, const pb::Hint& word) {
-  courier_.on_hinted(leader, word.key());
-  const SalvoRequest request{.routes = routes_in(context.plant, word)};
+void Replica::on_leaders_hints(ProcessId leader, const pb::Hint& notice) {
+  publisher_.on_hinted(leader, notice.key());
+  const SalvoRequest request{.routes = routes_in(context.plant, notice)};
   if (request.routes.empty() || !in_service_) return;
   Plan plan = planner_.survey(request);
-  plan.result.time = decode_time(word.not_before());
+  plan.result.time = decode_time(notice.not_before());
   plan.seconding = true;
-  courier_.hint(word.key(), request, plan);
+  publisher_.hint(notice.key(), request, plan);
 }
 
 // A heartbeat holds no ids, so it may be from any later edition.
@@ -87,14 +87,14 @@ void Replica::ignore(ProcessId from) {
 }
 
 void Replica::on_report(ProcessId from, const pb::Report& report) {
-  if (report.edition() < context.plant.edition.number()) courier_.offer_edition(from);
+  if (report.edition() < context.plant.edition.number()) publisher_.offer_edition(from);
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
     context.standby.on_report(context, from, report.standby());
     const Nanos way = context.transit.between(context.self, from).value_or(0ns);
     context.lateness.hear(context.steady(), from, report, 2 * way);
-    mender_.on_news();
+    reconciler_.on_news();
     if (in_service_) context.reservations.on_report(report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
@@ -115,14 +115,14 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   }
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
-  answer.mutable_grant()->set_nothing_stored(has_quorum && courier_.has_nothing_for(from));
+  answer.mutable_grant()->set_nothing_stored(has_quorum && publisher_.has_nothing_for(from));
   context.channel.send(from, answer);
   if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;
   if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
-    return courier_.catch_up(from, report);
+    return publisher_.catch_up(from, report);
   // A node starts on the first routes that it gets, so they must lack no take that it fired in its last run.
-  desk.confirm(timing::kQuorumAge, [this, from, report](bool confirmed) {
-    if (confirmed && in_service_) courier_.catch_up(from, report);
+  tracker.confirm(timing::kQuorumAge, [this, from, report](bool confirmed) {
+    if (confirmed && in_service_) publisher_.catch_up(from, report);
   });
 }
 
@@ -131,7 +131,7 @@ bool Replica::has_lost(Era era, Revision revision, SittingId sitting) const {
 }
 
 void Replica::check_history(ProcessId node) {
-  const Testimony& said = context.evidence.of(node);
+  const LatestReport& said = context.evidence.of(node);
   if (has_lost(said.era, said.revision, said.sitting)) context.evidence.estrange(node);
 }
 
@@ -144,14 +144,15 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
   } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
     // Its replica repeats it, and has a fresh ticket by then.
     const auto expires = end_of_life(context.evidence.clock(), message);
-    if (!expires || *expires <= context.steady()) return courier_.probe(from);
-    Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
-                  message.call()};
-    if (message.has_asked()) errand.asked = decode_time(message.asked());
-    errand.expires = *expires;
-    errand.via = from;
-    errand.hinted = planner_.as_heard(from, message);
-    for (const Errand& ready : arrivals_.admit(std::move(errand), message.after())) leader_.consider(ready);
+    if (!expires || *expires <= context.steady()) return publisher_.probe(from);
+    ForwardedRequest forwarded{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
+                               message.call()};
+    if (message.has_asked()) forwarded.asked = decode_time(message.asked());
+    forwarded.expires = *expires;
+    forwarded.via = from;
+    forwarded.hinted = planner_.as_heard(from, message);
+    for (const ForwardedRequest& ready : arrivals_.admit(std::move(forwarded), message.after()))
+      leader_.consider(ready);
   }
 }
 
@@ -176,7 +177,7 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
     request.patience.senders_time = [time = decode_time(message.sent()) + request.patience.age()] {
       return time;
     };
-  message.cancel() ? desk.cancel(std::move(request), answer) : desk.submit(std::move(request), answer);
+  message.cancel() ? tracker.cancel(std::move(request), answer) : tracker.submit(std::move(request), answer);
 }
 
 }  // namespace fabric::registry

@@ -26,7 +26,7 @@ bool Sendings::have_ended(SteadyTime time) {
     const Role role = context_.plant.processes[id].role;
     if (role == Role::router || id == context_.self || !may_hold(id, time)) continue;
     ended = false;
-    if (probes && role != Role::node) courier_.probe(id);  // nodes report often enough
+    if (probes && role != Role::node) publisher_.probe(id);  // nodes report often enough
   }
   return ended;
 }

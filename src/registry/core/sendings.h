@@ -1,13 +1,13 @@
 // Whether a request that this replica has not seen could still be on its way from another process.
 #pragma once
 
-#include "registry/planning/courier.h"
+#include "registry/planning/publisher.h"
 
 namespace fabric::registry {
 
 class Sendings {
  public:
-  Sendings(Context& context, Courier& courier) : context_(context), courier_(courier) {}
+  Sendings(Context& context, Publisher& publisher) : context_(context), publisher_(publisher) {}
 
   // Whether every request that reached another process before `time` has been answered, or has expired.
   // If not, ask again: replicas are asked to say.
@@ -17,7 +17,7 @@ class Sendings {
   bool may_hold(ProcessId process, SteadyTime time) const;
 
   Context& context_;
-  Courier& courier_;
+  Publisher& publisher_;
   SteadyTime next_probe_;
 };
 

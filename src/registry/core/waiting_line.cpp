@@ -29,7 +29,7 @@ bool is_undo(const SalvoRequest& request) { return verb_of(request.intent) == Ve
 
 }  // namespace
 
-bool WaitingLine::has(const Errand& errand) const { return calls_.contains(errand.call); }
+bool WaitingLine::has(const ForwardedRequest& forwarded) const { return calls_.contains(forwarded.call); }
 
 bool WaitingLine::blocks(const SalvoRequest& request, ProcessId via) const {
   if (empty()) return false;
@@ -42,22 +42,23 @@ bool WaitingLine::blocks(const SalvoRequest& request, ProcessId via) const {
 
 bool WaitingLine::has_edit_of(const SalvoRequest& request) const { return shares_any(request, edited_); }
 
-bool WaitingLine::renew(const Errand& read_again) {
+bool WaitingLine::renew(const ForwardedRequest& read_again) {
   const auto place = places_.extract(digest(read_again.request->id));
   if (!place) return false;
-  errands_[place.mapped()] = read_again;
+  forwarded_requests_[place.mapped()] = read_again;
   calls_.insert(read_again.call);
   return true;
 }
 
-void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime now, Awaits awaits) {
-  if (errands_.size() == kMostWaiting) return;
-  if (awaits == Awaits::reading) places_[digest(resolved.id)] = errands_.size();
+void WaitingLine::add(ForwardedRequest forwarded, const SalvoRequest& resolved, SteadyTime now,
+                      Awaits awaits) {
+  if (forwarded_requests_.size() == kMostWaiting) return;
+  if (awaits == Awaits::reading) places_[digest(resolved.id)] = forwarded_requests_.size();
   awaits_node_ = awaits_node_ || awaits == Awaits::node;
-  if (!errand.lined_up || ((awaits == Awaits::entry || awaits == Awaits::save) && !awaits_node_))
-    errand.lined_up = now;
-  errands_.push_back(errand);
-  calls_.insert(errand.call);
+  if (!forwarded.lined_up || ((awaits == Awaits::entry || awaits == Awaits::save) && !awaits_node_))
+    forwarded.lined_up = now;
+  forwarded_requests_.push_back(forwarded);
+  calls_.insert(forwarded.call);
   const std::vector<std::uint64_t> concerns = concerns_of(resolved);
   concerns_.insert(concerns.begin(), concerns.end());
   if (is_edit(verb_of(resolved.intent))) {
@@ -68,12 +69,12 @@ void WaitingLine::add(Errand errand, const SalvoRequest& resolved, SteadyTime no
   const bool is_fire = verb_of(resolved.intent) == Verb::fire;
   const bool is_reread = awaits == Awaits::save || awaits == Awaits::reading ||
                          (is_fire && edited_.contains(concern_of(subject_of(resolved.intent))));
-  if (is_reread) rereading_.insert(errand.via);
+  if (is_reread) rereading_.insert(forwarded.via);
   if (is_undo(resolved) || is_reread || (is_fire && awaits == Awaits::entry))
     unresolved_.insert(digest(user_of(resolved.who)));
   routes_ += 1 + resolved.routes.size();
 }
 
-std::vector<Errand> WaitingLine::take_all() { return std::exchange(*this, {}).errands_; }
+std::vector<ForwardedRequest> WaitingLine::take_all() { return std::exchange(*this, {}).forwarded_requests_; }
 
 }  // namespace fabric::registry

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "control/timeline.h"
-#include "registry/core/errand.h"
+#include "registry/core/forwarded_request.h"
 
 namespace fabric::registry {
 
@@ -13,8 +13,8 @@ class WaitingLine {
   // A fire awaits a `save` of its salvo, and then is out of date, and holds a place for a new `reading`.
   enum class Awaits : std::uint8_t { entry, node, save, reading };
 
-  bool empty() const { return errands_.empty(); }
-  bool has(const Errand& errand) const;
+  bool empty() const { return forwarded_requests_.empty(); }
+  bool has(const ForwardedRequest& forwarded) const;
   bool has_salvo(SalvoKey key) const { return concerns_.contains(key); }
 
   // Whether it concerns a destination, setting, salvo or saved salvo of a request that waits. An undo
@@ -23,14 +23,15 @@ class WaitingLine {
   bool has_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
 
   // `resolved` is its request with an undo's routes.
-  void add(Errand errand, const SalvoRequest& resolved, SteadyTime now, Awaits awaits = Awaits::entry);
-  bool renew(const Errand& read_again);  // false if no request holds its place
+  void add(ForwardedRequest forwarded, const SalvoRequest& resolved, SteadyTime now,
+           Awaits awaits = Awaits::entry);
+  bool renew(const ForwardedRequest& read_again);  // false if no request holds its place
   bool awaits_node() const { return awaits_node_; }
-  std::vector<Errand> take_all();
+  std::vector<ForwardedRequest> take_all();
   std::size_t routes() const { return routes_; }
 
  private:
-  std::vector<Errand> errands_;
+  std::vector<ForwardedRequest> forwarded_requests_;
   boost::unordered_flat_set<std::uint64_t> calls_;
   boost::unordered_flat_set<std::uint64_t> concerns_;
   boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits

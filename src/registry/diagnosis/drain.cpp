@@ -27,7 +27,7 @@ Admit minding_editions(const Plant& plant, const StatusSnapshot& status,
                        std::span<const std::int64_t> links_up, ProcessId process, Admit admit) {
   std::map<std::uint32_t, std::vector<ProcessId>> behind;  // by how many flows they know
   for (const ProcessId id : present(plant.processes)) {
-    const auto& lag = status.contents().testimony[id].lag;
+    const auto& lag = status.contents().latest[id].lag;
     if (plant.processes[id].role == Role::router && lag && lag->flows < plant.flows.size())
       behind[lag->flows].push_back(id);
   }

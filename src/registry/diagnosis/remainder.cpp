@@ -34,7 +34,7 @@ std::string left_on_failing_plane(const Observation& seen, const Route& route, P
 // The replica that judges may be one that a node is cut off from.
 bool is_running(const StatusSnapshot& status, ProcessId id) {
   const auto hears_it = [&](ProcessId replica) {
-    const registry::Testimony& said = status.contents().testimony[replica];
+    const registry::LatestReport& said = status.contents().latest[replica];
     return status.process(replica).alive && replica != status.contents().self &&
            said.edition >= status.plant().edition.number() && !std::ranges::binary_search(said.silent, id);
   };
@@ -62,9 +62,9 @@ Apart apart(const StatusSnapshot& status) {
   Apart pairs;
   for (const ProcessId id : present(status.plant().processes)) {
     if (!status.process(id).alive) continue;
-    for (const ProcessId replica : status.contents().testimony[id].unanswering)
+    for (const ProcessId replica : status.contents().latest[id].unanswering)
       pairs.insert(std::minmax(id, replica));
-    for (const ProcessId node : status.contents().testimony[id].silent) {
+    for (const ProcessId node : status.contents().latest[id].silent) {
       // The node's own word is fresher, if there is any.
       if (node < status.plant().processes.size() && status.age(node) > timing::kContact)
         pairs.insert(std::minmax(id, node));

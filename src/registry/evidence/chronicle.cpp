@@ -95,7 +95,7 @@ void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& repor
   for (const pb::Blemish& each : report.blemishes()) {
     if (its_own(each.destination())) note_blemish(each);
   }
-  const Testimony& said = evidence.of(from);
+  const LatestReport& said = evidence.of(from);
   if (is_news(present(Topic::clock, from), said.clock_bound.count()))
     set(Topic::clock, now, from, said.clock_bound.count());
   const bool ails = said.absent || !report.input_troubles().empty();
@@ -162,7 +162,8 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
   add(Topic::blemish, std::move(event));
 }
 
-void Chronicle::note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said) {
+void Chronicle::note_flows(PlantTime now, ProcessId node, const pb::Report& report,
+                           const LatestReport& said) {
   for (const FlowId flow : plant_.processes[node].flows) {
     set(Topic::flow, now, flow, said.reports_absent(flow) ? 0 : 1);
     const auto found = report.input_troubles().find(flow);
@@ -183,9 +184,9 @@ void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& sta
       : salvo.verb == Verb::lock
           ? fmt::format("locked by {}: {}", user_of(salvo.who), entry.salvo().intent().note())
           : fmt::format("unlocked by {}", user_of(salvo.who)));
-  for (int i = 0; i < entry.amend().renamed_size(); ++i) {
+  for (int i = 0; i < entry.amend().rescheduled_size(); ++i) {
     add(Topic::miss, {.time = now,
-                      .id = entry.amend().renamed(i),
+                      .id = entry.amend().rescheduled(i),
                       .after = 1,
                       .text = text,
                       .cause = std::make_shared<const std::string>(cause_of_miss(entry.amend(), i))});

@@ -84,7 +84,7 @@ class Chronicle {
   void observe(PlantTime now, DestinationId destination, const std::shared_ptr<const Observation>& seen);
   void note_account(PlantTime now, ProcessId node, const pb::Report& report);
   void note_blemish(const pb::Blemish& blemish);
-  void note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said);
+  void note_flows(PlantTime now, ProcessId node, const pb::Report& report, const LatestReport& said);
 
   const Plant& plant_;
   ProcessId self_;

@@ -66,32 +66,32 @@ bool Evidence::is_news(ProcessId from, const pb::Report& report, SteadyTime prov
 }
 
 void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime proved) {
-  Testimony& testimony = testimony_[from];
+  LatestReport& latest = testimony_[from];
   const SteadyTime behind_since =
-      testimony.lag && threads_[from].run == report.sent().run() ? testimony.lag->since : clock_.now();
+      latest.lag && threads_[from].run == report.sent().run() ? latest.lag->since : clock_.now();
   threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
-  testimony = {.proved = proved,
-               .answered_through = proved - std::clamp<Nanos>(Nanos{report.open_for()}, 0s, 1min),
-               .locked = report.locked(),
-               .emptied = report.emptied(),
-               .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,
-               .edition = report.edition(),
-               .era = decode(report.era()),
-               .revision = report.revision(),
-               .sitting = report.sitting(),
-               .decided_through = decode_time(report.decided_through()),
-               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
-               .absent = sorted_or_null(report.absent_flows()),
-               .unprotected = sorted_or_null(report.unprotected_flows()),
-               .version = report.version()};
+  latest = {.proved = proved,
+            .answered_through = proved - std::clamp<Nanos>(Nanos{report.open_for()}, 0s, 1min),
+            .locked = report.locked(),
+            .emptied = report.emptied(),
+            .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,
+            .edition = report.edition(),
+            .era = decode(report.era()),
+            .revision = report.revision(),
+            .sitting = report.sitting(),
+            .decided_through = decode_time(report.decided_through()),
+            .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
+            .absent = sorted_or_null(report.absent_flows()),
+            .unprotected = sorted_or_null(report.unprotected_flows()),
+            .version = report.version()};
   for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
-    testimony.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
-  testimony.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
-  testimony.unheard.assign(report.unheard().begin(), report.unheard().end());
-  testimony.silent.assign(report.silent().begin(), report.silent().end());
-  testimony.faint.assign(report.faint().begin(), report.faint().end());
-  testimony.lapsed.assign(report.lapsed().begin(), report.lapsed().end());
-  if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
+    latest.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
+  latest.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
+  latest.unheard.assign(report.unheard().begin(), report.unheard().end());
+  latest.silent.assign(report.silent().begin(), report.silent().end());
+  latest.faint.assign(report.faint().begin(), report.faint().end());
+  latest.lapsed.assign(report.lapsed().begin(), report.lapsed().end());
+  if (report.edition() < edition_) latest.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);
 }

@@ -12,7 +12,7 @@ namespace fabric::registry {
 using Observations = Paged<std::shared_ptr<const Observation>>;
 
 // One process's latest report.
-struct Testimony {
+struct LatestReport {
   // When this replica issued the ticket that the report echoed. The report is no older than that.
   SteadyTime proved;
   SteadyTime answered_through;  // no request that reached it before this is still open
@@ -72,7 +72,7 @@ class Evidence {
     takes_.forget(node);
   }
 
-  const Testimony& of(ProcessId process) const { return testimony_[process]; }
+  const LatestReport& of(ProcessId process) const { return testimony_[process]; }
   Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }
   const TakeReports& takes() const { return takes_; }
 
@@ -83,7 +83,7 @@ class Evidence {
     return age(process) > time && listening_for() > time;
   }
 
-  const std::vector<Testimony>& all() const { return testimony_; }
+  const std::vector<LatestReport>& all() const { return testimony_; }
   const std::shared_ptr<const Observation>& observation(DestinationId id) const { return observations_[id]; }
   Observations freeze_observations() { return observations_.freeze(); }
 
@@ -103,7 +103,7 @@ class Evidence {
   SteadyClock clock_;
   SteadyTime listening_since_;
   std::vector<Thread> threads_;
-  std::vector<Testimony> testimony_;
+  std::vector<LatestReport> testimony_;
   TakeReports takes_;
   Observations observations_;
 };

@@ -9,21 +9,22 @@ const Take* StatusSnapshot::find_take(const registry::Record& salvo, const Route
   return contents_.timelines[route.destination]->find(salvo.entry, route.frame);
 }
 
-registry::NodeWord StatusSnapshot::word_on(DestinationId destination, const Take& take) const {
+registry::ReportedTake StatusSnapshot::reported_on(DestinationId destination, const Take& take) const {
   // A node that has later entries than this replica says nothing of the takes that those have ended.
-  if (contents_.testimony[plant_.destinations[destination].node].revision > contents_.revision) return {};
-  const registry::NodeWord word = contents_.takes.of(plant_, contents_.era, destination, take);
+  if (contents_.latest[plant_.destinations[destination].node].revision > contents_.revision) return {};
+  const registry::ReportedTake reported = contents_.takes.of(plant_, contents_.era, destination, take);
   // Until the log says that it never played, it is wanted again if the later take turns out to be cancelled.
-  return is_over(word.state) && !has_aired(word.state) ? registry::NodeWord{TakeState::overtaken} : word;
+  return is_over(reported.state) && !has_aired(reported.state) ? registry::ReportedTake{TakeState::overtaken}
+                                                               : reported;
 }
 
 RouteResult StatusSnapshot::as_run(const registry::Record& salvo, const RouteResult& route) const {
   RouteResult run = route;
   if (const Take* take = find_take(salvo, route)) {
     run.levels = registry::foresee(*contents_.timelines[route.destination], *take);
-    if (const auto word = word_on(route.destination, *take); has_aired(word.state)) {
+    if (const auto reported = reported_on(route.destination, *take); has_aired(reported.state)) {
       doubt_forecast(route.destination, *take, run.levels);
-      registry::conclude(run, word);
+      registry::conclude(run, reported);
     } else if (take->repair) {
       run.levels = registry::put_back_levels(wanted_at(*contents_.timelines[route.destination], take->place));
     }
@@ -42,7 +43,7 @@ void StatusSnapshot::doubt_forecast(DestinationId destination, const Take& take,
   });
   for (LevelChange& change : levels) {
     const Take* earlier = registry::last_to_set(timeline, take, change.level);
-    if (lost_one || (earlier != nullptr && !word_on(destination, *earlier).aired_on(change.level)))
+    if (lost_one || (earlier != nullptr && !reported_on(destination, *earlier).aired_on(change.level)))
       change.from = kKeepFlow;
   }
 }
@@ -53,7 +54,7 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
   if (const Take* take = find_take(salvo, route)) {
     if (due_at(plant_.destinations[route.destination], take->frame) > contents_.time)
       return Progress::waiting;
-    state = word_on(route.destination, *take).state;
+    state = reported_on(route.destination, *take).state;
   }
   switch (state) {
     case TakeState::rejected:

@@ -43,10 +43,10 @@ std::span<const FlowId> unrouted(std::size_t levels) {
 StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
     : plant_(plant), contents_(std::move(contents)) {
   const auto is_foreign = [&](FlowId flow) { return plant.flows[flow].input || plant.flows[flow].spare; };
-  for (ProcessId node = 0; node < std::min(plant.processes.size(), contents_.testimony.size()); ++node) {
+  for (ProcessId node = 0; node < std::min(plant.processes.size(), contents_.latest.size()); ++node) {
     if (age(node) > timing::kEvidenceAge) {
       std::ranges::copy_if(plant.processes[node].flows, std::back_inserter(unprotected_), is_foreign);
-    } else if (const auto& reported = contents_.testimony[node].unprotected) {
+    } else if (const auto& reported = contents_.latest[node].unprotected) {
       std::ranges::copy(*reported, std::back_inserter(unprotected_));
     }
   }
@@ -57,9 +57,8 @@ Protection StatusSnapshot::protection_of(const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
     return has_clocks_too_wide(plant_, {seen.active.data(), seen.active.size()}, [&](ProcessId node) {
-      return node < contents_.testimony.size()
-                 ? contents_.testimony[node].plane_bounds[static_cast<int>(plane)]
-                 : 0ns;
+      return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
+                                            : 0ns;
     });
   };
   if (seen.protection != Protection::both) return seen.protection;
@@ -90,7 +89,7 @@ bool StatusSnapshot::may_have_come_due(DestinationId destination) const {
   });
 }
 
-void StatusSnapshot::expect(DestinationId destination) const {
+void StatusSnapshot::prefetch_for(DestinationId destination) const {
   if (destination >= contents_.timelines.size()) return;
   prefetch(&*contents_.observations[destination], sizeof(Observation));
   prefetch(&*contents_.timelines[destination], sizeof(Timeline));
@@ -100,7 +99,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   const Destination& spec = plant_.destinations[destination];
   const Wanted wanted = this->wanted(destination);
   const Observation& seen = *contents_.observations[destination];
-  const registry::Testimony& said = contents_.testimony[spec.node];
+  const registry::LatestReport& said = contents_.latest[spec.node];
   const auto view = [&](const Flows& flows) {
     return flows.empty() ? unrouted(spec.levels.size()) : std::span(flows.data(), flows.size());
   };
@@ -154,8 +153,8 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
 
 Presence StatusSnapshot::flow(FlowId flow) const {
   const ProcessId node = plant_.flows[flow].node;
-  if (age(node) > timing::kEvidenceAge || !contents_.testimony[node].locked) return Presence::unknown;
-  return contents_.testimony[node].reports_absent(flow) ? Presence::absent : Presence::present;
+  if (age(node) > timing::kEvidenceAge || !contents_.latest[node].locked) return Presence::unknown;
+  return contents_.latest[node].reports_absent(flow) ? Presence::absent : Presence::present;
 }
 
 Presence StatusSnapshot::source(SourceId source) const {
@@ -176,10 +175,10 @@ bool StatusSnapshot::is_alive(ProcessId process) const {
 bool StatusSnapshot::others_carry_on() const {
   std::vector<ProcessId> others = plant_.replicas;
   std::erase_if(others, [&](ProcessId id) {
-    return is_drained(id) || !is_alive(id) || contents_.testimony[id].stored < contents_.drains->revision;
+    return is_drained(id) || !is_alive(id) || contents_.latest[id].stored < contents_.drains->revision;
   });
   const auto has_heard = [&](ProcessId replica, ProcessId id) {
-    return !std::ranges::binary_search(contents_.testimony[replica].unheard, id);
+    return !std::ranges::binary_search(contents_.latest[replica].unheard, id);
   };
   const auto could_lead = [&](ProcessId replica) {
     return 2 * std::ranges::count_if(others, std::bind_front(has_heard, replica)) >
@@ -188,7 +187,7 @@ bool StatusSnapshot::others_carry_on() const {
   const auto is_in_doubt = [&](ProcessId id) {
     const auto is_heard_by = [&](ProcessId replica) { return has_heard(replica, id); };
     const auto has_given_up = [&](ProcessId replica) {
-      return std::ranges::count(contents_.testimony[id].unanswering, replica) != 0;
+      return std::ranges::count(contents_.latest[id].unanswering, replica) != 0;
     };
     return plant_.processes[id].role == Role::node && is_alive(id) &&
            std::ranges::none_of(others, is_heard_by) && !std::ranges::all_of(others, has_given_up);
@@ -201,11 +200,10 @@ ProcessStatus StatusSnapshot::process(ProcessId process) const {
   ProcessStatus status{
       .alive = is_alive(process),
       .leader = process == contents_.leader,
-      .version = process == contents_.self ? program_version() : contents_.testimony[process].version};
+      .version = process == contents_.self ? program_version() : contents_.latest[process].version};
   if (status.alive && process < contents_.strains.size()) status.strain = contents_.strains[process];
   if (!is_drained(process)) return status;
-  const bool carries =
-      plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;
+  const bool carries = plant_.processes[process].role == Role::router && !contents_.latest[process].emptied;
   const bool needed =
       plant_.processes[process].role == Role::registry && (status.leader || !others_carry_on());
   status.drain = status.alive && (carries || needed) ? Drain::draining : Drain::drained;

@@ -88,7 +88,7 @@ class StatusSnapshot {
   struct Contents {
     registry::Timelines timelines;  // empty unless the log's ids are the plant's
     registry::Observations observations;
-    std::vector<registry::Testimony> testimony;
+    std::vector<registry::LatestReport> latest;
     SteadyTime taken;
     PlantTime time;
     Nanos guesswork{0};  // how much later it may be, if this replica has only guessed the time
@@ -113,13 +113,13 @@ class StatusSnapshot {
 
   const Plant& plant() const { return plant_; }
   DestinationStatus destination(DestinationId destination) const;
-  void expect(DestinationId destination) const;  // fetches what that will read, for a long list
+  void prefetch_for(DestinationId destination) const;  // fetches what that will read, for a long list
   Presence flow(FlowId flow) const;
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
-  bool can_store(ProcessId replica) const { return contents_.testimony[replica].stored.has_value(); }
-  Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
+  bool can_store(ProcessId replica) const { return contents_.latest[replica].stored.has_value(); }
+  Nanos age(ProcessId process) const { return contents_.taken - contents_.latest[process].proved; }
   std::vector<ThirdParty> third_parties() const;
 
   bool is_drained(ProcessId process) const {
@@ -145,7 +145,7 @@ class StatusSnapshot {
 
   const Take* find_take(const registry::Record& salvo, const RouteResult& route) const;
   void doubt_forecast(DestinationId destination, const Take& take, std::vector<LevelChange>& levels) const;
-  registry::NodeWord word_on(DestinationId destination, const Take& take) const;
+  registry::ReportedTake reported_on(DestinationId destination, const Take& take) const;
   Wanted wanted(DestinationId destination) const;
   bool may_have_come_due(DestinationId destination) const;
   Protection protection_of(const Observation& seen) const;

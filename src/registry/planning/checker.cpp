@@ -37,7 +37,7 @@ void Checker::expect_moves(Nanos extra_move_time) {
 }
 
 // In two passes, since the second needs what the first fetches.
-void Checker::expect(std::span<const RouteRequest> routes, const FlowTrees* trees) const {
+void Checker::prefetch_for(std::span<const RouteRequest> routes, const FlowTrees* trees) const {
   const auto for_each_flow = [&](auto act) {
     for (const RouteRequest& route : routes) {
       for (const FlowId flow : route.flows) {
@@ -49,13 +49,13 @@ void Checker::expect(std::span<const RouteRequest> routes, const FlowTrees* tree
   for_each_flow([&](DestinationId destination, FlowId flow) {
     prefetch(plant_.destinations[destination]);
     prefetch(listed_[destination]);
-    context_.reservations.expect(destination);
+    context_.reservations.prefetch_for(destination);
     prefetch(plant_.flows[flow]);
-    if (trees != nullptr) trees->expect_tree(flow);
+    if (trees != nullptr) trees->prefetch_tree(flow);
   });
-  for (const RouteRequest& route : routes) context_.state.expect(route.destination);
-  if (trees != nullptr) for_each_flow([&](DestinationId, FlowId flow) { trees->expect_branches(flow); });
-  for (const RouteRequest& route : routes) context_.state.expect_takes(route.destination);
+  for (const RouteRequest& route : routes) context_.state.prefetch_for(route.destination);
+  if (trees != nullptr) for_each_flow([&](DestinationId, FlowId flow) { trees->prefetch_branches(flow); });
+  for (const RouteRequest& route : routes) context_.state.prefetch_takes(route.destination);
 }
 
 Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
@@ -110,7 +110,7 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
   for (const RouteRequest& route : request.routes) {
     const std::size_t place = plan.result.routes.size();
     if (place % kFetchedTogether == 0)
-      expect(
+      prefetch_for(
           std::span(request.routes).subspan(place, std::min(kFetchedTogether, request.routes.size() - place)),
           roughly ? nullptr : &admission.trees());
     RouteResult& result = plan.result.routes.emplace_back();
@@ -261,7 +261,7 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
 // A take that has missed may go on missing for seconds, and others would wait behind this salvo meanwhile.
 bool Checker::is_soon_decided(DestinationId id) const {
   const auto has_been_late = [&](const Take& take) {
-    return !take.closing && take.renames > 0 &&
+    return !take.closing && take.reschedules > 0 &&
            !has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state);
   };
   return !context_.evidence.silent_for(plant_.destinations[id].node, timing::kContact) &&

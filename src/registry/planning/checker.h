@@ -36,7 +36,7 @@ class Checker {
 
  private:
   Plan check_once(const SalvoRequest& request, Check check, bool roughly, Swaps& swaps);
-  void expect(std::span<const RouteRequest> routes, const FlowTrees* trees) const;
+  void prefetch_for(std::span<const RouteRequest> routes, const FlowTrees* trees) const;
   bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);

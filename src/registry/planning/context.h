@@ -20,7 +20,7 @@ struct Counts {
   std::uint64_t salvos = 0;
   std::uint64_t routes_accepted = 0;
   std::uint64_t routes_rejected = 0;
-  std::uint64_t takes_renamed = 0;
+  std::uint64_t takes_rescheduled = 0;
   std::uint64_t takes_failed = 0;
   std::uint64_t repairs = 0;
   std::uint64_t late_entries = 0;
@@ -104,7 +104,7 @@ struct Context {
   bool awaits_adoption(ProcessId node) const {
     const auto unheard = state.unheard().find(plant.processes[node].name);
     if (unheard == state.unheard().end()) return false;
-    const Testimony& said = evidence.of(node);
+    const LatestReport& said = evidence.of(node);
     const Era recovered = decode(unheard->second.era());
     if (evidence.age(node) > timing::kContact) return true;
     if (has_followed(node, unheard->second)) return said.revision > unheard->second.committed();
@@ -112,7 +112,7 @@ struct Context {
   }
   // Whether its revision is one of the log that was recovered, and not one that old disks gave out again.
   bool has_followed(ProcessId node, const pb::Unheard& unheard) const {
-    const Testimony& said = evidence.of(node);
+    const LatestReport& said = evidence.of(node);
     return said.era == decode(unheard.era()) &&
            (said.revision > unheard.committed() || !sittings.has_lost(said.revision, said.sitting));
   }

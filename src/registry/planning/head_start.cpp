@@ -57,8 +57,8 @@ std::optional<Fetch> fetch_of(Context& context, const RouteRequest& route, FlowI
 // of the join, overtake(port). Only there is a flow hurried ahead of its node.
 template <class Start, class Offer, class Overtake>
 Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer offer, Overtake overtake) {
-  const std::vector<Transit::Times>& word = context.transit.from(sender);
-  Nanos joined = word[join.node].most.value_or(0ns);
+  const std::vector<Transit::Times>& reported = context.transit.from(sender);
+  Nanos joined = reported[join.node].most.value_or(0ns);
   Nanos ready = joined;
   Nanos way_back{0};
   ProcessId at = join.node;
@@ -67,7 +67,7 @@ Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer o
     if (!upstream) break;
     const Hop& port = context.transit.hop(at, *upstream);
     Nanos subscribed = joined + port.up + timing::kPerHop;
-    const Nanos told = word[port.peer].most.value_or(subscribed) + timing::kPerHop;
+    const Nanos told = reported[port.peer].most.value_or(subscribed) + timing::kPerHop;
     const bool overtakes = told + kWorthAnOffer <= subscribed;
     const Nanos worth = join.pressing && way_back + port.down > kWorthAStart ? timing::kPerHop : kWorthAStart;
     const bool starts = (join.hurried ? overtakes : told + worth <= subscribed) && port.to_router;
@@ -76,7 +76,7 @@ Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer o
     if (overtakes) {
       overtake(port);
       const Nanos heard = joined + kOfferGuard + context.lateness.of_node(context.steady(), at).own();
-      const Nanos wait = std::max(heard - port.least_down - word[port.peer].least, 0ns);
+      const Nanos wait = std::max(heard - port.least_down - reported[port.peer].least, 0ns);
       if (told + wait + kWorthAnOffer <= subscribed) {
         offer(port, wait, hop);
         subscribed = told + wait;
@@ -195,7 +195,7 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
   // A far leader may know that a flow is about to stop playing, and then counts on its head start.
   const auto leader = context.log->leader();
   const bool doubts = leader && context.transit.are_far_apart(context.self, *leader);
-  const std::vector<Transit::Times>& word = context.transit.from(context.self);
+  const std::vector<Transit::Times>& reported = context.transit.from(context.self);
   std::vector<Need> needs;
   PlantTime captured = PlantTime::max();
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
@@ -207,7 +207,7 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
     for (const FlowId flow : request.routes[i].flows) {
       if (is_flow(flow))
         needs.push_back(
-            {&request.routes[i], flow, word[context.transit.paths().origin(flow)].most.value_or(0ns)});
+            {&request.routes[i], flow, reported[context.transit.paths().origin(flow)].most.value_or(0ns)});
     }
   }
   if (needs.empty()) return;
@@ -226,20 +226,20 @@ Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& req
     std::array<Nanos, 3> times;  // with no head start; of the hint; of the word to its farthest source
     std::size_t route = 0;
   };
-  const std::vector<Transit::Times>& word = context.transit.from(sender);
+  const std::vector<Transit::Times>& reported = context.transit.from(sender);
   std::vector<Aided> aided;
   Nanos latest{0};
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     const ProcessId node = context.plant.destinations[request.routes[i].destination].node;
-    const Nanos hint = word[node].most.value_or(0ns);
+    const Nanos hint = reported[node].most.value_or(0ns);
     const Nanos time = hint + plan.fetch[i];
     if (time <= latest) continue;
     if (gets_head_start(context, request, plan, i) && plan.fetch[i] > 0ns && !plan.moving) {
       Nanos to_source{0};
       for (const FlowId flow : request.routes[i].flows) {
         if (is_flow(flow))
-          to_source = std::max(to_source, word[context.transit.paths().origin(flow)].most.value_or(0ns));
+          to_source = std::max(to_source, reported[context.transit.paths().origin(flow)].most.value_or(0ns));
       }
       aided.push_back({{time, hint, to_source}, i});
     } else {

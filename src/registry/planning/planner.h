@@ -2,14 +2,14 @@
 #pragma once
 
 #include "registry/planning/checker.h"
-#include "registry/planning/frame_namer.h"
+#include "registry/planning/cut_scheduler.h"
 #include "registry/planning/rush.h"
 
 namespace fabric::registry {
 
 class Planner {
  public:
-  Planner(Context& context, UnderWay& under_way, Checker& checker, FrameNamer& frames, const Rush& rush)
+  Planner(Context& context, UnderWay& under_way, Checker& checker, CutScheduler& frames, const Rush& rush)
       : context_(context),
         plant_(context.plant),
         under_way_(under_way),
@@ -46,7 +46,7 @@ class Planner {
   const Plant& plant_;
   UnderWay& under_way_;
   Checker& checker_;
-  FrameNamer& frames_;
+  CutScheduler& frames_;
   const Rush& rush_;
 };
 

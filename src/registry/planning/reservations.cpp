@@ -150,13 +150,13 @@ bool Reservations::recount_some(PlantTime now) {
     touch(cut->second);
   const auto end = touched_.begin() + static_cast<std::ptrdiff_t>(std::min(touched_.size(), kAtOnce));
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {
-    state_.expect(destination);
+    state_.prefetch_for(destination);
     prefetch(plant_.destinations[destination].node);
     prefetch(claims_[destination]);
     prefetch(*evidence_.observation(destination));
   });
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {
-    state_.expect_takes(destination);
+    state_.prefetch_takes(destination);
     prefetch(claims_[destination].data(), 1);
   });
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {

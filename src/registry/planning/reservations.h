@@ -27,7 +27,7 @@ class Reservations {
   void set_flooded(bool flooded) { flooded_ = flooded; }
 
   void touch(const std::vector<DestinationId>& destinations);
-  void expect(DestinationId destination) const {
+  void prefetch_for(DestinationId destination) const {
     prefetch(claims_[destination]);
   }  // a take for it is being planned
   void touch_all();

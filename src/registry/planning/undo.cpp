@@ -38,19 +38,20 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   for (auto next = timeline.takes.begin(); next != end; ++next) {
     const Take& take = *next;
     if (take.repair) continue;
-    const NodeWord word = context.evidence.takes().of(context.plant, context.era(), id, take);
-    restarted = restarted || word.state == TakeState::unknown;
-    if (word.state == TakeState::overtaken || (is_over(word.state) && !has_aired(word.state))) continue;
+    const ReportedTake reported = context.evidence.takes().of(context.plant, context.era(), id, take);
+    restarted = restarted || reported.state == TakeState::unknown;
+    if (reported.state == TakeState::overtaken || (is_over(reported.state) && !has_aired(reported.state)))
+      continue;
     RouteResult run{.levels = level_changes(played, take.flows)};
-    if (has_aired(word.state)) conclude(run, word);
-    last = {take.key, played, played, !restarted && (certain || word.state == TakeState::cut)};
+    if (has_aired(reported.state)) conclude(run, reported);
+    last = {take.key, played, played, !restarted && (certain || reported.state == TakeState::cut)};
     for (const LevelChange& change : run.levels) {
       last.before[change.level] = change.from;
       last.after[change.level] = change.to;
       if (change.aired) played[change.level] = change.to;
     }
-    certain = certain && is_over(word.state);  // one that has missed may yet cut before the next
-    restarted = restarted || word.state == TakeState::resumed;
+    certain = certain && is_over(reported.state);  // one that has missed may yet cut before the next
+    restarted = restarted || reported.state == TakeState::resumed;
   }
   return last;
 }

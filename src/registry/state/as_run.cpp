@@ -59,18 +59,18 @@ bool was_resumed(const RouteResult& route) {
          (route.state == TakeState::reverted && std::ranges::none_of(route.levels, is_from_known));
 }
 
-void conclude(RouteResult& route, NodeWord word) {
-  advance(Holder::log, route.state, word.state);
-  if (has_aired(word.state) && word.report != nullptr && !word.report->to().empty()) {
-    note_airing(route, *word.report);
-  } else if (has_aired(word.state)) {
+void conclude(RouteResult& route, ReportedTake reported) {
+  advance(Holder::log, route.state, reported.state);
+  if (has_aired(reported.state) && reported.report != nullptr && !reported.report->to().empty()) {
+    note_airing(route, *reported.report);
+  } else if (has_aired(reported.state)) {
     route.aired_from = route.frame;
     for (LevelChange& change : route.levels) change.aired = true;
   }
-  if (word.state == TakeState::replaced) route.reason = "it never played, since a later take cut first";
-  if (word.state == TakeState::resumed)
+  if (reported.state == TakeState::replaced) route.reason = "it never played, since a later take cut first";
+  if (reported.state == TakeState::resumed)
     route.reason = "its node restarted and started on it, and cannot tell whether it had cut on its frame";
-  if (word.state == TakeState::unknown)
+  if (reported.state == TakeState::unknown)
     route.reason = "its node restarted on a later take, and cannot tell whether this one had played";
 }
 

@@ -22,6 +22,6 @@ std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows);
 bool was_resumed(const RouteResult& route);
 
 // Brings a route, with its levels as foreseen, to the state in which its node says that it ended.
-void conclude(RouteResult& route, NodeWord word);
+void conclude(RouteResult& route, ReportedTake reported);
 
 }  // namespace fabric::registry

@@ -76,9 +76,9 @@ pb::Entry from_format1(pb::Entry entry) {
     entry.mutable_settle()->add_reports()->set_state(number_of(TakeState::replaced));
   const int words = std::min(entry.amend().format1_confirmed_size(), entry.amend().format1_doubts_size());
   for (int i = 0; i < words; ++i) {
-    pb::TakeReport& word = *entry.mutable_amend()->add_confirmed();
-    word.set_destination(entry.amend().format1_confirmed(i));
-    word.set_state(state_of_doubt(entry.amend().format1_doubts(i)));
+    pb::TakeReport& reported = *entry.mutable_amend()->add_confirmed();
+    reported.set_destination(entry.amend().format1_confirmed(i));
+    reported.set_state(state_of_doubt(entry.amend().format1_doubts(i)));
   }
   return entry;
 }

@@ -61,7 +61,7 @@ std::shared_ptr<const Record> History::last_of(std::string_view user) const {
 }
 
 // In passes, since each reads what the one before has fetched.
-void History::expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const {
+void History::prefetch_for(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const {
   std::vector<std::pair<const std::shared_ptr<const Record>*, std::uint32_t>> found;
   found.reserve(routes.size());
   for (const auto& [key, route] : routes) {

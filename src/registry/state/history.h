@@ -63,7 +63,7 @@ class History {
   bool knows(SalvoKey key) const { return record(key) || stub(key) != nullptr; }
 
   // These routes of these salvos will soon be edited.
-  void expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const;
+  void prefetch_for(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const;
 
   // Adds it, or replaces the one with its key. A snapshot may hold a salvo whose user has sent a later one.
   void put(Record record, bool may_be_last = true);

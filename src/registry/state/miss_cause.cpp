@@ -43,11 +43,11 @@ std::string describe_miss(const Plant& plant, ProcessId node, const pb::Miss& mi
   return fmt::format("\"{}\" was held up, and skipped {} of frames from that one", where, by);
 }
 
-std::string_view cause_of_miss(const pb::AmendEntry& entry, int renamed) {
-  if (renamed >= entry.cause_of_size() ||
-      std::cmp_greater_equal(entry.cause_of(renamed), entry.causes_size()))
+std::string_view cause_of_miss(const pb::AmendEntry& entry, int rescheduled) {
+  if (rescheduled >= entry.cause_of_size() ||
+      std::cmp_greater_equal(entry.cause_of(rescheduled), entry.causes_size()))
     return {};
-  return entry.causes(static_cast<int>(entry.cause_of(renamed)));
+  return entry.causes(static_cast<int>(entry.cause_of(rescheduled)));
 }
 
 }  // namespace fabric::registry

@@ -11,7 +11,7 @@ inline constexpr std::string_view kNodeIsBehind = "its node has not taken up the
 // Such as: its entry reached "wall" 3.2 ms too late.
 std::string describe_miss(const Plant& plant, ProcessId node, const pb::Miss& miss);
 
-// Of one of an entry's renamed takes. Empty if it had not missed.
-std::string_view cause_of_miss(const pb::AmendEntry& entry, int renamed);
+// Of one of an entry's rescheduled takes. Empty if it had not missed.
+std::string_view cause_of_miss(const pb::AmendEntry& entry, int rescheduled);
 
 }  // namespace fabric::registry

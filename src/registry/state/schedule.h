@@ -32,10 +32,10 @@ class Schedule {
 
   std::size_t size() const { return timelines_.size(); }
   const Timeline& operator[](DestinationId destination) const { return *timelines_[destination]; }
-  void expect(DestinationId destination) const {  // its timeline will soon be read
+  void prefetch_for(DestinationId destination) const {  // its timeline will soon be read
     if (destination < size()) prefetch((*this)[destination]);
   }
-  void expect_takes(DestinationId destination) const {  // this reads what that fetches
+  void prefetch_takes(DestinationId destination) const {  // this reads what that fetches
     if (destination >= size()) return;
     for (const Take& take : std::span((*this)[destination].takes.data(),
                                       std::min<std::size_t>((*this)[destination].takes.size(), 8)))

@@ -95,7 +95,7 @@ std::string_view flaw_in(const pb::Entry& entry, const State& state) {
     if (!all_exist(report.from(), state) || !all_exist(report.to(), state)) return kNotInPlant;
   }
   const bool even =
-      amend.renamed_size() == amend.frames_size() &&
+      amend.rescheduled_size() == amend.frames_size() &&
       (entry.format() == 1 || entry.settle().reported_size() == entry.settle().reports_size()) &&
       entry.settle().destinations_size() == entry.settle().entries_size();
   return even ? "" : kUneven;

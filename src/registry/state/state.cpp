@@ -140,7 +140,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
   std::vector<DestinationId> locked;
   changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
-  for (const RouteResult& route : record.result.routes) expect(route.destination);
+  for (const RouteResult& route : record.result.routes) prefetch_for(route.destination);
   for (const RouteResult& route : record.result.routes) {
     if (route.state != TakeState::accepted) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
@@ -153,7 +153,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
     const std::uint32_t awaited = accepted < entry.awaited_size() ? entry.awaited(accepted) : 0;
     // A slow node's later frame does not put its take after those that were asked for since.
     const FrameNumber place =
-        route.renamed ? schedule_.first_due(route.destination, record.result.time) : route.frame;
+        route.rescheduled ? schedule_.first_due(route.destination, record.result.time) : route.frame;
     Take take{.key = record.key,
               .entry = revision_,
               .place = place,

@@ -86,8 +86,8 @@ class State {
   std::size_t flows() const { return schedule_.flows(); }
 
   const Timeline& timeline(DestinationId destination) const { return schedule_[destination]; }
-  void expect(DestinationId destination) const { schedule_.expect(destination); }
-  void expect_takes(DestinationId destination) const { schedule_.expect_takes(destination); }
+  void prefetch_for(DestinationId destination) const { schedule_.prefetch_for(destination); }
+  void prefetch_takes(DestinationId destination) const { schedule_.prefetch_takes(destination); }
   Timelines freeze_timelines() { return schedule_.freeze(); }
   const DestinationSet& busy() const { return schedule_.busy(); }
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }

@@ -21,14 +21,14 @@ void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
   }
 }
 
-NodeWord word_in(const pb::TakeReport& report) {
+ReportedTake reported_in(const pb::TakeReport& report) {
   return {decode_enum(report.state(), kLastTakeState), &report};
 }
 
 }  // namespace
 
 Changed TakeChanges::amend(const pb::AmendEntry& entry) {
-  if (entry.renamed_size() != entry.frames_size()) throw FormatError();
+  if (entry.rescheduled_size() != entry.frames_size()) throw FormatError();
   if (entry.has_set_back())
     settings_.set_back(decode_time(entry.set_back().from()), decode_time(entry.set_back().to()), revision_);
   takes_away_ = true;
@@ -44,15 +44,15 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     const auto apply = [&](Timeline& timeline, auto take) { change(*route, timeline, take); };
     if (route != nullptr && is_pending(route->state)) change_take(*route, record->entry, apply);
   };
-  for (int i = 0; i < entry.renamed_size(); ++i) {
-    amend(entry.renamed(i), [&](RouteResult& route, Timeline& timeline, auto take) {
+  for (int i = 0; i < entry.rescheduled_size(); ++i) {
+    amend(entry.rescheduled(i), [&](RouteResult& route, Timeline& timeline, auto take) {
       route.frame = take->frame = decode_frame(entry.frames(i));
       // The first miss is the one that the operator saw.
-      if (const std::string_view cause = cause_of_miss(entry, i); take->renames == 0 && !cause.empty())
+      if (const std::string_view cause = cause_of_miss(entry, i); take->reschedules == 0 && !cause.empty())
         route.reason.append(route.reason.empty() ? "" : "; ").append("it was late because ").append(cause);
-      route.renamed = true;
+      route.rescheduled = true;
       take->named_by = revision_;
-      take->renames += take->renames < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
+      take->reschedules += take->reschedules < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
       if (entry.brought_forward()) {
         take->place = take->frame;
         std::rotate(std::ranges::upper_bound(timeline.takes.begin(), take, take->place, {}, &Take::place),
@@ -96,9 +96,9 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
 
 void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
   const DestinationId destination = report.destination();
-  const NodeWord word = word_in(report);
+  const ReportedTake reported = reported_in(report);
   if (!schedule_.in_doubt().contains(destination) ||
-      !may_become(Holder::log, TakeState::withdrawn, word.state))
+      !may_become(Holder::log, TakeState::withdrawn, reported.state))
     return;
   const Withdrawal* withdrawal = schedule_[destination].find_withdrawn(key);
   if (withdrawal == nullptr) return;
@@ -109,7 +109,7 @@ void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
   });
   changed_.push_back(destination);
   RouteResult* route = drafts_.take(key, destination);
-  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, word);
+  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, reported);
 }
 
 // What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
@@ -118,8 +118,8 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     throw FormatError();
   Flows played;                    // the base, without what this entry has folded into it that never aired
   std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
-  for (const DestinationId destination : entry.destinations()) schedule_.expect(destination);
-  for (const DestinationId destination : entry.destinations()) schedule_.expect_takes(destination);
+  for (const DestinationId destination : entry.destinations()) schedule_.prefetch_for(destination);
+  for (const DestinationId destination : entry.destinations()) schedule_.prefetch_takes(destination);
   std::vector<std::pair<SalvoKey, std::uint32_t>> routes;
   routes.reserve(entry.destinations_size());
   for (int i = 0; i < entry.destinations_size(); ++i) {
@@ -127,12 +127,13 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     const Take& take = *schedule_[entry.destinations(i)].find(entry.entries(i));
     routes.emplace_back(take.key, take.route);
   }
-  history_.expect(routes);
+  history_.prefetch_for(routes);
   for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
-    const bool reported = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
-    const NodeWord word = reported ? word_in(entry.reports(odd++)) : NodeWord{TakeState::cut};
+    const bool has_report = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
+    const ReportedTake reported =
+        has_report ? reported_in(entry.reports(odd++)) : ReportedTake{TakeState::cut};
     const DestinationId destination = entry.destinations(i);
-    if (!schedule_.holds(destination, entry.entries(i)) || !is_over(word.state)) continue;
+    if (!schedule_.holds(destination, entry.entries(i)) || !is_over(reported.state)) continue;
     const Timeline& timeline = schedule_[destination];
     const Take& take = timeline.takes.front();
     if (take.entry != entry.entries(i)) continue;
@@ -147,17 +148,18 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
-    conclude(*route, word);
-    if (rules_ > 0 && take.repair && !has_aired(word.state)) {
-      route->reason = word.state == TakeState::unknown
+    conclude(*route, reported);
+    if (rules_ > 0 && take.repair && !has_aired(reported.state)) {
+      route->reason = reported.state == TakeState::unknown
                           ? "its node restarted on the right sources, and cannot tell whether this had played"
                           : "it was not needed, since the right sources were playing";
     }
-    if (rules_ > 1 && take.repair && !has_aired(word.state)) route->levels = put_back_levels(timeline.base);
+    if (rules_ > 1 && take.repair && !has_aired(reported.state))
+      route->levels = put_back_levels(timeline.base);
     Flows before = played;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;
-      if (!change.aired && is_one_of(word.state, {TakeState::unknown, TakeState::resumed}))
+      if (!change.aired && is_one_of(reported.state, {TakeState::unknown, TakeState::resumed}))
         unsure[change.level] = true;
       if (!change.aired) continue;
       if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
@@ -167,13 +169,13 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     }
     schedule_.edit(destination, [&](Timeline& folded) {
       const Take& first = folded.takes.front();
-      if (has_aired(word.state) && !first.repair) {
+      if (has_aired(reported.state) && !first.repair) {
         folded.failed = folded.failed && !(rules_ > 0 && first.frame > folded.failed_on);
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
       }
       // A node that has just restarted may have left a closing take out.
-      if (reported || (rules_ > 2 && first.closing)) folded.revision = revision_;
+      if (has_report || (rules_ > 2 && first.closing)) folded.revision = revision_;
       overlay(folded.base, first.flows);
       const PlantTime due = schedule_.due(destination, first.frame);
       folded.cut = rules_ >= 4 ? cut_after(folded.cut, due) : std::max(folded.cut, due);

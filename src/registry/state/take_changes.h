@@ -67,7 +67,7 @@ class TakeChanges {
   Changed commit();
 
   std::vector<Waiting> find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;  // sorted
-  std::ptrdiff_t expect(std::span<const Waiting> waiting) const;
+  std::ptrdiff_t prefetch_for(std::span<const Waiting> waiting) const;
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);

@@ -18,7 +18,7 @@ bool is_well_formed(const Plant& plant, const pb::TakeReport& take) {
 
 }  // namespace
 
-bool NodeWord::aired_on(std::size_t level) const {
+bool ReportedTake::aired_on(std::size_t level) const {
   return has_aired(state) && (report == nullptr || report->to().empty() ||
                               decode_flow(report->to(static_cast<int>(level))) != kKeepFlow);
 }
@@ -104,7 +104,7 @@ const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, const Plant& p
   return said.era == era && has >= entry ? &said : nullptr;
 }
 
-NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
+ReportedTake TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
   return of(nodes_, plant, era, destination, take);
 }
 
@@ -114,8 +114,8 @@ bool TakeReports::has_ever_aired(const Plant& plant, Era era, DestinationId dest
          has_aired(of(before_restart_, plant, era, destination, take).state);
 }
 
-NodeWord TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
-                         const Take& take) {
+ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
+                             const Take& take) {
   const OfNode* said = since(nodes, plant, destination, era, take.named_by);
   if (said == nullptr || take.barred) return {};
   const auto found = said->takes.find({destination, take.key});
@@ -125,17 +125,17 @@ NodeWord TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, Destin
   }
   const auto state = static_cast<TakeState>(found->second.state());
   const bool current = found->second.named_by() == take.named_by && (is_over(state) || has_missed(state));
-  return current ? NodeWord{state, &found->second} : NodeWord{};
+  return current ? ReportedTake{state, &found->second} : ReportedTake{};
 }
 
-NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
-                         const Withdrawal& withdrawal) const {
+ReportedTake TakeReports::of(const Plant& plant, Era era, DestinationId destination,
+                             const Withdrawal& withdrawal) const {
   const OfNode* said = since(nodes_, plant, destination, era, withdrawal.entry);
   if (said == nullptr) return {TakeState::withdrawn};
   const auto found = said->takes.find({destination, withdrawal.key});
   if (found == said->takes.end()) return {TakeState::cancelled};
   const auto state = static_cast<TakeState>(found->second.state());
-  return is_called_off(state) ? NodeWord{state, &found->second} : NodeWord{TakeState::withdrawn};
+  return is_called_off(state) ? ReportedTake{state, &found->second} : ReportedTake{TakeState::withdrawn};
 }
 
 }  // namespace fabric::registry

@@ -9,7 +9,7 @@
 namespace fabric::registry {
 
 // A take's state at its node, as far as this replica knows.
-struct NodeWord {
+struct ReportedTake {
   TakeState state = TakeState::accepted;
   const pb::TakeReport* report = nullptr;  // null where the node's silence says it
 
@@ -46,19 +46,19 @@ class TakeReports {
   bool has_yet_to_cut(const Plant& plant, DestinationId destination, SalvoKey key) const;
 
   // `accepted` until the node has said what became of the frame that is named now.
-  NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
+  ReportedTake of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
 
   // Whether the node has said that it aired, though it may have restarted since.
   bool has_ever_aired(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
 
   // `withdrawn` until the node has heard of it.
-  NodeWord of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
+  ReportedTake of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
 
  private:
   static const OfNode* since(const Nodes& nodes, const Plant& plant, DestinationId destination, Era era,
                              Revision entry);
-  static NodeWord of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
-                     const Take& take);
+  static ReportedTake of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
+                         const Take& take);
 
   Nodes nodes_;
   Nodes troubled_;

@@ -46,8 +46,8 @@ class Following {
       if (!went_on && !is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed}))
         return false;
       const Salvo* salvo = find(each);
-      return salvo != nullptr &&
-             (!went_on || (salvo->result->time < lock.asked && !salvo->result->routes[each.place].renamed));
+      return salvo != nullptr && (!went_on || (salvo->result->time < lock.asked &&
+                                               !salvo->result->routes[each.place].rescheduled));
     });
   }
 
@@ -133,12 +133,12 @@ std::vector<TakeChanges::Waiting> TakeChanges::find_waiting(const pb::SalvoEntry
 }
 
 // The records of the first few will soon be edited. Returns how many.
-std::ptrdiff_t TakeChanges::expect(std::span<const Waiting> waiting) const {
+std::ptrdiff_t TakeChanges::prefetch_for(std::span<const Waiting> waiting) const {
   constexpr std::size_t kFetchedTogether = 64;
   std::vector<std::pair<SalvoKey, std::uint32_t>> routes;
   for (const Waiting& each : waiting.first(std::min(waiting.size(), kFetchedTogether)))
     routes.emplace_back(each.key, each.likely_place);
-  history_.expect(routes);
+  history_.prefetch_for(routes);
   return std::ssize(routes);
 }
 
@@ -156,7 +156,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   Following following(waiting.size());
   result.stopped.reserve(waiting.size());
   for (auto next = waiting.begin(), expected = next; next != waiting.end();) {
-    if (next >= expected) expected = next + expect(std::span(next, waiting.end()));
+    if (next >= expected) expected = next + prefetch_for(std::span(next, waiting.end()));
     const SalvoKey key = next->key;
     const auto first = next;
     next = std::find_if(first, waiting.end(), [&](const Waiting& each) { return each.key != key; });

@@ -109,7 +109,7 @@ JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot
     write_destination_of(json, only, names);
     if (!only.levels.empty()) write_level_runs(json.key("levels"), level_runs(names, salvo.result, only));
   }
-  json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::renamed));
+  json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::rescheduled));
   json.key("results").open('{');
   for (const auto& [progress, count] : counts) json.key(word(progress)).number(count);
   return json.close('}');

@@ -38,7 +38,7 @@ std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
   return found == folded_.end() ? std::nullopt : found->second;
 }
 
-void NameIndex::expect(std::size_t look_ups) const {
+void NameIndex::prefetch_for(std::size_t look_ups) const {
   constexpr std::size_t kEntriesForAMiss = 40;
   if (look_ups * kEntriesForAMiss < exact_.size()) return;
   for (const auto& entry : exact_) prefetch(&entry, 1);
@@ -115,7 +115,7 @@ std::string_view Names::quoted_flow(FlowId flow, std::string_view level) const {
   return flow_for(source, level) == flow ? quoted_sources_[source] : quoted_flows_[flow];
 }
 
-void Names::expect_routes() const {
+void Names::prefetch_routes() const {
   prefetch(plant_.flow_sources.data(), plant_.flow_sources.size() * sizeof(SourceId));
   prefetch(source_levels_.data(), source_levels_.size() * sizeof(std::uint32_t));
   for (SourceId id = 0; id < whole_routes_.size(); ++id) {

@@ -20,7 +20,7 @@ class NameIndex {
   std::optional<std::uint32_t> find(std::string_view name) const;
 
   // Fetches the whole table, if that is quicker than so many look-ups that each miss the caches.
-  void expect(std::size_t look_ups) const;
+  void prefetch_for(std::size_t look_ups) const;
 
   // Suggesting the nearest name glances at them all.
   std::string unknown(std::string_view name, bool suggest) const;
@@ -72,7 +72,7 @@ class Names {
 
   // The JSON object of levels for a destination that takes one whole source, level for level. Else empty.
   std::string_view whole_route(DestinationId destination, std::span<const FlowId> flows) const;
-  void expect_routes() const;  // fetches all that this reads, for a long list
+  void prefetch_routes() const;  // fetches all that this reads, for a long list
 
   // The JSON members that never change: name, label, node and site.
   std::string_view source_fields(SourceId id) const { return source_fields_[id]; }

@@ -73,7 +73,7 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
   const FrameNumber frame =
       route.state == TakeState::relayed ? house_frame(salvo, names.plant()) : route.frame;
   route.state == TakeState::rejected || route.frame.value == 0 ? json.null() : json.number(frame.value);
-  if (route.renamed) json.key("renamed").flag(true);
+  if (route.rescheduled) json.key("renamed").flag(true);
   const std::span stopped(std::ranges::lower_bound(salvo.stopped, place, {}, &Stoppage::route),
                           std::ranges::upper_bound(salvo.stopped, place, {}, &Stoppage::route));
   write_reason(json, route, stopped);

@@ -212,8 +212,8 @@ std::vector<RouteRequest> read_routes(const json::value& value, const Names& nam
   const json::array& given = Field(value, "routes").array();
   if (given.size() > kMaxSalvoRoutes)
     throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
-  names.destinations().expect(given.size());
-  names.sources().expect(given.size());
+  names.destinations().prefetch_for(given.size());
+  names.sources().prefetch_for(given.size());
   Resolver resolver(names);
   std::vector<RouteRequest> routes;
   routes.reserve(given.size());

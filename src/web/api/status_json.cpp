@@ -55,10 +55,10 @@ class Filter {
 };
 
 // A row's parts lie all over memory, and waiting for each in turn would be most of a long list's time.
-void expect_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
+void prefetch_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
   const DestinationId ahead = id + 16;
   if (ahead >= names.plant().destinations.size()) return;
-  status.expect(ahead);
+  status.prefetch_for(ahead);
   prefetch(&names.plant().destinations[ahead], sizeof(Destination));
   const std::string_view fields = names.destination_fields(ahead);
   prefetch(fields.data(), fields.size());
@@ -196,10 +196,10 @@ StatusView destinations_view(const Call& call, const Names& names) {
     std::ranges::sort(ids);
     JsonText json;
     json.reserve(kUsualRowBytes * ids.size());
-    names.expect_routes();
+    names.prefetch_routes();
     json.open('[');
     for (const DestinationId id : ids) {
-      expect_rows(names, status, id);
+      prefetch_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
       if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {

@@ -220,7 +220,7 @@ web::Response write_edition(const Plant& plant, const StatusSnapshot& status) {
   edition > 0 ? json.plain(api::time_text(plant.edition.made)) : json.null();
   json.key("behind").open('[');
   for (const ProcessId id : present(plant.processes)) {
-    if (id == status.contents().self || status.contents().testimony[id].edition >= edition) continue;
+    if (id == status.contents().self || status.contents().latest[id].edition >= edition) continue;
     json.open('{')
         .key("name")
         .text(plant.processes[id].name)

@@ -99,70 +99,74 @@ web::Request cancellation() { return patch({{"activation", json::object{{"mode",
 
 void Caller::call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
                   Done done, Halt halt) {
-  boost::asio::post(worker_.context(), [this, errand = Errand{api, order, earlier, Steady::now() + patience,
-                                                              std::move(done), std::move(halt)}] {
-    if (errand.order.withdrawn()) return take_back(errand);
-    errand.order.recalls() > 0 ? look_first(errand) : hand_over(errand);
-  });
+  boost::asio::post(worker_.context(),
+                    [this, forwarded = ForwardedRequest{api, order, earlier, Steady::now() + patience,
+                                                        std::move(done), std::move(halt)}] {
+                      if (forwarded.order.withdrawn()) return take_back(forwarded);
+                      forwarded.order.recalls() > 0 ? look_first(forwarded) : hand_over(forwarded);
+                    });
 }
 
 // Most devices that register again have not restarted, and still hold the take or have cut to it.
-void Caller::look_first(const Errand& errand) {
-  const std::string receiver = fmt::format("{}single/receivers/{}/", errand.api, errand.order.receiver());
-  send(errand, receiver + "staged", {.method = "GET"}, false,
-       [this, errand, receiver](const http::Result& staged) {
-         if (is_pending(staged, errand.order)) return errand.done({});
-         send(errand, receiver + "active", {.method = "GET"}, false,
-              [this, errand](const http::Result& active) {
-                has_cut(active, errand.order) ? errand.done({}) : hand_over(errand);
+void Caller::look_first(const ForwardedRequest& forwarded) {
+  const std::string receiver =
+      fmt::format("{}single/receivers/{}/", forwarded.api, forwarded.order.receiver());
+  send(forwarded, receiver + "staged", {.method = "GET"}, false,
+       [this, forwarded, receiver](const http::Result& staged) {
+         if (is_pending(staged, forwarded.order)) return forwarded.done({});
+         send(forwarded, receiver + "active", {.method = "GET"}, false,
+              [this, forwarded](const http::Result& active) {
+                has_cut(active, forwarded.order) ? forwarded.done({}) : hand_over(forwarded);
               });
        });
 }
 
 // What is pending for another time is not this take, and is left alone.
-void Caller::take_back(const Errand& errand) {
-  const std::string receiver = fmt::format("{}single/receivers/{}/", errand.api, errand.order.receiver());
-  const auto then = [errand](auto next) {
-    return [errand, next](const http::Result& result) {
-      succeeded(result) ? next(result) : errand.done(failure_of("the receiver", result));
+void Caller::take_back(const ForwardedRequest& forwarded) {
+  const std::string receiver =
+      fmt::format("{}single/receivers/{}/", forwarded.api, forwarded.order.receiver());
+  const auto then = [forwarded](auto next) {
+    return [forwarded, next](const http::Result& result) {
+      succeeded(result) ? next(result) : forwarded.done(failure_of("the receiver", result));
     };
   };
-  const auto judge = then(
-      [errand](const http::Result& active) { errand.done({.taken_back = !has_cut(active, errand.order)}); });
-  const auto look = then([this, errand, receiver, judge](const http::Result&) {
-    send(errand, receiver + "active", {.method = "GET"}, false, judge);
+  const auto judge = then([forwarded](const http::Result& active) {
+    forwarded.done({.taken_back = !has_cut(active, forwarded.order)});
   });
-  send(errand, receiver + "staged", {.method = "GET"}, false,
-       then([this, errand, receiver, look](const http::Result& staged) {
-         const PlantTime due{Nanos{errand.order.time()}};
+  const auto look = then([this, forwarded, receiver, judge](const http::Result&) {
+    send(forwarded, receiver + "active", {.method = "GET"}, false, judge);
+  });
+  send(forwarded, receiver + "staged", {.method = "GET"}, false,
+       then([this, forwarded, receiver, look](const http::Result& staged) {
+         const PlantTime due{Nanos{forwarded.order.time()}};
          if (pending_time(staged).value_or(due) != due) return look(staged);
-         send(errand, receiver + "staged", cancellation(), false, look);
+         send(forwarded, receiver + "staged", cancellation(), false, look);
        }));
 }
 
-void Caller::hand_over(const Errand& errand) {
-  if (errand.order.sender().empty()) return activate(errand, "");
-  errand.order.own_sender() ? start_sender(errand) : fetch_sdp(errand);
+void Caller::hand_over(const ForwardedRequest& forwarded) {
+  if (forwarded.order.sender().empty()) return activate(forwarded, "");
+  forwarded.order.own_sender() ? start_sender(forwarded) : fetch_sdp(forwarded);
 }
 
 // The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.
 // The active parameters are restated, since a controller may have staged others.
-void Caller::start_sender(const Errand& errand) {
-  const std::string sender = errand.order.manifest().substr(0, errand.order.manifest().rfind('/'));
-  const auto go_on = [this, errand](const http::Result& result) {
-    if (succeeded(result)) return fetch_sdp(errand);
+void Caller::start_sender(const ForwardedRequest& forwarded) {
+  const std::string sender = forwarded.order.manifest().substr(0, forwarded.order.manifest().rfind('/'));
+  const auto go_on = [this, forwarded](const http::Result& result) {
+    if (succeeded(result)) return fetch_sdp(forwarded);
     Called failed = failure_of("the source's node", result);
     // The call for another receiver may be enabling it.
     if (failed.failure.ends_with(nmos_node::kChangeOnItsWay)) failed.refused = false;
-    errand.done(failed);
+    forwarded.done(failed);
   };
-  send(errand, sender + "/active", {.method = "GET"}, true,
-       [this, errand, sender, go_on](const http::Result& result) {
+  send(forwarded, sender + "/active", {.method = "GET"}, true,
+       [this, forwarded, sender, go_on](const http::Result& result) {
          json::value legs = member(result, "transport_params");
          const bool had_a_leg = !enable_if_all_are_off(legs);
          if (!succeeded(result) || (member(result, "master_enable") == true && had_a_leg))
            return go_on(result);
-         send(errand, sender + "/staged",
+         send(forwarded, sender + "/staged",
               patch({{"master_enable", true},
                      {"receiver_id", member(result, "receiver_id")},
                      {"transport_params", legs},
@@ -171,18 +175,18 @@ void Caller::start_sender(const Errand& errand) {
        });
 }
 
-void Caller::fetch_sdp(const Errand& errand) {
-  send(errand, errand.order.manifest(), {.method = "GET"}, errand.order.own_sender(),
-       [this, errand](const http::Result& result) {
+void Caller::fetch_sdp(const ForwardedRequest& forwarded) {
+  send(forwarded, forwarded.order.manifest(), {.method = "GET"}, forwarded.order.own_sender(),
+       [this, forwarded](const http::Result& result) {
          if (!result.response || !succeeded(result))
-           return errand.done(failure_of("asked for its SDP, the sender", result));
-         if (!is_sdp(result.response->body)) return errand.done({"the sender's manifest is not SDP"});
-         activate(errand, result.response->body);
+           return forwarded.done(failure_of("asked for its SDP, the sender", result));
+         if (!is_sdp(result.response->body)) return forwarded.done({"the sender's manifest is not SDP"});
+         activate(forwarded, result.response->body);
        });
 }
 
-void Caller::activate(const Errand& errand, const std::string& sdp) {
-  const stored::Order& order = errand.order;
+void Caller::activate(const ForwardedRequest& forwarded, const std::string& sdp) {
+  const stored::Order& order = forwarded.order;
   json::object body{{"master_enable", !sdp.empty()}, {"sender_id", nullptr}};
   body["activation"] = {{"mode", "activate_scheduled_absolute"},
                         {"requested_time", tai_text(PlantTime{Nanos{order.time()}})}};
@@ -190,28 +194,28 @@ void Caller::activate(const Errand& errand, const std::string& sdp) {
     body["sender_id"] = order.sender();
     body["transport_file"] = {{"data", sdp}, {"type", "application/sdp"}};
   }
-  const std::string staged = fmt::format("{}single/receivers/{}/staged", errand.api, order.receiver());
-  send(errand, staged, patch(body), false, [this, errand, staged](const http::Result& result) {
-    if (succeeded(result)) return errand.done({});
+  const std::string staged = fmt::format("{}single/receivers/{}/staged", forwarded.api, order.receiver());
+  send(forwarded, staged, patch(body), false, [this, forwarded, staged](const http::Result& result) {
+    if (succeeded(result)) return forwarded.done({});
     Called failed = failure_of("the receiver", result);
     failed.may_have_it = !result.response && result.sent;
-    if (!result.response || result.response->status != kLocked) return errand.done(failed);
-    make_way(errand, staged, failed);
+    if (!result.response || result.response->status != kLocked) return forwarded.done(failed);
+    make_way(forwarded, staged, failed);
   });
 }
 
 // The receiver has an activation pending. The salvo is the later word, unless that is this very take from a
 // former leader, or the one before.
-void Caller::make_way(const Errand& errand, const std::string& staged, const Called& refused) {
-  send(errand, staged, {.method = "GET"}, false,
-       [this, errand, staged, refused](const http::Result& pending) {
-         if (is_pending(pending, errand.order)) return errand.done({});
-         const bool is_earlier = is_pending(pending, errand.earlier.order);
+void Caller::make_way(const ForwardedRequest& forwarded, const std::string& staged, const Called& refused) {
+  send(forwarded, staged, {.method = "GET"}, false,
+       [this, forwarded, staged, refused](const http::Result& pending) {
+         if (is_pending(pending, forwarded.order)) return forwarded.done({});
+         const bool is_earlier = is_pending(pending, forwarded.earlier.order);
          const bool is_anothers = !is_earlier && pending_time(pending);
-         if (errand.earlier.may_yet_cut && !is_anothers)
-           return errand.done({refused.failure, refused.worth_repeating});
-         send(errand, staged, cancellation(), false,
-              [done = errand.done, refused, is_earlier](const http::Result& result) {
+         if (forwarded.earlier.may_yet_cut && !is_anothers)
+           return forwarded.done({refused.failure, refused.worth_repeating});
+         send(forwarded, staged, cancellation(), false,
+              [done = forwarded.done, refused, is_earlier](const http::Result& result) {
                 Called called = refused;
                 called.displaced_earlier = is_earlier && succeeded(result);
                 done(called);
@@ -219,11 +223,11 @@ void Caller::make_way(const Errand& errand, const std::string& staged, const Cal
        });
 }
 
-void Caller::send(const Errand& errand, const std::string& href, web::Request request, bool own,
+void Caller::send(const ForwardedRequest& forwarded, const std::string& href, web::Request request, bool own,
                   std::function<void(http::Result)> done) {
   http::Access access = own ? own_access_ : http::kStranger;
   if (request.method == "PATCH") {
-    access.may_send = [this, deadline = errand.deadline, halt = errand.halt] {
+    access.may_send = [this, deadline = forwarded.deadline, halt = forwarded.halt] {
       return !(halt && *halt) && Steady::now() < std::min(allowed_until_.load(), deadline);
     };
   }
@@ -235,7 +239,7 @@ void Caller::send(const Errand& errand, const std::string& href, web::Request re
   } catch (const std::exception& error) {
     return done({.error = error.what()});
   }
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(errand.deadline - Steady::now());
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(forwarded.deadline - Steady::now());
   client->send(std::move(request), std::move(done), std::max(left, 1ms));
 }
 

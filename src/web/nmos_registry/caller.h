@@ -45,7 +45,7 @@ class Caller {
  private:
   using Steady = std::chrono::steady_clock;
 
-  struct Errand {
+  struct ForwardedRequest {
     std::string api;
     stored::Order order;
     Earlier earlier;
@@ -54,14 +54,14 @@ class Caller {
     Halt halt;
   };
 
-  void look_first(const Errand& errand);
-  void take_back(const Errand& errand);
-  void hand_over(const Errand& errand);
-  void start_sender(const Errand& errand);
-  void fetch_sdp(const Errand& errand);
-  void activate(const Errand& errand, const std::string& sdp);
-  void make_way(const Errand& errand, const std::string& staged, const Called& refused);
-  void send(const Errand& errand, const std::string& href, web::Request request, bool own,
+  void look_first(const ForwardedRequest& forwarded);
+  void take_back(const ForwardedRequest& forwarded);
+  void hand_over(const ForwardedRequest& forwarded);
+  void start_sender(const ForwardedRequest& forwarded);
+  void fetch_sdp(const ForwardedRequest& forwarded);
+  void activate(const ForwardedRequest& forwarded, const std::string& sdp);
+  void make_way(const ForwardedRequest& forwarded, const std::string& staged, const Called& refused);
+  void send(const ForwardedRequest& forwarded, const std::string& href, web::Request request, bool own,
             std::function<void(http::Result)> done);
 
   const http::Access own_access_;

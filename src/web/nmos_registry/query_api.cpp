@@ -75,31 +75,32 @@ void refuse(const web::Reply& reply, const Verdict& verdict) {
 web::Response no_subscription() { return error_response(404, "this replica has no such subscription"); }
 
 // The server keeps `on_message` for as long as the socket is open, and so the token that it holds.
-web::Response open_socket(QueryDesk& desk, const std::string& id, const http::Holder& holder) {
+web::Response open_socket(QueryService& service, const std::string& id, const http::Holder& holder) {
   const auto token = std::make_shared<bool>();
-  return {.status = web::kWebSocket,
-          .on_stream =
-              [&desk, id, holder, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
-                desk.consult([id, holder, open, stream](QueryDesk& inside) {
-                  inside.subscriptions().connect(id, {stream, open, holder}, inside.index());
-                });
-              },
-          .on_message = [token](const std::string&) {}};
+  return {
+      .status = web::kWebSocket,
+      .on_stream =
+          [&service, id, holder, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
+            service.consult([id, holder, open, stream](QueryService& inside) {
+              inside.subscriptions().connect(id, {stream, open, holder}, inside.index());
+            });
+          },
+      .on_message = [token](const std::string&) {}};
 }
 
-// Each action reads its request on the server's thread, and answers on the desk's.
+// Each action reads its request on the server's thread, and answers on the service's.
 class QueryApi {
  public:
   QueryApi(Registrar& registrar, Minor minor) : registrar_(registrar), minor_(minor) {}
 
   void list(Kind kind, const Call& call, const web::Reply& reply) const {
     answer(reply, [query = read_query(kind, minor_, call.request.target), url = url_for(call)](
-                      QueryDesk& desk) { return write_page(desk.index().page(query), query, url); });
+                      QueryService& service) { return write_page(service.index().page(query), query, url); });
   }
 
   void show(Kind kind, const Call& call, const web::Reply& reply) const {
     answer(reply, [query = read_query(kind, minor_, call.request.target), id = call.arguments.at("id")](
-                      QueryDesk& desk) { return write_item(desk.index().find(id), query); });
+                      QueryService& service) { return write_item(service.index().find(id), query); });
   }
 
   void subscribe(const Call& call, const web::Reply& reply) const {
@@ -107,8 +108,8 @@ class QueryApi {
     Terms terms = read_terms(call.request.body, minor_, url.starts_with("https"));
     terms.holder = http::holder_of(call.request);
     if (terms.persist) return keep(std::move(terms), url, reply);
-    answer(reply, [terms = std::move(terms), url](QueryDesk& desk) {
-      const auto [entry, fresh] = desk.subscriptions().add(terms, Ticks::now());
+    answer(reply, [terms = std::move(terms), url](QueryService& service) {
+      const auto [entry, fresh] = service.subscriptions().add(terms, Ticks::now());
       if (entry == nullptr)
         return error_response(
             503, "this replica has as many subscriptions as it can hold, and you have your share");
@@ -117,9 +118,9 @@ class QueryApi {
   }
 
   void list_subscriptions(const Call& call, const web::Reply& reply) const {
-    answer(reply, [minor = minor_, url = url_for(call)](QueryDesk& desk) {
+    answer(reply, [minor = minor_, url = url_for(call)](QueryService& service) {
       boost::json::array list;
-      for (const Entry& entry : desk.subscriptions().all()) {
+      for (const Entry& entry : service.subscriptions().all()) {
         if (entry.terms.query.minor == minor) list.push_back(describe(entry, url));
       }
       return json_response(list);
@@ -127,15 +128,16 @@ class QueryApi {
   }
 
   void show_subscription(const Call& call, const web::Reply& reply) const {
-    with_subscription(call, reply, [url = url_for(call)](QueryDesk&, const Entry& entry) {
+    with_subscription(call, reply, [url = url_for(call)](QueryService&, const Entry& entry) {
       return json_response(describe(entry, url));
     });
   }
 
   void unsubscribe(const Call& call, const web::Reply& reply) const {
     registrar_.consult(
-        [&registrar = registrar_, minor = minor_, id = call.arguments.at("id"), reply](QueryDesk& desk) {
-          const Entry* entry = desk.subscriptions().find(id, minor);
+        [&registrar = registrar_, minor = minor_, id = call.arguments.at("id"),
+         reply](QueryService& service) {
+          const Entry* entry = service.subscriptions().find(id, minor);
           if (entry == nullptr) return reply(web::Ready{no_subscription()});
           if (!entry->kept)
             return refuse(reply, {403, "a subscription that does not persist goes by itself"});
@@ -150,9 +152,9 @@ class QueryApi {
 
   void connect(const Call& call, const web::Reply& reply) const {
     with_subscription(call, reply,
-                      [holder = http::holder_of(call.request)](QueryDesk& desk, const Entry& entry) {
-                        return desk.subscriptions().has_room_for_socket(holder)
-                                   ? open_socket(desk, entry.id, holder)
+                      [holder = http::holder_of(call.request)](QueryService& service, const Entry& entry) {
+                        return service.subscriptions().has_room_for_socket(holder)
+                                   ? open_socket(service, entry.id, holder)
                                    : error_response(503, "this replica has as many sockets as it can feed");
                       });
   }
@@ -160,8 +162,9 @@ class QueryApi {
  private:
   template <class Build>
   void answer(const web::Reply& reply, Build build) const {
-    registrar_.consult([reply, build = std::move(build)](QueryDesk& desk) { reply(web::Ready{build(desk)}); },
-                       std::bind_front(refuse, reply));
+    registrar_.consult(
+        [reply, build = std::move(build)](QueryService& service) { reply(web::Ready{build(service)}); },
+        std::bind_front(refuse, reply));
   }
 
   void keep(Terms terms, const std::string& url, const web::Reply& reply) const {
@@ -178,10 +181,11 @@ class QueryApi {
 
   template <class Build>
   void with_subscription(const Call& call, const web::Reply& reply, Build build) const {
-    answer(reply, [minor = minor_, id = call.arguments.at("id"), build = std::move(build)](QueryDesk& desk) {
-      const Entry* entry = desk.subscriptions().find(id, minor);
-      return entry != nullptr ? build(desk, *entry) : no_subscription();
-    });
+    answer(reply,
+           [minor = minor_, id = call.arguments.at("id"), build = std::move(build)](QueryService& service) {
+             const Entry* entry = service.subscriptions().find(id, minor);
+             return entry != nullptr ? build(service, *entry) : no_subscription();
+           });
   }
 
   // Links use the name by which the client came.

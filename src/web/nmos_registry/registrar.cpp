@@ -107,15 +107,16 @@ void Registrar::claim(const stored::Resource& node, const std::string& device) {
   outbox_.submit(std::move(change), [](const Verdict&) {});
 }
 
-void Registrar::consult(QueryDesk::Work work, OnVerdict refuse) {
+void Registrar::consult(QueryService::Work work, OnVerdict refuse) {
   on_machine([this, work = std::move(work), refuse = std::move(refuse)] {
     auto pass_on = [this, work, refuse](const Verdict& verdict) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
       if (nodes_.is_behind()) return refuse({503, "a silent node has yet to be dropped; ask again shortly"});
-      if (!desk_) desk_ = std::make_unique<QueryDesk>(names_->resources(), context_.io.random());
+      if (!query_service_)
+        query_service_ = std::make_unique<QueryService>(names_->resources(), context_.io.random());
       brief_library();
-      if (briefed_ == 0 || !desk_->consult(work))
+      if (briefed_ == 0 || !query_service_->consult(work))
         refuse({503, "too many queries are waiting; ask again shortly"});
     };
     registry_.confirm([this, pass_on = std::move(pass_on)](bool current) {
@@ -137,17 +138,17 @@ void Registrar::describe(const OnVerdict& done) {
 
 void Registrar::brief_library() {
   const Stamp described = ledger_.head().described();
-  if (!desk_ || !described_ || described == 0 || !context_.same_plant()) return;
-  if (desk_->overwhelmed()) {
+  if (!query_service_ || !described_ || described == 0 || !context_.same_plant()) return;
+  if (query_service_->overwhelmed()) {
     briefed_ = 0;  // it is sent everything, once it has caught up
   } else if (briefed_ != described) {
-    desk_->replace(names_->resources(), ledger_.freeze(), context_.state.freeze_timelines(),
-                   context_.state.settings());
+    query_service_->replace(names_->resources(), ledger_.freeze(), context_.state.freeze_timelines(),
+                            context_.state.settings());
     briefed_ = described;
   } else if (!news_.empty()) {
-    desk_->update(std::move(news_), ledger_.head().clock());
+    query_service_->update(std::move(news_), ledger_.head().clock());
   }
-  if (told_ != ledger_.subscriptions()) desk_->keep(told_ = ledger_.subscriptions());
+  if (told_ != ledger_.subscriptions()) query_service_->keep(told_ = ledger_.subscriptions());
   news_.clear();
 }
 
@@ -195,7 +196,7 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   for (const stored::Change& change : batch.changes()) {
     const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
     if (sender && briefed_ != 0) news_.emplace_back(sender);
-    if (change.has_absence()) briefed_ = 0;  // rare, so the desk is given everything again
+    if (change.has_absence()) briefed_ = 0;  // rare, so the service is given everything again
   }
   outbox_.on_applied(batch, verdicts);
 }
@@ -250,7 +251,8 @@ SteadyTime Registrar::poll() {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
     nodes_.watch_leader();
-    if (desk_ && !(described_ && described) && context_.in_service() && !std::exchange(describing_, true))
+    if (query_service_ && !(described_ && described) && context_.in_service() &&
+        !std::exchange(describing_, true))
       describe([this](const Verdict&) { describing_ = false; });
     tell_others();
     if (context_.log->leading()) collect();
@@ -268,8 +270,8 @@ void Registrar::watch_quorum() {
   if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
   if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
     last_quorum_ = now;
-  } else if (desk_ && now - last_quorum_ > kDeaf) {
-    desk_->consult([](QueryDesk& desk) { desk.subscriptions().hang_up(); });
+  } else if (query_service_ && now - last_quorum_ > kDeaf) {
+    query_service_->consult([](QueryService& service) { service.subscriptions().hang_up(); });
   }
 }
 

@@ -1,5 +1,5 @@
 // One replica's side of the NMOS registry. It lives on the machine's thread, where it parses no resource and
-// answers no query: the QueryDesk does that, from a copy that this keeps current.
+// answers no query: the QueryService does that, from a copy that this keeps current.
 #pragma once
 
 #include "registry/core/registry.h"
@@ -7,7 +7,7 @@
 #include "web/nmos_registry/group_watch.h"
 #include "web/nmos_registry/leases.h"
 #include "web/nmos_registry/node_watch.h"
-#include "web/nmos_registry/query_desk.h"
+#include "web/nmos_registry/query_service.h"
 #include "web/nmos_registry/sender_watch.h"
 
 namespace fabric::nmos {
@@ -23,12 +23,12 @@ class Registrar final : public registry::Annex {
   bool owns(std::string_view id) const { return first_resources_.owns(id); }
   const std::string& url() const { return url_; }
 
-  // Any thread may call these four. `done` runs on the machine's thread, and `work` on the desk's.
+  // Any thread may call these four. `done` runs on the machine's thread, and `work` on the service's.
   void change(stored::Change change, OnVerdict done);
   void find(Kind kind, Minor minor, std::string id, OnVerdict done);
   void health(Minor minor, std::string node, bool beat, std::string device,
               std::function<void(const Verdict&, PlantTime heard)> done);
-  void consult(QueryDesk::Work work, OnVerdict refuse);
+  void consult(QueryService::Work work, OnVerdict refuse);
 
   void apply(const pb::Entry& entry, std::span<const DestinationId> changed) override;
   log::SnapshotPieces snapshot() override { return ledger_.snapshot(); }
@@ -83,10 +83,10 @@ class Registrar final : public registry::Annex {
   SteadyTime last_quorum_;
   std::uint64_t collected_ = 0;
 
-  std::unique_ptr<QueryDesk> desk_;  // from the first query on
+  std::unique_ptr<QueryService> query_service_;  // from the first query on
   News news_;
-  Stamp briefed_ = 0;       // the description that the desk has, or 0 if it needs everything again
-  KeptSubscriptions told_;  // as the desk has them
+  Stamp briefed_ = 0;       // the description that the service has, or 0 if it needs everything again
+  KeptSubscriptions told_;  // as the service has them
   bool described_ = false;
   bool describing_ = false;
 };

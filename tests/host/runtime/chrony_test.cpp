@@ -15,7 +15,7 @@
 namespace fabric::runtime {
 namespace {
 
-using enum DaemonWord;
+using enum DaemonStatus;
 
 // A socket on a free port of the loopback.
 struct FreePort {
@@ -43,9 +43,9 @@ class MockChrony : public testing::Test {
     std::size_t size = 104;
   };
 
-  DaemonWord ask() { return client.ask(spec, now += 100ms, kUtc); }
+  DaemonStatus ask() { return client.ask(spec, now += 100ms, kUtc); }
 
-  DaemonWord answer(const Tracking& tracking) {
+  DaemonStatus answer(const Tracking& tracking) {
     using namespace boost::endian;
     ask();
     std::array<std::uint8_t, 104> bytes{};
@@ -118,7 +118,7 @@ class RealChrony : public testing::TestWithParam<const char*> {
                                             "cmdport 0", "port " + ntp_port});
   }
 
-  bool comes_to(DaemonWord word, Nanos patience = 20s) {
+  bool comes_to(DaemonStatus word, Nanos patience = 20s) {
     for (const TrueTime began = true_now(); true_now() < began + patience;
          std::this_thread::sleep_for(20ms)) {
       if (client.ask(spec, true_now(), true_now().time_since_epoch() - realtime_to_true()) == word)

@@ -45,7 +45,7 @@ TEST(HostClock, Phc2sysIsBelievedOnlyOnTheWordOfPtp4l) {
   timex phc2sys{};
   phc2sys.esterror = kUnknownUs;
   const timex chrony{};
-  using enum DaemonWord;
+  using enum DaemonStatus;
   EXPECT_FALSE(has_source(phc2sys, absent, absent));
   EXPECT_FALSE(has_source(phc2sys, absent, following));
   EXPECT_TRUE(has_source(phc2sys, std::nullopt, absent));
@@ -57,7 +57,7 @@ TEST(HostClock, Phc2sysIsBelievedOnlyOnTheWordOfPtp4l) {
 }
 
 TEST(HostClock, ChronyIsNotBelievedWithoutASourceUnlessItOnlyWatches) {
-  using enum DaemonWord;
+  using enum DaemonStatus;
   timex status{};
   EXPECT_TRUE(has_source(status, absent, following));
   EXPECT_FALSE(has_source(status, absent, lost));
@@ -81,9 +81,9 @@ class MockPtp4l : public testing::Test {
     ASSERT_EQ(bind(daemon.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
   }
 
-  DaemonWord ask() { return client.ask(spec, now += 100ms, kTai); }
+  DaemonStatus ask() { return client.ask(spec, now += 100ms, kTai); }
 
-  DaemonWord answer(bool grandmaster, Nanos offset, Nanos age, std::size_t size = 104) {
+  DaemonStatus answer(bool grandmaster, Nanos offset, Nanos age, std::size_t size = 104) {
     ask();
     std::array<std::uint8_t, 104> bytes{};
     sockaddr_un from{};
@@ -108,7 +108,7 @@ class MockPtp4l : public testing::Test {
 };
 
 TEST_F(MockPtp4l, VouchesOnlyWhileItMeasuresAGrandmaster) {
-  using enum DaemonWord;
+  using enum DaemonStatus;
   EXPECT_EQ(ask(), absent);
   start();
   EXPECT_EQ(answer(true, 0ns, 1s, 100), lost) << "an answer that is cut short";
@@ -121,13 +121,13 @@ TEST_F(MockPtp4l, VouchesOnlyWhileItMeasuresAGrandmaster) {
 
 TEST_F(MockPtp4l, IsLostWhenItGoesAndFoundWhenItReturns) {
   start();
-  EXPECT_EQ(answer(true, 0ns, 1s), DaemonWord::following);
+  EXPECT_EQ(answer(true, 0ns, 1s), DaemonStatus::following);
   daemon = Descriptor();
   std::filesystem::remove(spec.ptp4l);
   now += 1s;
-  EXPECT_EQ(ask(), DaemonWord::lost);
+  EXPECT_EQ(ask(), DaemonStatus::lost);
   start();
-  EXPECT_EQ(answer(true, 0ns, 1s), DaemonWord::following);
+  EXPECT_EQ(answer(true, 0ns, 1s), DaemonStatus::following);
 }
 
 TEST(HostClock, KnowsTaiWhetherOrNotTheKernelWasTold) {

@@ -7,7 +7,7 @@
 
 #include "control/abridge.h"
 #include "control/codec.h"
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 
 namespace fabric {
 namespace {
@@ -29,7 +29,7 @@ class Takes : public testing::Test, private MediaAccess {
             .flows = std::move(flows)};
   }
 
-  static Take renamed(Take take, std::int64_t frame) {
+  static Take rescheduled(Take take, std::int64_t frame) {
     take.frame = {frame};
     take.named_by += 100;
     return take;
@@ -131,7 +131,7 @@ TEST_F(Takes, AwaitsMediaOnlyOnItsFrameAndOnlyOnce) {
   EXPECT_FALSE(crosspoint.awaits_take({106}));
   EXPECT_TRUE(crosspoint.awaits_take({105}));
   play_through(105);
-  push({renamed(take(1, 105, {2, 3}), 110)});
+  push({rescheduled(take(1, 105, {2, 3}), 110)});
   play_through(109);
   EXPECT_FALSE(crosspoint.awaits_take({110}));
 }
@@ -167,13 +167,13 @@ TEST_F(Takes, WithoutEveryEssenceItStaysWhollyOldAndNeverFiresLate) {
   const Take first = take(1, 105, {2, 3});
   push({first});
   EXPECT_EQ(play_through(105), (Route{0, 1}));
-  push({renamed(first, 160)});
+  push({rescheduled(first, 160)});
   play_through(160);
   EXPECT_EQ(Nanos{misses().at(0).starved()}, 1100ms);
 
   absent.clear();
   EXPECT_EQ(play_through(170), (Route{0, 1}));
-  push({renamed(first, 175)});
+  push({rescheduled(first, 175)});
   EXPECT_EQ(misses().size(), 0);
   EXPECT_EQ(play_through(175), (Route{2, 3}));
 }
@@ -194,27 +194,27 @@ TEST_F(Takes, ALatePushFiresNothingButATimelyOneWinsInEitherOrder) {
   EXPECT_EQ(play_through(105), (Route{0, 1}));
   EXPECT_EQ(misses().size(), 1);
 
-  push({renamed(late, 110)}, 12);
-  push({renamed(take(1, 105, {2, 3}), 110)}, 11);
-  push({renamed(late, 110)}, 13);
+  push({rescheduled(late, 110)}, 12);
+  push({rescheduled(take(1, 105, {2, 3}), 110)}, 11);
+  push({rescheduled(late, 110)}, 13);
   EXPECT_EQ(play_through(110), (Route{2, 3}));
 }
 
-TEST_F(Takes, ARenamedTakeSkipsWhatALaterOneHasSet) {
+TEST_F(Takes, ARescheduledTakeSkipsWhatALaterOneHasSet) {
   const Take missed = take(1, 90, {2, 3});
   push({missed, take(2, 105, {kKeep, 5})});
   EXPECT_EQ(play_through(105), (Route{0, 5}));
-  push({renamed(missed, 110), take(2, 105, {kKeep, 5})});
+  push({rescheduled(missed, 110), take(2, 105, {kKeep, 5})});
   EXPECT_EQ(play_through(110), (Route{2, 5}));
   EXPECT_FALSE(crosspoint.needs_new_frame());
 }
 
-TEST_F(Takes, OneThatIsRenamedOntoAnothersFrameAndStillStarvesMissesAlone) {
+TEST_F(Takes, OneThatIsRescheduledOntoAnothersFrameAndStillStarvesMissesAlone) {
   absent = {2};
   const Take starving = take(1, 103, {2, kKeep});
   push({starving, take(2, 110, {kKeep, 5})});
   play_through(105);
-  push({renamed(starving, 110), take(2, 110, {kKeep, 5})});
+  push({rescheduled(starving, 110), take(2, 110, {kKeep, 5})});
   EXPECT_EQ(play_through(110), (Route{0, 5}));
   ASSERT_EQ(misses().size(), 1);
   EXPECT_EQ(misses().at(0).key(), 1);
@@ -246,7 +246,7 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
 }
 
-TEST_F(Takes, ARenamedTakeLeavesALevelThatALaterOneHadToTheRepair) {
+TEST_F(Takes, ARescheduledTakeLeavesALevelThatALaterOneHadToTheRepair) {
   const Take missing = take(1, 105, {2, 3});
   const Take breakaway = take(2, 106, {kKeep, 5});
   absent = {2};
@@ -255,7 +255,7 @@ TEST_F(Takes, ARenamedTakeLeavesALevelThatALaterOneHadToTheRepair) {
   absent = {};
   Take repair = take(4, 115, {kKeep, kKeep});
   repair.repair = true;
-  push({renamed(missing, 112), breakaway, repair});
+  push({rescheduled(missing, 112), breakaway, repair});
   EXPECT_EQ(play_through(112), (Route{2, 7}));
   EXPECT_EQ(play_through(115), (Route{2, 5}));
   EXPECT_TRUE(said(TakeState::replaced).empty());
@@ -270,7 +270,7 @@ TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
   push({missed});
   EXPECT_EQ(said(TakeState::replaced).size(), 0);
   EXPECT_EQ(misses().size(), 1);
-  push({renamed(missed, 110)});
+  push({rescheduled(missed, 110)});
   EXPECT_EQ(play_through(110), (Route{2, 3}));
   EXPECT_FALSE(crosspoint.needs_new_frame());
 }
@@ -311,11 +311,11 @@ TEST_F(Takes, ASuccessorKnowsThatATakeHadFiredBeforeItWasBarred) {
   push({take(1, 105, {2, 3})});
   play_through(106);
   push({});
-  pb::OutputLegacy legacy;
-  crosspoint.bequeath(legacy);
+  pb::OutputHandOver handed;
+  crosspoint.write_hand_over(handed);
   const auto word_after = [&](const Timeline& timeline) {
     Crosspoint successor{0, spec, media(), counts};
-    successor.inherit(legacy);
+    successor.inherit(handed);
     successor.update(timeline);
     pb::Report said;
     successor.report(said);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 
 namespace fabric {
 namespace {
@@ -59,9 +59,9 @@ TEST_F(PlaneTrustTest, ASuccessorKeepsTheDoubtOfALossyPlane) {
     pass(old_, 1ms, Fate::lost);
   }
   pass(old_, 200ms);
-  pb::Legacy legacy;
-  std::exchange(trust_, {}).bequeath(legacy);
-  trust_.inherit(legacy);
+  pb::HandOverState handed;
+  std::exchange(trust_, {}).write_hand_over(handed);
+  trust_.inherit(handed);
   Stream heard_afresh = over({1, 2, 3});
   pass(heard_afresh, 1500ms);
   EXPECT_FALSE(trusted(heard_afresh));

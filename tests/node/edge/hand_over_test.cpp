@@ -1,5 +1,5 @@
 // A second node's edges take up what the first has made of its streams.
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -15,9 +15,9 @@ bool rehearse(Studio& old, Studio& successor, Nanos begins) {
   for (Nanos time = begins + 100ms; time < begins + 1500ms; time += 100ms) {
     old.play(time);
     successor.play(time);
-    pb::Legacy legacy;
-    old.edges.bequeath(old.now, legacy);
-    ready = !successor.edges.inputs().inherit(successor.now, legacy);
+    pb::HandOverState handed;
+    old.edges.write_hand_over(old.now, handed);
+    ready = !successor.edges.inputs().inherit(successor.now, handed);
   }
   return ready;
 }
@@ -141,7 +141,7 @@ TEST(HandOver, CutsSoundIntoTheSamePacketsWhicheverFrameItBeganWith) {
   for (int later = 1; later < 6; ++later) {
     EdgeBench old("59.94");
     EdgeBench successor("59.94");
-    pb::Legacy legacy;
+    pb::HandOverState handed;
     for (FrameNumber frame = kFirst; frame < kFirst + 12; ++frame) {
       const std::size_t samples = first_sample(frame + 1, kRate) - first_sample(frame, kRate);
       const OutputLevel levels[] = {{0, Mark::none, picture},
@@ -153,11 +153,11 @@ TEST(HandOver, CutsSoundIntoTheSamePacketsWhicheverFrameItBeganWith) {
         bench->edges.write({.frame = frame, .due = due, .levels = levels});
         bench->edges.send(due + 5ms);
       }
-      legacy.Clear();
-      old.edges.bequeath(due + 5ms, legacy);
-      successor.edges.rehearse_sending(legacy);
+      handed.Clear();
+      old.edges.write_hand_over(due + 5ms, handed);
+      successor.edges.rehearse_sending(handed);
     }
-    EXPECT_TRUE(successor.edges.take_up_sending(legacy)) << later;
+    EXPECT_TRUE(successor.edges.take_up_sending(handed)) << later;
   }
 }
 

@@ -35,7 +35,7 @@ TEST_F(Salvo, CutsOnTheFrameThatItNamesAndRecordsWhoAsked) {
   run(40ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
-  EXPECT_FALSE(lookup("a")->routes[0].renamed);
+  EXPECT_FALSE(lookup("a")->routes[0].rescheduled);
   EXPECT_EQ(lookup("a")->who, "ada");
   EXPECT_EQ(lookup("b")->outcome, Outcome::not_found);
 }
@@ -205,7 +205,7 @@ TEST_F(Salvo, TheLeaderLearnsASlowDiskButNotOneStall) {
     submit(take(std::to_string(i), "mon1", i % 2 == 0 ? "cam3" : "cam4"));
     run(500ms);
     if (i >= 13) {
-      EXPECT_FALSE(lookup(std::to_string(i))->routes[0].renamed);
+      EXPECT_FALSE(lookup(std::to_string(i))->routes[0].rescheduled);
     }
   }
 }
@@ -290,7 +290,7 @@ TEST_F(Salvo, AForcedTakeGetsANewFrameWhileItsSourceIsOnlyHeldUp) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   run(600ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
-  EXPECT_TRUE(lookup("a")->routes[0].renamed);
+  EXPECT_TRUE(lookup("a")->routes[0].rescheduled);
 }
 
 TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) {
@@ -342,7 +342,7 @@ TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
   std::string hall(kHall.substr(0, kHall.find("link = [")));
   hall += R"(link = [{ a = "{reg1,reg2,reg3,out1,out2}", b = "hub", plane = "red", delay = "1ms" },
                      { a = "in", b = "hub", plane = "red", delay = "12ms" }])";
-  int renamed = 0;
+  int rescheduled = 0;
   for (int round = 0; round < 64; ++round) {
     Rig rig(kCameras, hall);  // a new one, which has not learnt to allow for such stalls
     rig.start(3s + 7ms * round);
@@ -361,10 +361,10 @@ TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
     rig.run(907ms);
     const Answer record = rig.lookup(id);
     EXPECT_EQ(record->routes[0].frame, record->routes[1].frame) << "round " << round;
-    EXPECT_FALSE(record->routes[0].renamed && stall == 0ns);
-    renamed += record->routes[0].renamed ? 1 : 0;
+    EXPECT_FALSE(record->routes[0].rescheduled && stall == 0ns);
+    rescheduled += record->routes[0].rescheduled ? 1 : 0;
   }
-  EXPECT_GT(renamed, 0);
+  EXPECT_GT(rescheduled, 0);
 }
 
 TEST_F(Salvo, EachNodeGetsOneHintFromTwoReplicasAndOnePushFromEach) {

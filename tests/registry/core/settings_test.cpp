@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/legacy.pb.h"
+#include "control/hand_over_state.pb.h"
 #include "registry/state/state.h"
 #include "tests/registry/core/rig.h"
 
@@ -27,19 +27,19 @@ class Settings : public testing::Test, protected Rig {
 };
 
 TEST_F(Settings, ThatASuccessorHasHadAreLeftOutOfItsOfferButStillChecked) {
-  const auto legacy_after = [&](Revision after) {
-    pb::Legacy legacy;
-    on(process("in"), [&](LocalTime now) { agent(process("in")).bequeath(now, legacy, after); });
+  const auto state_after = [&](Revision after) {
+    pb::HandOverState handed;
+    on(process("in"), [&](LocalTime now) { agent(process("in")).write_hand_over(now, handed, after); });
     run(10ms);
-    return legacy;
+    return handed;
   };
   submit({.id = "a", .settings = {{"in", "first", "1"}, {"in", "second", "2"}}});
   run(500ms);
-  const pb::Legacy whole = legacy_after(0);
+  const pb::HandOverState whole = state_after(0);
   ASSERT_EQ(whole.settings_size(), 2);
   submit({.id = "b", .settings = {{"in", "third", "3"}}});
   run(500ms);
-  const pb::Legacy offer = legacy_after(whole.settings(0).revision());
+  const pb::HandOverState offer = state_after(whole.settings(0).revision());
   ASSERT_EQ(offer.settings_size(), 1);
   EXPECT_EQ(offer.settings(0).key(), "third");
   EXPECT_FALSE(agent(process("in")).lacks_settings_of(offer));

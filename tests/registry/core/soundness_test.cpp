@@ -60,7 +60,7 @@ class EntryMaker {
 
   void amend(pb::AmendEntry& entry) {
     entry.set_key(digest(some_id()));
-    fill(*entry.mutable_renamed(), 10);
+    fill(*entry.mutable_rescheduled(), 10);
     fill(*entry.mutable_frames(), 1000);
     fill(*entry.mutable_failed(), 10);
     fill(*entry.mutable_withdrawn(), 10);

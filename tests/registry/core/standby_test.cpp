@@ -30,7 +30,7 @@ class StandbySources : public testing::Test, protected Rig {
     const Answer answer = submit({.id = id, .routes = {route(destination, source)}});
     run(907ms);
     EXPECT_EQ(playing(destination), source) << answer->routes[0].reason;
-    EXPECT_FALSE(lookup(id)->routes[0].renamed) << lookup(id)->routes[0].reason;
+    EXPECT_FALSE(lookup(id)->routes[0].rescheduled) << lookup(id)->routes[0].reason;
     return answer->time - answer->asked;
   }
 

@@ -163,7 +163,7 @@ TEST_F(TruthfulStatus, LateWakeUpsThatWouldLeaveAPlaneDegradedAre) {
 
 TEST_F(TruthfulStatus, AnInputLeftWithOneLegProtectsNoneOfItsDestinations) {
   StatusSnapshot::Contents contents = status(process("reg3"))->contents();
-  contents.testimony[process("in")].unprotected =
+  contents.latest[process("in")].unprotected =
       std::make_shared<const std::vector<FlowId>>(1, route("mon1", "cam1").flows[1]);
   const StatusSnapshot seen(plant, std::move(contents));
   EXPECT_EQ(seen.destination(plant.destination_ids.at("mon1")).protection, Protection::single);

@@ -166,7 +166,7 @@ TEST(WriteSalvo, GivesEveryRouteAResult) {
       .frame = {100},
       .time = PlantTime{2s + 5ns},
       .routes = {
-          {.destination = studio().destination_ids.at("<b>\"odd\"</b>"), .frame = {104}, .renamed = true},
+          {.destination = studio().destination_ids.at("<b>\"odd\"</b>"), .frame = {104}, .rescheduled = true},
           {.name = "no\\where", .state = TakeState::rejected, .reason = "unknown"}}};
   const web::Response response = write_salvo(result, SalvoVerb::submit, names());
   EXPECT_EQ(response.status, 201);

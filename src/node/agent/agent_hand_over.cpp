@@ -1,0 +1,178 @@
+// An agent's state, for the process that takes over. The registry goes on hearing one run of the node.
+#include "control/codec.h"
+#include "control/hand_over_state.pb.h"
+#include "node/agent/agent.h"
+
+namespace fabric {
+
+void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
+  const auto add = [](const TakeProgress& run, pb::TakeProgressHandOver& to) {
+    to.set_state(static_cast<std::uint32_t>(run.state));
+    to.set_short_of_media(run.short_of_media);
+    to.set_lacking(encode_flow(run.lacking));
+    if (run.starved_since) to.set_starved_since(run.starved_since->value);
+    to.set_named_at(epoch_ns(run.named_at));
+    to.set_heard_too_late(run.heard_too_late);
+    to.set_displaced(run.displaced);
+    to.set_missed_at(run.missed_at.value);
+    append_flows(*to.mutable_from(), run.from);
+    append_flows(*to.mutable_to(), run.to);
+    to.set_frame(run.frame.value);
+  };
+  encode(id_, timeline_, *out.mutable_timeline());
+  for (std::size_t i = 0; i < timeline_.takes.size(); ++i)
+    out.mutable_timeline()->mutable_takes(static_cast<int>(i))->set_late(timeline_.takes[i].late);
+  for (const TakeProgress& run : runs_) add(run, *out.add_runs());
+  for (const TakeProgress& run : dropped_) add(run, *out.add_dropped());
+  for (const KeptBack& kept : kept_back_) {
+    pb::OutputHandOver::KeptBack& to = *out.add_kept_back();
+    to.set_key(kept.key);
+    to.set_due(epoch_ns(kept.due));
+    add(kept.run, *to.mutable_run());
+  }
+  append_flows(*out.mutable_active(), active_);
+  out.set_started(started_.value);
+  out.set_starts(starts_.value);
+  out.set_lost_a_take(lost_a_take_);
+}
+
+// It keeps its hints, having heard the same ones.
+void Crosspoint::inherit(const pb::OutputHandOver& old) {
+  const auto read = [](const pb::TakeProgressHandOver& from) {
+    TakeProgress run;
+    run.state = static_cast<TakeState>(from.state());
+    run.short_of_media = from.short_of_media();
+    run.lacking = decode_flow(from.lacking());
+    if (from.has_starved_since()) run.starved_since = FrameNumber{from.starved_since()};
+    run.named_at = decode_time(from.named_at());
+    run.heard_too_late = from.heard_too_late();
+    run.displaced = from.displaced();
+    run.missed_at = {from.missed_at()};
+    run.from = decode_flows(from.from());
+    run.to = decode_flows(from.to());
+    run.frame = {from.frame()};
+    return run;
+  };
+  timeline_ = decode(old.timeline());
+  runs_.clear();
+  std::ranges::transform(old.runs(), std::back_inserter(runs_), read);
+  dropped_.clear();
+  std::ranges::transform(old.dropped(), std::back_inserter(dropped_), read);
+  kept_back_.clear();
+  for (const pb::OutputHandOver::KeptBack& kept : old.kept_back())
+    kept_back_.push_back({kept.key(), decode_time(kept.due()), read(kept.run())});
+  const Flows active = decode_flows(old.active());
+  active_.assign(active.begin(), active.end());
+  cut_frame_ = kNever;
+  started_ = {old.started()};
+  starts_ = {old.starts()};
+  lost_a_take_ = old.lost_a_take();
+  awaits_vouching_ = std::ranges::any_of(timeline_.takes, &Take::late);
+}
+
+void LostFrames::write_hand_over(pb::HandOverState& out) const {
+  for (const auto& [destination, record] : records_) {
+    pb::LossHandOver& loss = *out.add_losses();
+    loss.set_destination(destination);
+    loss.set_mark(static_cast<std::uint32_t>(record.mark));
+    loss.set_level(record.level);
+    for (const LostSpan& run : record.runs) {
+      pb::LossHandOver::LostSpan& to = *loss.add_runs();
+      to.set_first(run.first.value);
+      to.set_end(run.end.value);
+      to.set_late(run.late);
+    }
+  }
+}
+
+void LostFrames::inherit(const pb::HandOverState& old) {
+  records_.clear();
+  for (const pb::LossHandOver& loss : old.losses()) {
+    Record& record = records_[loss.destination()];
+    record.mark = static_cast<Mark>(loss.mark());
+    record.level = loss.level();
+    for (const pb::LossHandOver::LostSpan& run : loss.runs())
+      record.runs.push_back({{run.first()}, {run.end()}, run.late()});
+  }
+}
+
+void Blemishes::write_hand_over(pb::HandOverState& out) const {
+  for (const auto& [destination, runs] : runs_) {
+    for (const MarkedSpan& run : runs) *out.add_blemishes() = run.blemish;
+  }
+}
+
+void Blemishes::inherit(const pb::HandOverState& old) {
+  runs_.clear();
+  for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
+}
+
+void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const Line& line = lines_[slot];
+    pb::OutputHandOver& output = *out.add_outputs();
+    crosspoints_[slot].write_hand_over(output);
+    output.set_next_frame(media_.next_frame(crosspoints_[slot].id()).value);
+    output.set_last_frame(line.last_frame.value);
+    output.set_mark(static_cast<std::uint32_t>(line.mark));
+    output.set_marked_level(line.marked_level);
+    output.set_alignment(static_cast<std::uint32_t>(line.alignment));
+    output.set_has_played(line.has_played);
+  }
+  encode(era_, *out.mutable_era());
+  out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
+  out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
+  out.set_settings_after(settings_after);
+  for (const auto& [key, setting] : settings_) {
+    out.set_settings_sum(out.settings_sum() + setting->revision());
+    if (settings_after == 0 || setting->revision() > settings_after) *out.add_settings() = *setting;
+  }
+  SteadyClock steady = contacts_.clock();
+  steady.advance(now);
+  steady.issue(*out.mutable_steady());
+  out.set_report_number(report_number_);
+  blemishes_.write_hand_over(out);
+  lost_frames_.write_hand_over(out);
+}
+
+bool Agent::lacks_settings_of(const pb::HandOverState& old) const {
+  Revision sum = 0;
+  for (const auto& [key, setting] : settings_) sum += setting->revision();
+  return old.settings_after() != 0 && sum != old.settings_sum();
+}
+
+std::optional<DestinationId> Agent::plays_worse_than(const pb::HandOverState& old) const {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    if (lines_[slot].mark != Mark::none && old.outputs(static_cast<int>(slot)).mark() == 0)
+      return crosspoints_[slot].id();
+  }
+  return std::nullopt;
+}
+
+void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
+  contacts_.carry_on(SteadyClock(old.steady(), now));
+  if (decode(old.era()) != era_) begin_era(decode(old.era()));
+  revision_ = old.revision();
+  if (revision_ > 0 && clock_.locked()) dated_ = clock_.founded();
+  set_aside_.clear();
+  pushes_.begin_again();  // what it has taken in of one is about to be overwritten
+  sitting_ = old.sitting();
+  for (const pb::Setting& setting : old.settings()) keep(setting);
+  report_number_ = old.report_number();
+  blemishes_.inherit(old);
+  lost_frames_.inherit(old);
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const pb::OutputHandOver& output = old.outputs(static_cast<int>(slot));
+    crosspoints_[slot].inherit(output);
+    Line& line = lines_[slot];
+    line.last_frame = {output.last_frame()};
+    line.mark = static_cast<Mark>(output.mark());
+    line.marked_level = output.marked_level();
+    line.alignment = static_cast<Alignment>(output.alignment());
+    line.has_played = output.has_played();
+    reported_[slot].changed = report_number_ + 1;  // the replicas hold the old process's observations
+    refresh(slot);
+  }
+}
+
+}  // namespace fabric

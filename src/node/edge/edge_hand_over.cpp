@@ -1,0 +1,233 @@
+// Plain RTP across a hand-over: inputs keep their places on the timeline, and outputs their numbering.
+#include "control/hand_over_state.pb.h"
+#include "node/edge/edges.h"
+
+namespace fabric {
+namespace edge {
+namespace {
+
+void encode(const Identity& sender, pb::InputHandOver::Sender& out) {
+  out.set_ssrc(sender.ssrc);
+  out.set_peer(sender.peer);
+}
+
+Identity decode(const pb::InputHandOver::Sender& sender) { return {sender.ssrc(), sender.peer()}; }
+
+}  // namespace
+
+// In frames or samples from the epoch.
+std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
+  const PlantTime start = origin() + phase() + waits();
+  if (!framed()) return sample_at(start).value + ticks;
+  return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - phase_ticks_);
+}
+
+void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const {
+  if (const std::optional<Identity> sender = impostor()) encode(*sender, *out.mutable_impostor());
+  if (!active(now)) return;
+  out.set_unlike_legs(likeness_.differ());
+  if (trial_) out.set_first_leg_is_suspect(trial_->suspect);
+  out.set_timestamp(first_timestamp_ + static_cast<std::uint32_t>(last_ticks_));
+  out.set_place(place_of(last_ticks_));
+  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
+  for (const Leg& leg : legs_) {
+    pb::InputHandOver::Leg& to = *numbering.add_legs();
+    if (leg.sender) encode(*leg.sender, *to.mutable_sender());
+    to.set_first_timestamp(leg.first_timestamp);
+    to.set_failed(epoch_ns(leg.failed));
+    to.set_behind(leg.behind.count());
+    to.set_passed_step(leg.passed_step);
+    to.set_apart(leg.apart);
+  }
+  numbering.set_first_timestamp(first_timestamp_);
+  numbering.set_last_ticks(last_ticks_);
+  numbering.set_phase_ticks(phase_ticks_);
+  numbering.set_bridged(bridged_);
+  numbering.set_bridged_at(bridged_at_);
+  numbering.set_origin(epoch_ns(origin()));
+  numbering.set_arrival_origin(epoch_ns(arrival_origin_));
+  numbering.set_locked_origin(epoch_ns(locked_origin_));
+  numbering.set_disturbed(epoch_ns(disturbed_));
+  numbering.set_doubted_until(epoch_ns(doubted_until_));
+  numbering.set_has_stepped(has_stepped_);
+  numbering.set_excused(excused_.count());
+}
+
+// By itself it may have settled on another sender, and it has seen none of the earlier steps.
+void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& handed) {
+  const pb::InputHandOver::Numbering& old = handed.numbering();
+  if (std::cmp_not_equal(old.legs_size(), legs_.size())) return;
+  const auto sender_of = [](const pb::InputHandOver::Leg& leg) {
+    return leg.has_sender() ? std::optional(decode(leg.sender())) : std::nullopt;
+  };
+  if (!active(now) || first_timestamp_ != old.first_timestamp() || phase_ticks_ != old.phase_ticks() ||
+      !std::ranges::equal(legs_, old.legs(), {}, &Leg::sender, sender_of)) {
+    forget_content();
+    running_ = true;
+    started_ = last_arrival_ = now;
+    first_timestamp_ = old.first_timestamp();
+    last_ticks_ = surveyed_to_ = old.last_ticks();
+    phase_ticks_ = old.phase_ticks();
+    arrival_origin_ = PlantTime{Nanos{old.arrival_origin()}};
+    placement_.set_phase(time_of(phase_ticks_));
+    placement_.put(PlantTime{Nanos{old.origin()}});
+    for (int index = 0; Leg & leg : legs_) {
+      const pb::InputHandOver::Leg& from = old.legs(index++);
+      if (from.has_sender()) join(leg, decode(from.sender()));
+      leg.first_timestamp = from.first_timestamp();
+      leg.heard = now;
+    }
+  }
+  for (int index = 0; Leg & leg : legs_) {
+    const pb::InputHandOver::Leg& from = old.legs(index++);
+    leg.failed = PlantTime{Nanos{from.failed()}};
+    leg.behind = Nanos{from.behind()};
+    if (!from.passed_step() && from.apart() == 0) continue;
+    leg.first_timestamp = from.first_timestamp();
+    leg.passed_step = from.passed_step();
+    leg.apart = from.apart();
+  }
+  excused_ = Nanos{old.excused()};
+  bridged_ = old.bridged();
+  bridged_at_ = old.bridged_at();
+  locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
+  disturbed_ = PlantTime{Nanos{old.disturbed()}};
+  doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
+  has_stepped_ = old.has_stepped();
+}
+
+bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
+  if (old.has_impostor() && legs_.size() > 1) {
+    rival_ = {decode(old.impostor()), {}, now};
+    if (!old.has_place() && !legs_[0].sender && legs_[1].sender == impostor()) {
+      forget_content();
+      running_ = false;
+    }
+  }
+  if (!old.has_place()) return true;
+  take_numbering(now, old);
+  if (old.has_first_leg_is_suspect() && legs_.size() > 1 && !trial_)
+    trial_ = {now, old.first_leg_is_suspect()};
+  if (old.unlike_legs()) likeness_.take_as_differing();
+  if (!active(now)) return false;
+  const std::int64_t ticks = unwrap(old.timestamp() - first_timestamp_, RtpTicks{last_ticks_}).value;
+  const std::int64_t by = old.place() - place_of(ticks);
+  if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
+  placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
+  read_by_ = {};
+  return false;
+}
+
+LipSync& ForeignSource::sync_of(const ForeignStream& stream) {
+  return std::ranges::find(members_, &stream, &Member::stream)->sync;
+}
+
+void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
+  for (const auto& [flow, foreign] : flows_) {
+    pb::InputHandOver& input = *out.add_inputs();
+    input.set_flow(flow);
+    input.set_basis(foreign.source->sync_of(*foreign.stream).basis());
+    input.set_cohort(foreign.stream->placement().cohort().packed());
+    if (foreign.pairing) {
+      pb::InputHandOver::Pairing& pairing = *input.mutable_pairing();
+      pairing.set_leader(foreign.pairing->leader);
+      pairing.set_shielded(foreign.pairing->shielded);
+      pairing.set_leader_too(foreign.pairing->leader_too);
+    }
+    foreign.stream->write_hand_over(now, input);
+  }
+}
+
+std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& old) {
+  std::optional<FlowId> misplaced;
+  for (const pb::InputHandOver& input : old.inputs()) {
+    const auto found = flows_.find(input.flow());
+    if (found == flows_.end()) continue;
+    const Foreign& foreign = found->second;
+    if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
+      pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
+    foreign.source->sync_of(*foreign.stream).raise_basis(input.basis());
+    if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
+    foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
+  }
+  return misplaced;
+}
+
+void Packetizer::write_hand_over(pb::StreamHandOver& out) const {
+  out.set_ssrc(header_.ssrc);
+  out.set_sequence(sequence_);
+  out.set_due(epoch_ns(due_));
+  out.set_frames(frames_.size());
+  if (format_.essence == Essence::audio && next_sample_.value != 0) out.set_next_sample(next_sample_.value);
+}
+
+// Where a frame is not a whole number of packets, their boundaries depend on the frame that came first.
+void Packetizer::cut_like(const pb::StreamHandOver& old) {
+  if (!old.has_next_sample() || due_ == PlantTime::max()) return;
+  const std::size_t samples = ring_slot(old.next_sample() - next_sample_.value, format_.samples_per_packet);
+  const std::size_t bytes = samples * format_.instant_bytes();
+  const std::size_t carried = std::min(bytes, carried_.size());
+  carried_.erase(carried_.begin(), carried_.begin() + static_cast<std::ptrdiff_t>(carried));
+  frames_.front().content = frames_.front().content.subspan(bytes - carried);
+  next_sample_ = next_sample_ + static_cast<std::int64_t>(samples);
+  find_next();
+}
+
+bool Packetizer::inherit(const pb::StreamHandOver& old) {
+  std::array<std::uint8_t, wire::kMaxRtpBytes> already_sent;
+  while (epoch_ns(due_) < old.due()) pack(already_sent.data());
+  header_.ssrc = old.ssrc();
+  sequence_ = old.sequence();
+  return epoch_ns(due_) == old.due() && frames_.size() == old.frames();
+}
+
+void RtpOutput::write_hand_over(pb::StreamHandOver& out) const {
+  packets_.write_hand_over(out);
+  out.set_packets_sent(packets_sent_);
+  out.set_bytes_sent(payload_bytes_sent_);
+}
+
+bool RtpOutput::inherit(const pb::StreamHandOver& old) {
+  packets_sent_ = old.packets_sent();
+  payload_bytes_sent_ = old.bytes_sent();
+  return packets_.inherit(old);
+}
+
+}  // namespace edge
+
+bool Edges::has_threads() const {
+  return !paced_outputs_.empty() ||
+         std::ranges::any_of(flow_outputs_, [](const auto& each) { return each.second.paced() != nullptr; });
+}
+
+// A flow's sound and data are numbered by their time, and need nothing.
+void Edges::write_hand_over(PlantTime now, pb::HandOverState& out) const {
+  inputs_.write_hand_over(now, out);
+  for (const edge::RtpOutput& output : outputs_) output.write_hand_over(*out.add_streams());
+  for (const auto& [flow, output] : flow_outputs_) {
+    if (output.paced() == nullptr && output.pictures())
+      output.pictures()->write_hand_over((*out.mutable_flow_streams())[flow]);
+  }
+}
+
+void Edges::rehearse_sending(const pb::HandOverState& old) {
+  if (std::cmp_not_equal(old.streams_size(), outputs_.size())) return;
+  for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].cut_like(old.streams(static_cast<int>(i)));
+}
+
+bool Edges::take_up_sending(const pb::HandOverState& old) {
+  if (std::cmp_not_equal(old.streams_size(), outputs_.size())) return false;
+  bool level = true;
+  for (std::size_t i = 0; i < outputs_.size(); ++i) {
+    level &= outputs_[i].inherit(old.streams(static_cast<int>(i)));
+    due_[i] = {};  // so that it is asked again
+  }
+  for (auto& [flow, output] : flow_outputs_) {
+    const auto stream = old.flow_streams().find(flow);
+    if (stream != old.flow_streams().end() && output.pictures())
+      level &= output.pictures()->inherit(stream->second);
+  }
+  return level;
+}
+
+}  // namespace fabric

@@ -1,0 +1,20 @@
+// A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
+// it.
+#pragma once
+
+#include "registry/planning/plan.h"
+
+namespace fabric::registry {
+
+struct ForwardedRequest {
+  std::shared_ptr<const SalvoRequest> request;
+  bool cancel = false;
+  std::uint64_t call = 0;
+  std::optional<PlantTime> asked;
+  std::optional<Hinted> hinted;
+  SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
+  ProcessId via = 0;                       // the replica that it came through
+  std::optional<SteadyTime> lined_up;      // since when it has waited at the leader for more than a commit
+};
+
+}  // namespace fabric::registry

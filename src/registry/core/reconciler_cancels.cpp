@@ -1,0 +1,166 @@
+// Seeing a cancel or a lock through: each take that it stopped either cut, or ends withdrawn and confirmed.
+#include "control/timing.h"
+#include "registry/core/reconciler.h"
+
+namespace fabric::registry {
+
+void Reconciler::close_takes() {
+  const SteadyTime now = context_.steady();
+  auto before = std::exchange(closings_, {});
+  std::set<ProcessId> awaited;
+  undecided_.clear();
+  std::erase_if(left_to_nodes_,
+                [&](const auto& each) { return !context_.state.closing().contains(each.first); });
+  for (const SalvoKey key : context_.state.closing()) {
+    SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
+    const auto salvo = context_.state.history().record(key);
+    if (salvo && !amending_.contains(key)) close_takes(*salvo, since, awaited);
+  }
+  if (awaited.empty() || now < next_probe_) return;
+  next_probe_ = now + kProbeRepeat;
+  for (const ProcessId node : awaited) publisher_.probe(node);
+}
+
+void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited) {
+  std::vector<DestinationId> closing;
+  for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
+  // However slow the plant, a lock does not leave a take to cut this long after it.
+  const PlantTime reachable = std::min(frames_.earliest(closing), context_.time() + timing::kLease);
+  const bool whole =
+      salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
+  const bool overdue = context_.steady() - awaited_since > timing::kContact;
+  const bool in_time = is_still_stoppable(salvo, closing);
+  pb::Entry entry;
+  for (const DestinationId id : closing) {
+    const Destination& destination = context_.plant.destinations[id];
+    const Take* take = context_.state.timeline(id).find(salvo.entry);
+    assert(take != nullptr);
+    const TakeState said = reported_on(id, *take).state;
+    const PlantTime due = due_at(destination, take->frame);
+    // A lock leaves a slow node the later frame that it was first given.
+    const bool still_ahead =
+        (salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0) && due >= reachable;
+    const bool stands = is_over(said) && said != TakeState::unknown;
+    bool left_to_node = false;
+    if (stands) {
+      next_settle_ = {};
+    } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
+      entry.mutable_amend()->add_withdrawn(id);
+    } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
+      const bool is_due = due <= context_.time();
+      const bool inquired = !is_due || hearsay_.inquire(destination.node, awaited_since);
+      // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
+      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
+                     !hearsay_.is_complete(destination.node, context_.time() - due);
+      if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
+      if (left_to_node && std::ranges::any_of(context_.state.timeline(id).takes, &Take::barred) &&
+          !left_to_nodes_.contains({salvo.key, id}))
+        entry.mutable_amend()->add_left_to_node(id);
+    } else if (due > context_.time()) {
+      awaited_since = context_.steady();
+    } else {
+      awaited.insert(destination.node);
+    }
+    if (whole && !stands && !left_to_node) undecided_.insert(salvo.key);
+  }
+  // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
+  for (const DestinationId id : closing) {
+    const Take* take = context_.state.timeline(id).find(salvo.entry);
+    if (!may_be_recalled(salvo.key) && reported_on(id, *take).state == TakeState::cut &&
+        due_at(context_.plant.destinations[id], take->frame) <= context_.time() &&
+        take >= std::to_address(finished_takes(id).end()))
+      entry.mutable_amend()->add_stood(id);
+  }
+  if (!entry.has_amend()) return;
+  entry.mutable_amend()->set_key(salvo.key);
+  entry.mutable_amend()->set_whole(whole);
+  propose_amend(entry);
+  if (!amending_.contains(salvo.key)) return;
+  for (const DestinationId id : entry.amend().left_to_node()) left_to_nodes_.emplace(salvo.key, id);
+}
+
+// A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.
+bool Reconciler::is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped) {
+  for (const RouteResult& route : salvo.result.routes) {
+    if (salvo.closes_whole && route.state == TakeState::accepted) stopped.push_back(route.destination);
+  }
+  const auto goes_on = [&](const RouteResult& route) {
+    const Take* take = is_pending(route.state)
+                           ? context_.state.timeline(route.destination).find(salvo.entry, route.frame)
+                           : nullptr;
+    return route.state == TakeState::relayed || (take != nullptr && take->immediate);
+  };
+  return salvo.result.time > context_.time() &&
+         frames_.earliest(stopped) - frames_.recovered_by() + context_.clock.rough_bound(context_.now) +
+                 timing::kMissGather <
+             salvo.result.time &&
+         std::ranges::none_of(salvo.result.routes, goes_on);
+}
+
+// Until the takes that a lock or cancel has met are decided, the rest of an all-or-nothing salvo may yet have
+// to be put back.
+bool Reconciler::may_be_recalled(SalvoKey key) const {
+  if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
+  if (!under_way_.is_locking_any()) return false;
+  if (!met_by_locks_) met_by_locks_ = find_met_by_locks();
+  const auto salvo = context_.state.history().record(key);
+  return salvo && salvo->result.require_all &&
+         (met_by_locks_->contains(key) ||
+          (under_way_.is_locking(kNoDestination) &&
+           std::ranges::count(salvo->result.routes, TakeState::relayed, &RouteResult::state) != 0));
+}
+
+// The salvos that have a take for a destination whose lock is on its way.
+boost::unordered_flat_set<SalvoKey> Reconciler::find_met_by_locks() const {
+  boost::unordered_flat_set<SalvoKey> keys;
+  for (const auto& [destination, entries] : under_way_.locking()) {
+    if (destination >= context_.state.destinations()) continue;
+    for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);
+  }
+  return keys;
+}
+
+// Each destination's withdrawals are confirmed in their order, and one entry serves many salvos.
+void Reconciler::confirm_cancels() {
+  if (confirmations_ >= kConfirmationsAtOnce) return;
+  const auto reported_of = [&](DestinationId id, const Withdrawal& withdrawal) {
+    return context_.evidence.takes().of(context_.plant, context_.era(), id, withdrawal);
+  };
+  std::vector<DestinationId> heard;
+  for (const DestinationId id : context_.state.in_doubt()) {
+    if (!confirming_.contains(id) &&
+        reported_of(id, context_.state.timeline(id).withdrawn.front()).state != TakeState::withdrawn)
+      heard.push_back(id);
+  }
+  if (heard.empty()) return;
+
+  pb::Entry entry;
+  pb::AmendEntry& amend = *entry.mutable_amend();
+  const std::size_t share = std::max<std::size_t>(kConfirmationsAtOnce / heard.size(), 1);
+  int reports = 0;
+  for (const DestinationId id : heard) {
+    const std::span withdrawn(context_.state.timeline(id).withdrawn);
+    for (const Withdrawal& withdrawal : withdrawn.first(std::min(share, withdrawn.size()))) {
+      const ReportedTake reported = reported_of(id, withdrawal);
+      if (reported.state == TakeState::withdrawn ||
+          (reported.report != nullptr && ++reports > kMaxReportsAtOnce))
+        break;
+      pb::TakeReport& report = *amend.add_confirmed();
+      if (reported.report != nullptr) report = *reported.report;
+      report.set_destination(id);
+      report.set_key(withdrawal.key);
+      report.set_state(static_cast<std::uint32_t>(reported.state));
+    }
+  }
+  const std::size_t count = amend.confirmed_size();
+  const auto again = [this, heard, count] {
+    for (const DestinationId id : heard) confirming_.erase(id);
+    confirmations_ -= count;
+    news_ = true;
+  };
+  if (!leader_.propose(entry, again)) return;
+  confirming_.insert(heard.begin(), heard.end());
+  confirmations_ += count;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,120 @@
+// Folding the takes that are over into their timelines' bases.
+#include "control/timing.h"
+#include "registry/core/reconciler.h"
+
+namespace fabric::registry {
+namespace {
+
+// Every replica applies an entry in one go, and no take should wait behind one for over a millisecond or so.
+constexpr std::size_t kDestinationsAtOnce = 256;
+constexpr int kTakesAtOnce = 512;
+
+}  // namespace
+
+// A round over the busy destinations takes kSettlePeriod, in as many entries as it needs.
+void Reconciler::settle() {
+  const SteadyTime now = context_.steady();
+  next_settle_ = now + timing::kSettlePeriod;
+  const DestinationSet& busy = context_.state.busy();
+  DestinationId id = busy.first_from(settle_from_);
+  if (id == kNoDestination || settle_from_ == 0) {
+    settle_from_ = 0;
+    if (settling_ > 0) return void(next_settle_ = now + kProbeRepeat);  // it would list the same takes again
+    id = busy.first_from(0);
+  }
+
+  std::vector<DestinationId> slice;
+  for (; id != kNoDestination && slice.size() < kDestinationsAtOnce; id = busy.first_from(id + 1)) {
+    slice.push_back(id);
+    context_.state.prefetch_for(id);
+  }
+  for (const DestinationId each : slice) context_.state.prefetch_takes(each);
+  Pooled<pb::Entry> entry;
+  pb::SettleEntry& settle = *entry->mutable_settle();
+  std::size_t done = 0;
+  for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
+    inquire_if_silent(slice[done]);
+    withdraw_barred(slice[done]);
+    for (const Take& take : finished_takes(slice[done])) {
+      if (const ReportedTake reported = reported_on(slice[done], take); reported.report != nullptr) {
+        settle.add_reported(settle.entries_size());
+        *settle.add_reports() = *reported.report;
+      }
+      settle.add_destinations(slice[done]);
+      settle.add_entries(take.entry);
+    }
+  }
+  settle_from_ = done < slice.size() ? slice[done] : id;
+  if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
+  const bool is_needed = settle.entries_size() > 0 || (settling_ == 0 && frames_.wants_commit());
+  if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+}
+
+// A barred take waits for those before it to be settled. One of those that did not play whole waits for the
+// take that kept it off air, and if that is behind the barred one, all would wait for ever.
+void Reconciler::withdraw_barred(DestinationId id) {
+  const Timeline& timeline = context_.state.timeline(id);
+  if (!timeline.lock) return;
+  const auto& takes = timeline.takes;
+  const auto barred = std::ranges::find_if(takes, &Take::barred);
+  if (barred == takes.end() || amending_.contains(barred->key)) return;
+  const auto is_done = [&](const Take& take) {
+    return has_been_due(id, take) && is_over(reported_on(id, take).state);
+  };
+  const auto was_kept_off = [&](const Take& take) {
+    const ReportedTake reported = reported_on(id, take);
+    return !has_aired(reported.state) || reported.report != nullptr;
+  };
+  if (!std::all_of(takes.begin(), barred, is_done) || std::none_of(takes.begin(), barred, was_kept_off) ||
+      std::none_of(barred, takes.end(), is_done) || std::ssize(finished_takes(id)) == barred - takes.begin())
+    return;
+  pb::Entry entry;
+  entry.mutable_amend()->set_key(barred->key);
+  entry.mutable_amend()->add_barred(id);
+  propose_amend(entry);
+}
+
+void Reconciler::inquire_if_silent(DestinationId id) {
+  const Destination& destination = context_.plant.destinations[id];
+  const auto& takes = context_.state.timeline(id).takes;
+  if (!takes.empty() && due_at(destination, takes.front().frame) <= context_.time() &&
+      context_.evidence.silent_for(destination.node, timing::kContact))
+    hearsay_.inquire(destination.node, {});
+}
+
+// The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
+// may be on its way, and a take is finished only together with those that kept any of it off air.
+std::span<const Take> Reconciler::finished_takes(DestinationId id) const {
+  const Destination& destination = context_.plant.destinations[id];
+  const Timeline& timeline = context_.state.timeline(id);
+  const auto& takes = timeline.takes;
+  if (under_way_.is_locking(id)) return {takes.data(), 0};
+  PlantTime first_withdrawn = PlantTime::max();
+  for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
+  auto end = std::ranges::find_if(takes, [&](const Take& take) {
+    return !has_been_due(id, take) || !is_over(reported_on(id, take).state) || may_be_recalled(take.key) ||
+           amending_.contains(take.key) || first_withdrawn <= due_at(destination, take.frame);
+  });
+  for (auto take = end; take != takes.begin();) {
+    const ReportedTake reported = reported_on(id, *--take);
+    if (has_aired(reported.state) && reported.report == nullptr) continue;
+    Flows left = take->flows;
+    for (std::size_t level = 0; level < left.size(); ++level) {
+      if (reported.aired_on(level)) left[level] = kKeepFlow;
+    }
+    for (auto later = take + 1; later != end && !keeps_all(left); ++later) strike_out(left, later->flows);
+    const auto had_some = [&](const Take& later) {
+      Flows rest = left;
+      strike_out(rest, later.flows);
+      return rest != left &&
+             (reported.state == TakeState::unknown ? due_at(destination, later.place) <= context_.time()
+                                                   : has_aired(reported_on(id, later).state));
+    };
+    if (!keeps_all(left) &&
+        (reported.state == TakeState::replaced || std::any_of(end, takes.end(), had_some)))
+      end = take;
+  }
+  return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,330 @@
+#include "registry/planning/publisher.h"
+
+#include <boost/container/flat_set.hpp>
+
+#include "base/io/sabotage.h"
+#include "control/abridge.h"
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/planning/head_start.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kDoubt = 2ms;  // the leader may know of flows that have just begun to play nearer
+
+// Calls `each(node, items)` once for every node that any of `items` concerns.
+template <class Each>
+void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each each) {
+  std::ranges::sort(items);
+  std::vector<std::uint32_t> group;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    group.push_back(items[i].second);
+    if (i + 1 < items.size() && items[i + 1].first == items[i].first) continue;
+    each(items[i].first, group);
+    group.clear();
+  }
+}
+
+void add_route(pb::Hint& hint, const RouteRequest& route) {
+  hint.add_destinations(route.destination);
+  append_flows(*hint.mutable_flows(), route.flows);
+}
+
+}  // namespace
+
+std::vector<RouteRequest> routes_in(const Plant& plant, const pb::Hint& notice) {
+  std::vector<RouteRequest> routes;
+  std::span<const std::uint32_t> rest(notice.flows().data(), notice.flows_size());
+  for (const DestinationId id : notice.destinations()) {
+    if (id >= plant.destinations.size() || plant.destinations[id].levels.size() > rest.size()) return {};
+    const Flows flows = decode_flows(rest.first(plant.destinations[id].levels.size()));
+    rest = rest.subspan(flows.size());
+    routes.push_back({id, Route(flows.begin(), flows.end())});
+  }
+  return routes;
+}
+
+Publisher::Publisher(Context& context, const Rush& rush) : context_(context), rush_(rush) { take_edition(); }
+
+PlantTime Publisher::earliest_cut(const SalvoRequest& request, const Plan& plan,
+                                  std::span<const ProcessId> nodes) {
+  if (request.frame) return frame_start(*request.frame, context_.plant.house_rate);
+  if (plan.result.time != PlantTime{}) return plan.result.time;
+  const ProcessId leader = context_.log->leader().value_or(context_.self);
+  const Nanos entry =
+      context_.transit.at_least(context_.self, leader) + context_.transit.entry(leader, nodes).assured;
+  return context_.time() + std::max(entry, time_for_media(context_, context_.self, request, plan)) - kDoubt;
+}
+
+// A connection that has lately failed may still be holding messages back.
+bool Publisher::is_in_touch(ProcessId node) const {
+  return context_.log->leading() ||
+         context_.evidence.age(node) <=
+             3 * timing::kReportPeriod + 2 * context_.transit.between(context_.self, node).value_or(0ns);
+}
+
+std::optional<Hinted> Publisher::hint(SalvoKey key, const SalvoRequest& request, const Plan& plan) {
+  std::vector<std::pair<ProcessId, std::uint32_t>> routes;
+  boost::container::flat_set<ProcessId, std::less<>, std::vector<ProcessId>> nodes;
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
+    routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
+    nodes.insert(routes.back().first);
+  }
+  const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan, nodes.sequence())};
+  send_head_starts(context_, request, plan, hinted.not_before);  // first, since they have furthest to go
+
+  pb::Control message;
+  pb::Hint& hint = *message.mutable_hint();
+  hint.set_key(key);
+  hint.set_not_before(epoch_ns(hinted.not_before));
+  const bool several = routes.size() > 1;
+  if (routes.size() == 1) {
+    const bool named = request.frame || plan.result.time != PlantTime{};
+    hint.set_overdue(epoch_ns(hinted.not_before + (named ? 0ns : kDoubt + timing::kWakeUp)));
+  }
+  bool sure = routes.size() == request.routes.size();
+  for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
+    hint.clear_destinations();
+    hint.clear_flows();
+    for (std::uint32_t i : group) add_route(hint, request.routes[i]);
+    context_.channel.send(node, message);
+    sure = sure && is_in_touch(node);
+  });
+  if (several && context_.log->leading() && !plan.seconding) tell_followers(message, request, plan);
+  return sure ? std::optional(hinted) : std::nullopt;
+}
+
+// A leader cannot tell how long it was held up before its hints left, so its followers time this word. Each
+// seconds them, since the leader may reach no other, and its push would cut the warm routes.
+void Publisher::tell_followers(pb::Control& message, const SalvoRequest& request, const Plan& plan) {
+  pb::Hint& notice = *message.mutable_hint();
+  notice.clear_destinations();
+  notice.clear_flows();
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state == TakeState::accepted) add_route(notice, request.routes[i]);
+  }
+  for (ProcessId replica : context_.plant.replicas) {
+    if (replica != context_.self) context_.channel.send(replica, message);
+  }
+}
+
+void Publisher::revoke_hints(const SalvoResult& result) {
+  if (result.routes.size() > timing::kMostHinted || result.verb > Verb::fire) return;
+  std::vector<std::pair<ProcessId, DestinationId>> rejected;
+  std::set<DestinationId> standing;  // a destination that is listed twice has one route rejected
+  for (const RouteResult& route : result.routes) {
+    if (route.state == TakeState::rejected && route.destination < context_.plant.destinations.size())
+      rejected.emplace_back(context_.plant.destinations[route.destination].node, route.destination);
+  }
+  for (std::size_t i = 0; !rejected.empty() && i < result.routes.size(); ++i) {
+    if (result.routes[i].state != TakeState::rejected) standing.insert(result.routes[i].destination);
+  }
+  std::erase_if(rejected, [&](const auto& each) { return standing.contains(each.second); });
+  for_each_node(std::move(rejected), [&](ProcessId node, const std::vector<DestinationId>& group) {
+    pb::Control message;
+    message.mutable_hint()->set_key(digest(result.id));
+    message.mutable_hint()->mutable_revoked()->Add(group.begin(), group.end());
+    context_.channel.send(node, message);
+  });
+}
+
+void Publisher::on_hinted(ProcessId leader, SalvoKey key) {
+  if (!context_.knows_time()) return;
+  const PlantTime now = context_.time();
+  while (!hinted_.empty() && abs(now - hinted_.front().second) > timing::kHintWait) hinted_.pop_front();
+  hinted_.emplace_back(key, now - context_.transit.at_least(leader, context_.self));
+}
+
+// Late hints would let a salvo's warm routes cut while its cold ones miss.
+bool Publisher::hints_were_late(const pb::Entry& entry) {
+  if (entry.hints_by() == 0) return false;
+  const PlantTime deadline = decode_time(entry.hints_by());
+
+  // They left before the entry did, which has since been to another replica.
+  Nanos way = Nanos::max();
+  for (ProcessId other : context_.plant.replicas) {
+    if (other != context_.self && context_.transit.between(other, context_.self))
+      way = std::min(way, context_.transit.at_least(other, context_.self));
+  }
+  if (way == Nanos::max()) way = 0ns;
+  if (context_.time() - way * (context_.log->leading() ? 2 : 1) <= deadline) return false;
+  const SalvoKey key = digest(entry.salvo().result().id());
+  const auto notice =
+      std::ranges::find(hinted_.rbegin(), hinted_.rend(), key, &decltype(hinted_)::value_type::first);
+  return notice == hinted_.rend() || notice->second > deadline;
+}
+
+void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {
+  const bool gathers = rush_.is_flood(context_.steady()) &&
+                       (applied.has_settle() || (applied.has_forecast() && is_small(changed.size())));
+  if (!gathers) send_gathered();
+  std::vector<std::pair<ProcessId, DestinationId>> destinations;
+  destinations.reserve(changed.size());
+  Nanos longest_transit{0};
+  for (DestinationId destination : changed) {
+    if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
+    const ProcessId node = context_.plant.destinations[destination].node;
+    destinations.emplace_back(node, destination);
+    longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+  }
+  if (gathers && !destinations.empty()) {
+    send_by_ = std::min(send_by_, context_.steady() + timing::kPushGather);
+    longest_transit += std::max(send_by_ - context_.steady(), 0ns);
+  }
+
+  const PlantTime now = context_.time();
+  const Revision revision = context_.state.revision();
+  while (!late_.empty() && late_.begin()->second.kept_until < now) late_.erase(late_.begin());
+  const bool may_split = applied.reach_by() != 0 && changed.size() > 1;
+  const PlantTime arrival = now + longest_transit + timing::push_noise(changed.size());
+  if (may_split && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
+    late_[revision] = {applied.has_amend() ? applied.amend().key() : digest(applied.salvo().result().id()),
+                       now + timing::kRequestLife};
+    ++context_.counts.late_entries;
+  }
+  pb::Push heading;
+  if (applied.has_forecast()) {
+    heading.set_salvo(digest(applied.salvo().result().id()));
+    *heading.mutable_forecast() = applied.forecast();
+    heading.set_behind((arrival - decode_time(applied.forecast().entry_at())).count());
+  }
+  for (const auto& [node, destination] : destinations) {
+    Gathered& gathered = gathered_[node];
+    if (gathered.destinations.empty()) {
+      waiting_.push_back(node);
+      gathered.since = std::exchange(revisions_[node], revision);
+      gathered.heading = heading;
+      gathered.entries = 1;
+    }
+    if (std::exchange(revisions_[node], revision) != revision) ++gathered.entries;
+    gathered.destinations.push_back(destination);
+  }
+  if (!gathers) send_gathered();
+  for (const auto& [name, settings] : context_.state.settings().nodes()) {
+    if (settings.revision != revision) continue;
+    const auto node = context_.plant.process_ids.find(name);
+    if (node != context_.plant.process_ids.end() && revisions_[node->second] != revision)
+      send(node->second, std::exchange(revisions_[node->second], revision), {});
+  }
+}
+
+SteadyTime Publisher::poll() {
+  if (context_.steady() >= send_by_) send_gathered();
+  return send_by_;
+}
+
+// A replica that has left service meanwhile sends what a node lacks once it is back.
+void Publisher::send_gathered() {
+  send_by_ = SteadyTime::max();
+  std::ranges::sort(waiting_);
+  for (const ProcessId node : waiting_) {
+    for (const DestinationId id : gathered_[node].destinations) context_.state.prefetch_for(id);
+  }
+  for (const ProcessId node : waiting_) {
+    Gathered& gathered = gathered_[node];
+    std::erase_if(gathered.destinations,
+                  [&](DestinationId id) { return context_.plant.destinations[id].removed; });
+    if (gathered.entries > 1) {
+      std::ranges::sort(gathered.destinations);
+      gathered.destinations.erase(std::unique(gathered.destinations.begin(), gathered.destinations.end()),
+                                  gathered.destinations.end());
+    }
+    for (const DestinationId id : gathered.destinations) context_.state.prefetch_takes(id);
+    if (context_.in_service()) send(node, gathered.since, gathered.destinations, gathered.heading);
+    gathered.destinations.clear();
+  }
+  waiting_.clear();
+}
+
+void Publisher::catch_up(ProcessId node, const pb::Report& report) {
+  const bool same_era = decode(report.era()) == context_.era();
+  const Revision has = same_era ? std::max(report.revision(), report.taking_in()) : 0;
+  wants_whole_[node] = report.wants_whole();
+  // Even an empty push makes a node drop what it has from another era.
+  const bool holds_the_past = !same_era && report.revision() > 0;
+  if (!report.locked() || (has >= revisions_[node] && !holds_the_past)) return;
+  std::vector<DestinationId> lacking;
+  for (DestinationId destination : context_.plant.processes[node].destinations) {
+    if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);
+  }
+  send(node, has, lacking);
+}
+
+void Publisher::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
+                     const pb::Push& heading) {
+  if (SABOTAGED("lone-push") && !context_.log->leading()) return;
+  if (context_.is_estranged(node) || context_.awaits_adoption(node)) return;
+  Pooled<pb::Control> message;
+  pb::Push& push = *message->mutable_push() = heading;
+  encode(context_.era(), *push.mutable_era());
+  push.set_since(since);
+  push.set_revision(revisions_[node]);
+  push.set_sitting(context_.sittings.of(revisions_[node]));
+  Pooled<pb::Timeline> timeline;
+  for (DestinationId destination : destinations) {
+    timeline->Clear();
+    abridge(
+        destination, context_.state.timeline(destination), wants_whole_[node] ? 0 : since,
+        [&](const Take& take) { return is_late(destination, take); }, *timeline);
+    for (pb::Take& sent : *timeline->mutable_takes()) {
+      if (sent.closing() &&
+          context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
+                                                   *context_.state.timeline(destination).find(sent.entry())))
+        sent.set_overdue(true);
+    }
+    timeline->SerializeToString(push.add_timelines());
+  }
+  if (const auto& settings = settings_of(node); settings.revision > since) {
+    for (const auto& [key, setting] : settings.by_key) {
+      if (setting->revision() > since) *push.add_settings() = *setting;
+    }
+  }
+  context_.channel.send(node, *message);
+}
+
+const Settings::OfNode& Publisher::settings_of(ProcessId node) const {
+  return context_.state.settings().of(context_.plant.processes[node].name);
+}
+
+bool Publisher::is_late(DestinationId destination, const Take& take) const {
+  if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
+  if (take.named_by > unseen_through_) {
+    const auto late = late_.find(take.named_by);
+    return late != late_.end() && late->second.salvo == take.key;
+  }
+  const Destination& spec = context_.plant.destinations[destination];
+  return due_at(spec, take.frame) <
+         std::min(resumed_at_, context_.time()) + timing::prefetch(spec.link_offset);
+}
+
+void Publisher::offer_edition(ProcessId to) {
+  if (to == context_.self) return;
+  pb::Control message;
+  message.set_edition(context_.plant.edition.record);
+  context_.channel.send(to, message);
+}
+
+void Publisher::probe(ProcessId node) {
+  pb::Control message;
+  message.set_probe(true);
+  context_.channel.send(node, message);
+}
+
+void Publisher::resume() {
+  for (const ProcessId node : std::exchange(waiting_, {})) gathered_[node].destinations.clear();
+  late_.clear();
+  unseen_through_ = context_.state.revision();
+  resumed_at_ = context_.time();
+  for (ProcessId node = 0; node < revisions_.size(); ++node) {
+    revisions_[node] = settings_of(node).revision;
+    for (DestinationId destination : context_.plant.processes[node].destinations) {
+      revisions_[node] = std::max(revisions_[node], context_.state.timeline(destination).revision);
+    }
+    if (revisions_[node] != 0) probe(node);
+  }
+}
+
+}  // namespace fabric::registry
