@@ -57,7 +57,7 @@ set(own_network ${PROJECT_SOURCE_DIR}/tests/own_network.sh)
 set(python ${own_network} /usr/bin/python3 -B)
 
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
-# A test with KnownIssue in its name shows a bug that is still open, and is expected to fail.
+# One that links the simulator is labelled `simulated`: it never waits for real time, so a busy host is no matter.
 function(fabric_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
@@ -65,7 +65,10 @@ function(fabric_test name)
                         CROSSCOMPILING_EMULATOR ${own_network}) # what each test runs under
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  set(discovery ${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-  gtest_discover_tests(${discovery} TEST_FILTER -*KnownIssue*)
-  gtest_discover_tests(${discovery} TEST_FILTER *KnownIssue* PROPERTIES WILL_FAIL ON)
+  set(label unit)
+  if(fabric_sim IN_LIST ARGN)
+    set(label unit-simulated)
+  endif()
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${label})
 endfunction()

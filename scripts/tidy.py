@@ -12,7 +12,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-BUILD = Path(__file__).resolve().parents[1] / "build"
+BUILD = Path(__file__).resolve().parents[1] / "build-tidy"
 LENIENCE = "-Wno-unknown-warning-option -Wno-error -fno-caret-diagnostics"  # the options are GCC's
 
 Unit = tuple[str, list[Path]]  # a compiler's command up to its output, and the sources that share it
@@ -60,7 +60,7 @@ def main() -> int:
     units = units_in({Path(file).resolve().parent for file in sys.argv[1:]})
     units.sort(key=lambda unit: -len(unit[1]))  # so that no long one is left for last
     folders = [BUILD / "tidy" / str(number) for number in range(len(units))]
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    with ThreadPoolExecutor(int(os.environ["JOBS"])) as pool:
         return 0 if all(list(pool.map(passes, units, folders))) else 1
 
 

@@ -1,4 +1,5 @@
 #include "tests/clock/plants.h"
+#include "tests/known_issue.h"
 
 namespace fabric::test {
 namespace {
@@ -60,6 +61,7 @@ TEST(HostClock, ProvesAlignmentAcrossANetworkThatCannot) {
 
 // The routers share a host whose daemon steers its clock. No source's time moves.
 TEST(HostClock, KnownIssueASlewOfTheRoutersHostMutes) {
+  const test::KnownIssue issue("tally.muted");
   Hosts network(with_hosts({"west", "core", "east"}));
   settle(network);
   for (const Process& process : network.plant().processes) {

@@ -1,5 +1,6 @@
 // Paths that change alike both ways, by much or by little at a time.
 #include "tests/clock/plants.h"
+#include "tests/known_issue.h"
 
 namespace fabric::test {
 namespace {
@@ -54,6 +55,7 @@ void creep(Network& network, int times, Nanos pause, Nanos there, Nanos back) {
 
 // Its stamps are those of a creep in one direction beside a change of rate.
 TEST(Creep, KnownIssueAlikeBothWaysMutes) {
+  const test::KnownIssue issue("tally.proven");
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     for (const Nanos pause : {100ms, 500ms}) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", every " << pause / 1ms << " ms");
@@ -131,6 +133,7 @@ TEST(Creep, InOneDirectionIsNotHiddenByAChangeOfRate) {
 
 // Over two minutes, an oscillator within its stated wander could hide all of it being in one direction.
 TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
+  const test::KnownIssue issue("tally.proven");
   Network network(two_sites("2ms", 0));
   creep(network, 30, 4s, 1us, 1us);
   expect_clean(network.run(5s));
@@ -138,6 +141,7 @@ TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
 
 // Every stamp is what it would be with an even path, and a far oscillator that was 40 us ahead.
 TEST(Asymmetry, KnownIssueThatWasAlwaysThereIsNotSeen) {
+  const test::KnownIssue issue("network.run(5s).leaked");
   Network network(two_sites("2ms", 0));
   network.allowance = 16ms;
   lengthen(network, 40us, -40us);
@@ -147,6 +151,7 @@ TEST(Asymmetry, KnownIssueThatWasAlwaysThereIsNotSeen) {
 
 // Every stamp is what it would be if the path had grown by 40 us each way, and no clock had stepped.
 TEST(Asymmetry, KnownIssueThatComesWithAStepOfHalfItsSizeIsNotSeen) {
+  const test::KnownIssue issue("network.run(5s).leaked");
   Network network(two_sites("2ms", 0));
   network.allowance = 16ms;
   settle(network, 5s);

@@ -8,19 +8,27 @@ foreach(drill ${drills})
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${drill} --simulate)
 endforeach()
 
-# Each of these shows a bug that is still open.
+# Each of these shows a bug that is still open, and names the violation in a comment.
 file(GLOB known CONFIGURE_DEPENDS known/*.toml)
 foreach(drill ${known})
   cmake_path(GET drill STEM name)
   add_test(NAME drills.KnownIssue.${name} COMMAND fabric-lab drill ${drill} --simulate)
-  set_tests_properties(drills.KnownIssue.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED")
+  file(STRINGS ${drill} expected REGEX "^# Expected: ")
+  string(REPLACE "# Expected: " "" expected ${expected})
+  set_tests_properties(drills.KnownIssue.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED.*${expected}")
 endforeach()
 
 # Simulations run over ten times slower under sanitizers, so there CI leaves out all but the short ones.
-function(label_long_drills)
+function(label_drills)
   get_directory_property(long TESTS)
+  set(simulated ${long})
+  list(FILTER simulated EXCLUDE REGEX "^drills\\.real")
   list(FILTER long EXCLUDE REGEX "^drills\\.(seed-.*|traffic|every-event|real|real-big-pictures|salvo-order|leader-handover-boundary-step)$")
   set_tests_properties(${long} PROPERTIES LABELS long)
+  set_property(TEST ${simulated} APPEND PROPERTY LABELS simulated)
+  # For scripts/quick: one drill for each promise.
+  set_property(TEST drills.old-disk drills.salvo-order drills.leader-handover-boundary-step drills.cut-off drills.router-loss
+               APPEND PROPERTY LABELS promise)
   if(NOT TARGET fabric-lab-sabotaged)
     foreach(test ${long})
       get_test_property(${test} ENVIRONMENT environment)
@@ -30,7 +38,7 @@ function(label_long_drills)
     endforeach()
   endif()
 endfunction()
-cmake_language(DEFER CALL label_long_drills)
+cmake_language(DEFER CALL label_drills)
 
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)

@@ -3,6 +3,7 @@
 #include "base/media/ring_layout.h"
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
+#include "tests/known_issue.h"
 
 namespace fabric::lab {
 namespace {
@@ -74,6 +75,7 @@ TEST_F(WrongDate, ANewRingHasBlankFramesThatThePlantsCanFollow) {
 // Both parts have played by their own dates, so one must go back, or write nothing for as long as they
 // differ.
 TEST_F(WrongDate, KnownIssueOfTheRegistryItselfSendsNumbersBack) {
+  const test::KnownIssue issue("std::ranges::adjacent_find(frames_, std::greater_equal()) == frames_.end()");
   build("room", "40s");
   run({"core", "studio"}, 4s);
   run({"reg", "room", "gallery"}, 8s);

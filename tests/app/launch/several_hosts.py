@@ -16,6 +16,7 @@ from typing import Any, Optional
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
+from known_issue import known_issue
 from running_plant import FABRIC, PATIENCE_S, claim_ports, wait_until
 
 PLANT = """
@@ -284,7 +285,7 @@ class MissedChange(Hosts):
         self.await_live("mon2", "cam0")
         self.assertNotIn("starts again", self.said("main"))
 
-    @unittest.expectedFailure
+    @known_issue("it runs the plant's edition")
     def test_known_issue_one_that_has_a_node_too_never_joins(self) -> None:
         self.replace_while_out_of_reach("r1", "r2", "r3", "in")
 

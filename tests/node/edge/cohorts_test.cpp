@@ -1,5 +1,6 @@
 // Which spares may play together, where a node has more than one camera.
 #include "node/edge/audio_delay.h"
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -82,6 +83,7 @@ TEST(SharedData, IsMarkedBesideACameraOnAnotherFrame) {
 }
 
 TEST(SharedData, KnownIssuePlaysWithOnlyOneOfTwoCamerasIfAThirdIsOnAnotherFrame) {
+  const test::KnownIssue issue("studio.are_kept_apart(2, 3)");
   Spares studio({Essence::video, Essence::video});
   add_a_late_camera(studio);
   EXPECT_FALSE(studio.are_kept_apart(2, 3));
@@ -340,6 +342,7 @@ TEST(SharedSound, ThatIsPlacedByACamerasNewTimestampsIsJudgedByThem) {
 }
 
 TEST(SharedSound, KnownIssuePlaysBesideACameraThatSteppedWithItAfterItsOwnRestarts) {
+  const test::KnownIssue issue("studio.are_kept_apart(1, 3)");
   Spares studio({Essence::video, Essence::video});
   studio.edges.inputs().pair(1, 0, false);
   for (const FlowId flow : {0, 1, 3}) {
@@ -377,6 +380,7 @@ TEST(SharedSound, PlaysWithItsOwnPictureHoweverManyLoneStreamsThereAre) {
 }
 
 TEST(SharedSound, KnownIssueThatFoundNoRankPlaysBesideAnUnrelatedCamera) {
+  const test::KnownIssue issue("studio.are_kept_apart(flow, 0)");
   constexpr FlowId kEnd = 3 + 17;
   Spares studio(std::vector(kEnd - 3, Essence::audio));
   send_lone_streams(studio, kEnd);
@@ -387,6 +391,7 @@ TEST(SharedSound, KnownIssueThatFoundNoRankPlaysBesideAnUnrelatedCamera) {
 }
 
 TEST(SharedSound, KnownIssuePlaysWithItsOwnPictureHoweverManyCamerasThereAre) {
+  const test::KnownIssue issue("studio.are_kept_apart(flow + 1, flow)");
   constexpr FlowId kEnd = 3 + 2 * 150;
   Spares studio(cameras(kEnd));
   for (FlowId flow = 3; flow < kEnd; flow += 2) {

@@ -1,4 +1,5 @@
 // Two legs, and what a stream says is wrong with it.
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -388,10 +389,12 @@ TEST(Legs, ANewPhaseOfTheSecondAndThenTheFirstShiftsNoLipSync) {
 }
 
 TEST(Legs, KnownIssueANewPhaseOfTheFirstAndThenTheSecondShiftsNoLipSync) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   expect_lip_sync_through_new_phase(15ms, {2330ms, 2730ms});
 }
 
 TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
+  const test::KnownIssue issue("studio.play(5s).back().sync_error()");
   Studio studio;
   studio.video({.until = 2600ms});
   studio.video({.from = 2600ms, .clock = -40ms});
@@ -402,6 +405,7 @@ TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
 }
 
 TEST(Steps, KnownIssueALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   Studio studio(kLocked);
   studio.video({.until = 4s});
   studio.audio({.until = 2s});
@@ -412,6 +416,7 @@ TEST(Steps, KnownIssueALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
 }
 
 TEST(Legs, KnownIssueAStepOfTwoThatAreLockedMisalignsNoFrameThoughOneIsLater) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   Studio studio(kLocked);
   expect_nothing_wrong(play_twins(studio, {.step = 10ms, .steps_at = {3600ms, 3s}, .skew = -1ms}));
 }
@@ -427,6 +432,7 @@ TEST(Legs, AnInterlacedFirstOnTrialTakesOverInStepAfterAStepOfItsOwn) {
 }
 
 TEST(Legs, KnownIssueAStepOfOneJustAfterTheOtherWasOutShiftsNoLipSync) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   Studio studio;
   bind_two_legs(studio);
   studio.both({.until = 2500ms, .delay = 1ms});
@@ -599,6 +605,7 @@ TEST(Rows, ThatAreNumberedPastThePictureCountAsMalformed) {
 }
 
 TEST(Legs, KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed) {
+  const test::KnownIssue issue("marked(studio.play(8s))");
   Studio studio;
   bind_two_legs(studio);
   studio.both({.until = 1s});
@@ -647,6 +654,7 @@ TEST(Legs, ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne) {
 
 // These packets are also those of a true first leg beside a second that is wrongly patched.
 TEST(Legs, KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   expect_a_long_stray_costs_nothing({}, 0x4000'0000);
 }
 

@@ -1,4 +1,5 @@
 // One odd packet, a second sender or a change of format must change nothing that plays unmarked.
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -309,10 +310,12 @@ TEST(Data, ThatComesInBurstsNeverPlaysHalfOfOne) {
 }
 
 TEST(Data, KnownIssueOfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
+  const test::KnownIssue issue("play_with_a_new_first(120, true)");
   EXPECT_EQ(play_with_a_new_first(120, true), 120);
 }
 
 TEST(Data, KnownIssueThatComesInBurstsPlaysOneWithFewerMarkersThanTheLast) {
+  const test::KnownIssue issue("sender.played");
   DataSender sender;
   sender.parts = 2;
   for (std::uint32_t burst = 0; burst < 10; ++burst) {
@@ -367,6 +370,7 @@ TEST(LipSync, APictureFromAFreeRunningClockThatIsTooLateToHoldMutesItsSound) {
 
 // These packets are those of a sender whose picture is on time, so no receiver can tell.
 TEST(LipSync, KnownIssueALatePictureWithUnrelatedTimestampsAndNoReportsIsNotSeen) {
+  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
   Studio studio;
   studio.video({.offset = 0x1234'5678, .delay = 400ms});
   studio.audio({});

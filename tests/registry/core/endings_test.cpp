@@ -1,6 +1,7 @@
 // An acknowledged take cuts, or ends with its true cause, and the right source plays in the end.
 #include <random>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -134,6 +135,7 @@ Rig with_a_far_node() {
 }
 
 TEST(EarlyUndo, KnownIssueGoesBackToATakeThatIsThenScheduledBeforeItsSalvo) {
+  const test::KnownIssue issue(R"(rig.lookup("undo")->routes.at(0).levels.at(0).to)");
   Rig rig = with_a_far_node();
   rig.start(6s);
   rig.submit({.id = "take",
@@ -531,6 +533,7 @@ TEST_F(RestatedOverride, ThatALockElsewhereStopsStopsTheSalvoWhole) {
 }
 
 TEST_F(RestatedOverride, KnownIssueOfOneLevelKeepsTheRestThoughTheReturnOfAnotherIsCancelled) {
+  const test::KnownIssue issue("state(salvo.id, 1)");
   const auto override_level = [&](Nanos time, std::size_t level, const std::string& source) {
     SalvoRequest request = overriding(by("bob", {route("mon1", source)}));
     request.routes[0].flows[1 - level] = kKeepFlow;
@@ -653,7 +656,7 @@ TEST_F(RestatedOverride, LeavesTheSalvoItsFrameAfterASlowUnlock) {
   submit(by("bob", both.routes, ask::Unlock{}));
   run(7s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
-  EXPECT_EQ(std::ranges::count(lookup(salvo)->routes, true, &RouteResult::renamed), 0);
+  EXPECT_EQ(std::ranges::count(lookup(salvo)->routes, true, &RouteResult::rescheduled), 0);
 }
 
 class SlowLock : public SavedSalvo {
@@ -681,7 +684,7 @@ TEST_F(SlowLock, RecordsThatTheSavedSalvoWhichItStoppedHadAired) {
 TEST_F(SlowLock, LeavesASavedSalvoThatPassesItOnTheFrameThatItCutOn) {
   const RouteResult route = lookup(lock_too_late("cam4", "cam4"))->routes.at(0);
   EXPECT_EQ(route.state, cut);
-  EXPECT_FALSE(route.renamed);
+  EXPECT_FALSE(route.rescheduled);
 }
 
 TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALockMetCut) {
@@ -720,6 +723,7 @@ TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatItRes
 }
 
 TEST_F(SavedSalvo, KnownIssueFarOffOutlastsALockWhoseTakeOnlyASilentNodeKnowsToHaveCut) {
+  const test::KnownIssue issue("state(salvo.id, 1)");
   SalvoRequest salvo = fire("cam4");
   salvo.frame = frame_in(600s);
   submit(salvo);
@@ -737,6 +741,7 @@ TEST_F(SavedSalvo, KnownIssueFarOffOutlastsALockWhoseTakeOnlyASilentNodeKnowsToH
 }
 
 TEST_F(SavedSalvo, KnownIssueIsStoppedWholeIfTheQuorumGoesBeforeTheTakeThatALockMetIsDecided) {
+  const test::KnownIssue issue(R"(playing("mon1") == "cam1 cam1")");
   SalvoRequest salvo = fire("cam1");
   salvo.frame = frame_in(5s);
   submit(salvo);
@@ -779,6 +784,7 @@ TEST_F(SavedSalvo, FarOffIsStoppedWholeAndNamedIfTheTakeThatALockMetCuts) {
 }
 
 TEST_F(SavedSalvo, KnownIssueKeepsItsTakeIfAnUnscheduledOverrideFails) {
+  const test::KnownIssue issue("state(salvo.id)");
   SalvoRequest salvo = fire("cam1");
   salvo.frame = frame_in(5s);
   submit(salvo);

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "registry/diagnosis/change.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -133,7 +134,7 @@ TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
     for (const std::string& id : ids) {
       const Answer answer = rig.lookup(id);
       EXPECT_EQ(answer->outcome, Outcome::accepted);
-      EXPECT_EQ(std::ranges::count(answer->routes, true, &RouteResult::renamed), 0) << id;
+      EXPECT_EQ(std::ranges::count(answer->routes, true, &RouteResult::rescheduled), 0) << id;
     }
   }
 }
@@ -186,6 +187,7 @@ std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside =
 
 // The last way has room for them all.
 TEST(FullLinks, KnownIssueFlowsThatLeaveADeadRouterFitTheirDetour) {
+  const test::KnownIssue issue("narrow_load(rig)");
   Rig rig("", three_ways("last2"));
   rig.start(4s);
   take_four(rig);
@@ -203,6 +205,7 @@ TEST(FullLinks, RoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
 
 // Each of the idle routers is as good a way as the best.
 TEST(FullLinks, KnownIssueRoutesFitThoughManyDeadRoutersWouldEachDrawThem) {
+  const test::KnownIssue issue(R"(on_the_narrow_way(16, "{in,out}"))");
   EXPECT_LE(on_the_narrow_way(16, "{in,out}"), 250);
 }
 
@@ -229,7 +232,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextFillsItsLink) {
     rig.run(3s);
     for (const std::string& id : {first.id, second.id}) {
       EXPECT_EQ(rig.lookup(id)->outcome, Outcome::accepted) << rig.lookup(id)->reason;
-      EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::renamed), 0) << id;
+      EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::rescheduled), 0) << id;
     }
     EXPECT_EQ(rig.playing("mon12"), scheduled ? "cam12" : "first");
   }
@@ -244,7 +247,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughTheNextSharesNoSourceWithIt) {
       rig.registry(via).submit(now, request, [](const Answer&) {});
     });
   rig.run(3s);
-  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::rescheduled), 0);
 }
 
 // The third's flows are reserved already, so it adds no load, but it would start them.
@@ -268,7 +271,8 @@ TEST(FullLinks, ASalvoCutsWholeThoughAThirdTakesTheFlowsOfOneThatWaits) {
     }
     rig.run(3s);
     EXPECT_EQ(rig.playing("aux12"), "cam12");
-    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0) << variant;
+    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::rescheduled), 0)
+        << variant;
   }
 }
 
@@ -280,7 +284,7 @@ TEST(FullLinks, ASalvoCutsWholeThoughANewLeaderFillsItsLink) {
   rig.change_leader();
   rig.submit(rig.cameras(3, 12));
   rig.run(3s);
-  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0);
+  EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::rescheduled), 0);
 }
 
 TEST(FullLinks, AScheduledSalvoThatNeedsNoBackfillHoldsNoOtherUp) {
@@ -293,7 +297,7 @@ TEST(FullLinks, AScheduledSalvoThatNeedsNoBackfillHoldsNoOtherUp) {
   EXPECT_EQ(rig.submit(second)->outcome, Outcome::accepted);
   rig.run(2s);
   for (const std::string& id : {first.id, second.id})
-    EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::renamed), 0) << id;
+    EXPECT_EQ(std::ranges::count(rig.lookup(id)->routes, true, &RouteResult::rescheduled), 0) << id;
 }
 
 // A big salvo that every link has room for is hinted before anyone has looked at its backfill.
@@ -315,7 +319,8 @@ TEST(FullLinks, ASalvoCutsWholeThoughABigOneFillsItsLink) {
     }
     rig.run(3s);
     EXPECT_EQ(rig.playing("mon40"), "cam40");
-    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::renamed), 0) << variant;
+    EXPECT_EQ(std::ranges::count(rig.lookup(first.id)->routes, true, &RouteResult::rescheduled), 0)
+        << variant;
   }
 }
 

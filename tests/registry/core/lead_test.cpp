@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -67,8 +68,8 @@ TEST_F(Lead, TheRestDoNotWaitForANodeThatIsOverTwoFramesBehindAndTheReplySaysSo)
   run(1500ms);
   const Answer answer = take({"mon1", "far1"});
   EXPECT_LT(lead(answer), 40ms);
-  EXPECT_FALSE(answer->routes[0].renamed);
-  EXPECT_TRUE(answer->routes[1].renamed);
+  EXPECT_FALSE(answer->routes[0].rescheduled);
+  EXPECT_TRUE(answer->routes[1].rescheduled);
   EXPECT_GT(answer->routes[1].frame, answer->routes[0].frame + 2);
   EXPECT_THAT(answer->routes[1].reason, HasSubstr(R"(cuts later than the rest: its node, "out2")"));
   EXPECT_EQ(missed(), 0);
@@ -84,7 +85,7 @@ TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
     const auto id = [&](const char* verb) { return fmt::format("{}{}", verb, round); };
     const Answer answer =
         submit(leader(), {.id = id("take"), .routes = {route("mon1", source), route("far1", source)}});
-    ASSERT_TRUE(answer->routes[1].renamed);
+    ASSERT_TRUE(answer->routes[1].rescheduled);
     submit(leader(), {.id = id("lock"), .routes = far, .intent = ask::Lock{}});
     run(1503ms);
     EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));
@@ -123,6 +124,7 @@ class SlowNodeCancel : public Lead {
 };
 
 TEST_F(SlowNodeCancel, KnownIssueStopsATakeThatIsAsFarOffAsItsNodeIsLate) {
+  const test::KnownIssue issue("cancel_too_late()->routes.at(1).state");
   EXPECT_EQ(cancel_too_late()->routes.at(1).state, TakeState::cancelled);
 }
 
@@ -219,7 +221,7 @@ Nanos time_take(Rig& rig, const std::string& destination, const std::string& sou
   const Answer answer = rig.submit({.id = destination + source, .routes = {rig.route(destination, source)}});
   rig.run(707ms);
   EXPECT_EQ(rig.playing(destination), source);
-  EXPECT_FALSE(rig.lookup(destination + source)->routes[0].renamed);
+  EXPECT_FALSE(rig.lookup(destination + source)->routes[0].rescheduled);
   return answer->time - answer->asked;
 }
 
@@ -346,6 +348,7 @@ TEST_F(PartlyCutOff, ANodeThatIsLateToEveryReplicaMovesNoLead) {
 }
 
 TEST_F(PartlyCutOff, KnownIssueEveryNodeIsSwitchedThoughNoReplicaReachesThemAll) {
+  const test::KnownIssue issue(R"(submit(by("ada", {route("mon1", "cam2")}))->outcome)");
   const std::vector nodes{process("out1"), process("out2"), process("out2")};
   tap = [=, this](ProcessId from, ProcessId to, std::string_view) {
     for (std::size_t i = 0; i < nodes.size(); ++i) {

@@ -1,6 +1,7 @@
 // What an entry costs must follow what it changes, and not how many takes wait.
 #include "control/abridge.h"
 #include "control/codec.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/operations.h"
 
 namespace fabric::test {
@@ -46,7 +47,7 @@ TEST_F(LongSchedule, APushLeavesOutWhatTheNodeHolds) {
     longest = std::max(longest, bytes.size());
     return true;
   });
-  EXPECT_FALSE(submit(to_all("now", "cam2"))->routes.at(0).renamed);
+  EXPECT_FALSE(submit(to_all("now", "cam2"))->routes.at(0).rescheduled);
   EXPECT_EQ(cancel("cue7")->outcome, Outcome::accepted);
   run(1s);
   EXPECT_EQ(playing("mon40"), "cam2 cam2");
@@ -67,6 +68,7 @@ TEST_F(LongSchedule, ALockOfItIsConfirmedInAFewEntries) {
 
 // Every replica applies an entry in one go, and no take moves meanwhile.
 TEST_F(LongSchedule, KnownIssueALockWithdrawsNoMoreInOneEntryThanOneConfirms) {
+  const test::KnownIssue issue("withdrawn");
   schedule(200);
   tap_pushes([](std::string_view) { return false; });
   SalvoRequest lock = to_all("lock", "cam1");
@@ -91,7 +93,7 @@ TEST_F(LongSchedule, ANodeThatLosesPushesCatchesUp) {
   EXPECT_EQ(cancel("cue3")->outcome, Outcome::accepted);
   run(2500ms);
   EXPECT_EQ(playing("mon40"), "cam3 cam3");
-  EXPECT_FALSE(lookup("soon")->routes.at(0).renamed);
+  EXPECT_FALSE(lookup("soon")->routes.at(0).rescheduled);
 }
 
 TEST_F(LongSchedule, ARestartedNodeTakesItInALittleBetweenFrames) {

@@ -1,6 +1,7 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -144,6 +145,8 @@ TEST_F(SpareStreams, OneKeepsItsStreamWhileTheSalvoThatLeftItMayBeWithdrawnWhole
 }
 
 TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamIfALockComesJustAfterTheSalvoThatLeftItHasCut) {
+  const test::KnownIssue issue(
+      R"(playing("mon1") == "spare spare" && spare_input()->values(0).content() == "two")");
   leave_beside_an_unheard_take();
   run_until_playing("mon1", "cam1 cam1");
   connect("mon2", "two", 0s);
@@ -153,6 +156,7 @@ TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamIfALockComesJustAfterTheSalvoTha
 }
 
 TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamUntilAnotherNodeHasBeenPutBackOffIt) {
+  const test::KnownIssue issue(R"(tried.state == TakeState::accepted && playing("far") == "spare spare")");
   cancel_unheard(route("far", "spare"));
   run(2s);
   tap = {};
@@ -164,6 +168,8 @@ TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamUntilAnotherNodeHasBeenPutBackOf
 }
 
 TEST_F(SpareStreams, KnownIssueARestoreCutsToOneOnlyOnceItsNodeHasHeardOfItsStream) {
+  const test::KnownIssue issue(
+      R"(playing("far") == "spare spare" && spare_input()->values(0).content() == "two")");
   submit({.id = "there", .force = true, .routes = {route("far", "spare")}});
   run(2s);
   registry::Restored backup{.settings = std::vector{*spare_input()}};

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "plant/timing.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -263,6 +264,7 @@ TEST(FullLinks, NoMixOfSwapsCancelsAndDeafNodesOverbooksALink) {
 
 // Two outputs leave one dead source together. One's node hears nothing, and the salvo is cancelled.
 TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksNothing) {
+  const test::KnownIssue issue(R"(rig.packets_to("red2", 1s))");
   Narrow rig(kRoomForTwo);
   rig.submit({.id = "fill", .routes = {rig.route("mon2", "first"), rig.route("mon1", "cam1")}});
   rig.run(1s);

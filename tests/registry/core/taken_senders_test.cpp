@@ -1,6 +1,7 @@
 // A source that takes a registered sender has its input rewritten whenever that sender is edited.
 #include <gmock/gmock.h>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 #include "web/nmos_node/connection.pb.h"
 
@@ -56,12 +57,14 @@ TEST_F(TakenSenders, AnUndoSkipsAnUnnamedOneThatIsAnotherDevice) {
 }
 
 TEST_F(TakenSenders, KnownIssueAnUndoGoesBackToAnUnnamedOneThatHasChangedItsColour) {
+  const test::KnownIssue issue("undone.state");
   recolour();
   const RouteResult undone = undo_to_edited("guest");
   EXPECT_EQ(undone.state, TakeState::accepted) << undone.reason;
 }
 
 TEST_F(TakenSenders, KnownIssueANewLabelRefusesNoTakeOfAnUnnamedOne) {
+  const test::KnownIssue issue("taken.state");
   const auto try_soon = [&] {
     const RouteRequest to = route("slow", "guest");
     return submit({.frame = frame_in(500ms), .force = true, .dry_run = true, .routes = {to}})->routes.at(0);

@@ -1,4 +1,5 @@
 // Forced recoveries on a replica that lacks some of what the nodes hold, in virtual time.
+#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -613,6 +614,7 @@ TEST_F(RecoveryAfterAFault, ATakeThatMissedWithNoQuorumGetsANewFrame) {
 }
 
 TEST_F(RecoveryAfterAFault, KnownIssueAMissedTakeLeavesTheLevelOfALaterOneThatWasLost) {
+  const test::KnownIssue issue(R"(playing("mon1"))");
   RouteRequest picture = route("mon1", "cam3");
   picture.flows[1] = kKeepFlow;
   schedule(5s, route("mon1", "cam2"));
@@ -633,6 +635,7 @@ TEST_F(RecoveryAfterAFault, ARestoreDoesNotCutALockedOutputToAMissedTake) {
 }
 
 TEST_F(RecoveryAfterAFault, KnownIssueNorDoesOneOnAReplicaThatLacksNoEntry) {
+  const test::KnownIssue issue(R"(playing("mon1"))");
   restore_after_a_missed_cue(false);
   expect_on_return("cam4");
 }
@@ -749,6 +752,7 @@ TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaEndsTheWaitAfterARestoreThatHeardN
 }
 
 TEST_F(RecoveryFromAnEmptyDisk, KnownIssueTheLastReplicaEndsTheWaitAfterARecoveryThatHeardNoNode) {
+  const test::KnownIssue issue(R"(reply.at("outcome"))");
   rebuild_and_wait_for_the_last("recover", {});
   cut(second, "mon1", "cam4");
 }

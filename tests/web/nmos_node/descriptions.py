@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 from urllib.request import urlopen
 
+from known_issue import known_issue
 from nmos_plant import NODE, NOW, PlantTest, Registering, audio_sdp, free_port, packets, request
 from nmos_plant import tone, with_file
 from running_plant import wait_until
@@ -83,7 +84,7 @@ class SourceFilters(Described):
         with tone(0x44, port, source=BACKUP):
             self.hear(0x44)
 
-    @unittest.expectedFailure
+    @known_issue("'spare2' != 'spare1'")
     def test_known_issue_a_stream_with_and_without_its_filter_needs_two_spares(self) -> None:
         self.connect_with_and_without_a_filter(("127.0.0.1", free_port()))
         wait_until(lambda: "spare" in str(self.plant.wanted()["speaker"]["audio"]), "the replica shows it")
@@ -218,7 +219,7 @@ class SpareColour(Registering):
         self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
         self.assertEqual(self.expect("BT709", "BT709"), version)
 
-    @unittest.expectedFailure
+    @known_issue("'BT709' != 'BT2020'")
     def test_known_issue_a_scheduled_activation_leaves_the_colour_once_it_has_cut(self) -> None:
         self.connect("BT709")
         receiver = self.receiver("mon1 video")
@@ -227,7 +228,7 @@ class SpareColour(Registering):
         wait_until(lambda: self.get(receiver + "/staged")["activation"]["mode"] is None, "it has cut")
         self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT2020")
 
-    @unittest.expectedFailure
+    @known_issue("'BT2020' != 'BT709'")
     def test_known_issue_a_cancelled_activation_recolours_a_resting_spare(self) -> None:
         self.connect("BT709")
         receiver = self.receiver("mon1 video")
@@ -238,7 +239,7 @@ class SpareColour(Registering):
             self.patch(receiver, {"activation": {"mode": None}})
             self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
 
-    @unittest.expectedFailure
+    @known_issue("'BT709' != 'BT2020'")
     def test_known_issue_a_spare_that_another_node_plays_keeps_its_first_colour(self) -> None:
         self.connect("BT709")
         lend = ("take", "wall", "locked", "--force")

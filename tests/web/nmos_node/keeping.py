@@ -6,6 +6,7 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
+from known_issue import known_issue
 from nmos_plant import NOW, TAI_LEAD_S, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
 
@@ -308,7 +309,7 @@ class ActivationTimes(Keeping):
         self.plant.wait_for("speaker", audio="cam2")
         self.assertEqual(*self.across_a_restart("speaker audio"))
 
-    @unittest.expectedFailure
+    @known_issue("activate_immediate")
     def test_known_issue_a_salvo_back_to_the_first_route_keeps_its_time(self) -> None:
         self.receiver("mon1 audio")
         self.take("mon1", "cam2")

@@ -5,6 +5,7 @@ import unittest
 from typing import Any
 
 from following import WithBox
+from known_issue import known_issue
 from nmos_plant import Device, free_port, packets, tone
 from running_plant import wait_until
 from streams import VIDEO_SDP
@@ -46,7 +47,7 @@ class DepartedSender(WithStranger):
 
 
 class Newcomer(WithStranger):
-    @unittest.expectedFailure
+    @known_issue("34 unexpectedly found")
     def test_known_issue_one_that_sends_at_once_is_not_heard_under_a_departed_senders_name(self) -> None:
         for turn in range(3):  # so that it cannot pass by luck
             own = self.add_own()

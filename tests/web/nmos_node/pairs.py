@@ -8,6 +8,7 @@ import unittest
 from collections.abc import Iterator
 from typing import Any
 
+from known_issue import known_issue
 from nmos_plant import (
     CONNECTION,
     NOW,
@@ -216,7 +217,7 @@ class Pairs(PlantTest):
             wait_until(self.is_in_step, "they are still in step")
             self.wait_until_marked("mon1")
 
-    @unittest.expectedFailure
+    @known_issue("False is not true")
     def test_known_issue_sound_plays_with_only_one_of_its_pictures(self) -> None:
         with self.sound_with_a_second_picture(6):
             self.assertTrue(any(self.is_in_step() for _ in range(100)))

@@ -7,6 +7,7 @@ import uuid
 from typing import Iterator
 
 from keeping import Keeping
+from known_issue import known_issue
 from nmos_plant import NOW, TAI_LEAD_S, audio_sdp, free_port, packets, request, tone, with_file
 from running_plant import wait_until
 
@@ -135,7 +136,7 @@ class TakenAfterRestore(SlowToLeave):
 
 
 class StaysThroughRestore(SlowToLeave):
-    @unittest.expectedFailure
+    @known_issue("samples of silence")
     def test_known_issue_a_destination_that_stays_on_a_spare_is_silent_until_another_has_left(self) -> None:
         backup = self.backup_before_b(speaker_stays=True)
         self.give("speaker", B)
@@ -161,7 +162,7 @@ class RestoredElsewhere(ThreeStreams):
     def edited(cls, plant: str) -> str:
         return super().edited(plant).replace('name = "speaker"', 'name = "speaker", node = "in"')
 
-    @unittest.expectedFailure
+    @known_issue("it plays the other stream")
     def test_known_issue_a_destination_on_another_node_plays_the_next_stream_of_its_spare(self) -> None:
         self.give("mon1", A)
         backup = self.backup_of(mon1="spare1")

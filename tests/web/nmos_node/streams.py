@@ -9,6 +9,7 @@ import unittest
 import uuid
 from typing import Any
 
+from known_issue import known_issue
 from nmos_plant import (
     NOW,
     Device,
@@ -229,7 +230,7 @@ class LateSender(PlantTest):
     def edited(cls, plant: str) -> str:
         return "allow_faults = true\n" + plant
 
-    @unittest.expectedFailure
+    @known_issue("\\d+ != 0")
     def test_known_issue_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)

@@ -14,6 +14,7 @@ from typing import Any
 
 import devices
 from devices import QUERY, REGISTRATION, Json, call
+from known_issue import known_issue
 from registry_end_to_end import WithBox
 from running_plant import claim_ports, wait_until
 
@@ -503,7 +504,7 @@ class NewLeader(Takes):
         self.assertLess(time.time(), due_of(salvo) - 0.5, "the first leader had time to stop it")
         self.assertTrue(self.is_stopped(salvo), "the salvo cut in part")
 
-    @unittest.expectedFailure
+    @known_issue("the salvo cut in part")
     def test_known_issue_a_500_that_outlasts_the_leader_stops_a_salvo_that_requires_all(self) -> None:
         self.lose_the_leader_amid_refusals()
         for _ in range(2):  # on new plants, so that it cannot pass by luck
