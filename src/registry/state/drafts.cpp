@@ -8,14 +8,14 @@ Record* Drafts::record(SalvoKey key) {
   return stored == nullptr || is_edit(stored->result.verb) ? nullptr : drafted_.emplace_back(stored);
 }
 
-std::vector<Record*> Drafts::finish(std::uint32_t rules) {
+std::vector<Record*> Drafts::finish() {
   std::vector<Record*> all = std::exchange(drafted_, {});
   std::erase_if(
       all, [](const Record* each) { return !each->aside && each->closed_by.empty() && each->locks.empty(); });
   std::ranges::sort(all, {}, &Record::key);
   all.erase(std::unique(all.begin(), all.end()), all.end());
   for (Record* each : all) {
-    if (each->aside && !has_open_take(each->result)) history_.release(*each, rules);
+    if (each->aside && !has_open_take(each->result)) history_.release(*each);
   }
   return all;
 }

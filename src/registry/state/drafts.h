@@ -14,7 +14,7 @@ class Drafts {
   RouteResult* take(SalvoKey key, DestinationId destination, std::uint32_t likely_place = 0);
 
   // Those that are closing, were aside or that a lock has met, in order of key.
-  std::vector<Record*> finish(std::uint32_t rules);
+  std::vector<Record*> finish();
 
  private:
   History& history_;

@@ -110,21 +110,21 @@ void History::count(const Record& record) {
   }
 }
 
-void History::release(Record& record, std::uint32_t rules) {
+void History::release(Record& record) {
   aside_.erase(record.key);
   aside_load_.remove(record);
   record.aside = false;
-  record.cancelled = rules > 2 && was_cancelled(record.result);
+  record.cancelled = was_cancelled(record.result);
   record.turn = last_turn_ + 1;
   count(record);
 }
 
 // Keys are digests, so each is soon come to, and every replica picks the same.
-void History::release_some(SalvoKey from, const Waits& waits, std::uint32_t rules) {
+void History::release_some(SalvoKey from, const Waits& waits) {
   for (int i = 0; i < kReviewedAtOnce && !aside_.empty(); ++i) {
     const auto next = aside_.upper_bound(from);
     from = next == aside_.end() ? *aside_.begin() : *next;
-    if (!waits(*record(from))) release(*edit(from), rules);
+    if (!waits(*record(from))) release(*edit(from));
   }
 }
 
@@ -137,7 +137,7 @@ void History::add(const Stub& stub) {
   stubs_.pop_front();
 }
 
-void History::trim(const Waits& waits, bool set_aside) {
+void History::trim(const Waits& waits) {
   trim_cancelled(0);
   for (int spared = 0; load_.exceeds(limits_) && spared < kMaxSparedAtOnce;) {
     const auto [turn, key] = turns_.top();
@@ -149,7 +149,7 @@ void History::trim(const Waits& waits, bool set_aside) {
       continue;
     }
     Record& kept = *edit(key);
-    kept.aside = set_aside;
+    kept.aside = true;
     kept.turn = last_turn_ + 1;
     count(kept);
     ++spared;

@@ -72,13 +72,12 @@ class History {
 
   using Waits = std::function<bool(const Record&)>;
 
-  // Shrinks the oldest records to fit the limits. One that `waits` is set aside, or else only goes last.
-  void trim(const Waits& waits, bool set_aside);
+  // Shrinks the oldest records to fit the limits. One that `waits` is set aside.
+  void trim(const Waits& waits);
 
   // A record that was aside counts again, as the newest.
-  void release(Record& record, std::uint32_t rules);
-  void release_some(SalvoKey from, const Waits& waits,
-                    std::uint32_t rules);  // for those that wait only for their time
+  void release(Record& record);
+  void release_some(SalvoKey from, const Waits& waits);  // for those that wait only for their time
 
   // Whether so much waits that no more should be scheduled.
   bool crowded() const { return aside_load_.exceeds(limits_, 2) || is_behind_; }

@@ -33,7 +33,7 @@ bool set_back_values(pb::Setting& setting, PlantTime from, PlantTime now) {
 }  // namespace
 
 void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result,
-                      Revision revision, bool dated, bool at_once) {
+                      Revision revision, bool at_once) {
   const SettingsByKey& known = of(change.node()).by_key;
   const auto before = known.find(change.key());
   pb::Setting setting = before == known.end() ? pb::Setting{} : *before->second;
@@ -41,7 +41,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   setting.set_key(change.key());
   setting.set_revision(revision);
 
-  if (dated) set_back_values(setting, {}, result.asked);
+  set_back_values(setting, {}, result.asked);
   std::int64_t version = 0;
   for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
 
@@ -49,14 +49,14 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   if (is_input(setting)) values.Clear();
   const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
   // A receiver may be showing the activation before its last, and a new one may fail or be cancelled.
-  const bool keeps_past = dated && is_receiver(setting);
+  const bool keeps_past = is_receiver(setting);
   while (keeps_past ? values.size() > kMaxValues : values.size() >= kMaxValues || outlived())
     values.DeleteSubrange(0, 1);
   pb::Setting::Value& value = *values.Add();
   value.set_salvo(salvo);
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
-  if (dated) {
+  {
     value.set_asked(epoch_ns(result.asked));
     value.set_at_once(at_once);
     value.set_entry(revision);

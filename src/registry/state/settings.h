@@ -14,7 +14,7 @@ class Settings {
   };
 
   void change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result, Revision revision,
-              bool dated = false, bool at_once = false);
+              bool at_once = false);
   bool cancel(SalvoKey salvo, Revision revision, const SettingPtr& old);  // whether it had such a value
   void put(pb::Setting setting);
 

@@ -4,17 +4,14 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
-#include "registry/state/format1.h"
 #include "registry/state/translation.h"
 
 namespace fabric::registry {
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
-  if (entry.format() == 1) return apply(from_format1(entry));
   if (entry.format() != kStoredFormat) throw FormatError();
   if (entry.has_annex()) return {};
   ++revision_;
-  rules_ = entry.rules();
   if (entry.has_naming()) naming_ = entry.naming();
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
@@ -76,10 +73,10 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   const PlantTime asked = record.result.asked;
   const SalvoKey key = record.key;
   const auto still_waits = [&](const Record& each) { return waits(each, asked); };
-  record.aside = rules_ > 0 && !entry.immediate() && !is_edit(record.result.verb) && still_waits(record);
+  record.aside = !entry.immediate() && !is_edit(record.result.verb) && still_waits(record);
   history_.put(std::move(record));
-  history_.release_some(key, still_waits, rules_);
-  history_.trim(still_waits, rules_ > 0);
+  history_.release_some(key, still_waits);
+  history_.trim(still_waits);
   return changed;
 }
 
@@ -109,7 +106,7 @@ bool State::waits(const Record& record, PlantTime now) const {
   if (salvo.routes.empty()) return salvo.time > now;  // it has only settings
   return std::any_of(salvo.routes.rbegin(), salvo.routes.rend(), [&](const RouteResult& route) {
     if (route.state == TakeState::relayed) return salvo.time > now;
-    if (route.state == TakeState::withdrawn) return rules_ > 0;
+    if (route.state == TakeState::withdrawn) return true;
     return is_pending(route.state) && schedule_.find(route, record.entry) != nullptr;
   });
 }
@@ -119,7 +116,7 @@ bool State::waits(const Record& record, PlantTime now) const {
 void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) const {
   const auto first = std::ranges::lower_bound(timeline.takes, take.place, {}, &Take::place);
   auto before = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
-  for (auto other = before; rules_ > 0 && !take.repair && other != first;) {
+  for (auto other = before; !take.repair && other != first;) {
     --other;
     if (other->repair || (other->immediate && take.immediate)) break;
     const auto salvo = history_.record(other->key);
@@ -163,7 +160,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .force = entry.force() && !std::ranges::binary_search(entry.unforced(), changed.size()),
               .repair = entry.repair(),
               .immediate = entry.immediate(),
-              .restates = rules_ > 0 && timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .restates = timeline.lock && !route.locked && record.result.verb == Verb::fire,
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
@@ -186,7 +183,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
       note_override(record.result, record.result.routes[overridden.route()], *lock);
   }
   for (const auto& change : entry.settings())
-    settings_.change(change, record.key, record.result, revision_, rules_ >= 4, entry.immediate());
+    settings_.change(change, record.key, record.result, revision_, entry.immediate());
   return changed;
 }
 

@@ -13,31 +13,7 @@ namespace fabric::registry {
 // Of entries and snapshots. A replica migrates the first, and stops rather than misread a later one.
 inline constexpr std::uint32_t kStoredFormat = 2;
 
-// Each entry names the rules that it applies by, so that a stored log replays to what it always did. From 1:
-// - salvos that wait do not count against the history's limits;
-// - the takes of one frame are in the order of the instants named for them;
-// - a take that cuts after another has failed clears that failure;
-// - a scheduled saved salvo keeps its take to a locked destination, for as long as that would change nothing;
-// - a put-back that never played says why.
-// From 2:
-// - a level that is cancelled out of a take stays on record;
-// - a put-back that never played lists its levels;
-// - a saved salvo that a lock lets pass, and a take under way then spoils, is stopped whole and named;
-// - one that a scheduled override would spoil keeps its take until the override has cut;
-// - a take that passed one lock is judged afresh by the next.
-// From 3:
-// - a setting that is called off says so on its salvo's record;
-// - a node is told when a closing take is settled;
-// - a salvo that is cancelled while it waits pushes only others like it out of the history;
-// - a salvo that a lock lets pass does not keep that lock's id.
-// From 4:
-// - a saved salvo that passed a lock only by another take is stopped whole if that is cancelled or fails;
-// - a setting's value says how it was asked for, and versions grow though the time has gone back;
-// - a receiver keeps its last four activations, whatever their times;
-// - a lock that reaches the log within a third party's lead does not stop that take;
-// - a restating take is kept from its node until the take that it restates has cut;
-// - a saved salvo that a closing take would spoil keeps its take until that has cut, if there is time;
-// - a take that would change a locked destination is barred only while a cancel could make it harmless.
+// Each entry names the rules that it applies by, so that a stored log replays to what it always did.
 inline constexpr std::uint32_t kRules = 4;
 
 // The processes that are out of service for maintenance.
@@ -56,10 +32,7 @@ class State {
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
   // Outside the log, for a new epoch's first state: its routes play, and takes scheduled for later stay.
-  void rebase(const Playing& playing) {
-    rules_ = kRules;
-    takes().rebase(playing);
-  }
+  void rebase(const Playing& playing) { takes().rebase(playing); }
 
   void set_unheard(UnheardNodes nodes) { unheard_ = std::move(nodes); }
 
@@ -102,7 +75,7 @@ class State {
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
  private:
-  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_, rules_}; }
+  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_}; }
 
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
@@ -132,7 +105,6 @@ class State {
 
   HistoryLimits limits_;
   Revision revision_ = 0;
-  std::uint32_t rules_ = 0;  // of the entry in hand
   std::uint64_t lineage_ = 0;
   pb::Naming naming_;
   Schedule schedule_;

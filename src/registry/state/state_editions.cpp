@@ -124,7 +124,7 @@ void State::clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime n
     setting.set_revision(revision_);
     settings_.put(std::move(setting));
   }
-  if (rules_ >= 3) note_called_off(held, now, "the plant was changed");
+  note_called_off(held, now, "the plant was changed");
 }
 
 void State::set_settings(Settings settings, PlantTime now) {

@@ -117,7 +117,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
     if (!pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route)) continue;
     schedule_.edit(route.destination, [&](Timeline& timeline) {
       timeline.lock = result.verb == Verb::lock ? lock : nullptr;
-      for (Take& take : timeline.takes) take.restates = take.restates && rules_ < 2;
+      for (Take& take : timeline.takes) take.restates = false;
     });
   }
   ThirdPartyLocks locks = *third_party_locks_;

@@ -1,7 +1,6 @@
 // The state as pieces of a snapshot, and back.
 #include "control/codec.h"
 #include "control/digest.h"
-#include "registry/state/format1.h"
 #include "registry/state/state.h"
 
 namespace fabric::registry {
@@ -191,7 +190,6 @@ void State::restore(std::span<const std::string> pieces) {
     pb::Piece piece;
     if (!piece.ParseFromString(bytes)) throw FormatError();
     if (&bytes == pieces.data()) {
-      if (piece.format() == 1) return restore(from_format1(pieces));
       if (piece.format() != kStoredFormat) throw FormatError();
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();

@@ -73,7 +73,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
       timeline.failed_on = take->frame;
       route.levels = foresee(timeline, *take);
       timeline.takes.erase(take);
-      if (rules_ >= 4) drop_activations(*record, destination);
+      drop_activations(*record, destination);
       const auto is_later = [&](const Take& other) { return other.entry > record->entry; };
       if (entry.node_behind() && std::ranges::any_of(timeline.takes, is_later)) return;
       timeline.failed = true;
@@ -149,13 +149,12 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
     conclude(*route, reported);
-    if (rules_ > 0 && take.repair && !has_aired(reported.state)) {
+    if (take.repair && !has_aired(reported.state)) {
       route->reason = reported.state == TakeState::unknown
                           ? "its node restarted on the right sources, and cannot tell whether this had played"
                           : "it was not needed, since the right sources were playing";
-    }
-    if (rules_ > 1 && take.repair && !has_aired(reported.state))
       route->levels = put_back_levels(timeline.base);
+    }
     Flows before = played;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;
@@ -170,15 +169,15 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     schedule_.edit(destination, [&](Timeline& folded) {
       const Take& first = folded.takes.front();
       if (has_aired(reported.state) && !first.repair) {
-        folded.failed = folded.failed && !(rules_ > 0 && first.frame > folded.failed_on);
+        folded.failed = folded.failed && first.frame <= folded.failed_on;
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
       }
       // A node that has just restarted may have left a closing take out.
-      if (has_report || (rules_ > 2 && first.closing)) folded.revision = revision_;
+      if (has_report || first.closing) folded.revision = revision_;
       overlay(folded.base, first.flows);
       const PlantTime due = schedule_.due(destination, first.frame);
-      folded.cut = rules_ >= 4 ? cut_after(folded.cut, due) : std::max(folded.cut, due);
+      folded.cut = cut_after(folded.cut, due);
       folded.takes.erase(folded.takes.begin());
     });
   }
@@ -226,7 +225,7 @@ void TakeChanges::rebase(DestinationId destination, const Playing& playing, Revi
     }
   }
   for (const Withdrawal& withdrawal : old.withdrawn) {
-    if (rules_ >= 4 && withdrawal.entry > recovered) {
+    if (withdrawal.entry > recovered) {
       rebased.withdrawn.push_back(withdrawal);
     } else {
       abandon(destination, withdrawal);
@@ -259,7 +258,7 @@ Changed TakeChanges::commit() {
       takes.erase(std::remove_if(takes.begin(), takes.end(), is_gap), takes.end());
     });
   }
-  const std::vector<Record*> records = drafts_.finish(rules_);
+  const std::vector<Record*> records = drafts_.finish();
   for (Record* drafted : records) {
     Record& record = *drafted;
     const SalvoKey key = record.key;

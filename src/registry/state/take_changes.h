@@ -22,13 +22,8 @@ struct Playing {
 class TakeChanges {
  public:
   TakeChanges(Schedule& schedule, History& history, Settings& settings, std::set<SalvoKey>& closing,
-              Revision revision, std::uint32_t rules)
-      : schedule_(schedule),
-        history_(history),
-        settings_(settings),
-        closing_(closing),
-        revision_(revision),
-        rules_(rules) {}
+              Revision revision)
+      : schedule_(schedule), history_(history), settings_(settings), closing_(closing), revision_(revision) {}
 
   Changed amend(const pb::AmendEntry& entry);
   Changed settle(const pb::SettleEntry& entry);
@@ -109,7 +104,6 @@ class TakeChanges {
   Settings& settings_;
   std::set<SalvoKey>& closing_;  // salvos with a take in that state
   Revision revision_;
-  std::uint32_t rules_;
   Drafts drafts_{history_};
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;      // made when it is first needed

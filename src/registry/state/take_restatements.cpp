@@ -70,8 +70,6 @@ class Forecast {
     return changes_nothing(flows, take.flows);
   }
 
-  bool may_change() const { return cancellable_.any(); }
-
  private:
   using Levels = std::bitset<kMaxLevels>;
 
@@ -153,7 +151,7 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     RouteResult* route = is_false ? drafts_.take(take.key, destination, take.route) : nullptr;
     const bool rests = take.rests && !forecast.whichever_older_cut(take);
     if (route == nullptr || !is_pending(route->state)) {
-      const bool hangs = rules_ > 3 && passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
+      const bool hangs = passes && forecast.if_all_cut(take) && !forecast.whichever_cut(take);
       if (!hangs) forecast.add(take);
       set_rests(destination, at, hangs && (rests || take.entry == revision_ || follows_lock_));
       set_barred(destination, at, hangs);
@@ -161,14 +159,12 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
     }
     Record& record = *drafts_.record(take.key);
     // A lock can wait for its closing takes only if there is then still time to stop the salvo whole.
-    const bool awaits_closing = rules_ > 3 && forecast.if_closing_miss(take) &&
-                                !left_to_node_.contains(destination) &&
+    const bool awaits_closing = forecast.if_closing_miss(take) && !left_to_node_.contains(destination) &&
                                 (!by_lock || record.result.time > since + timing::kRequestLife);
     // It passed the lock by a take that will now never cut.
     const bool let_down = takes_away_ && rests && !forecast.but_for_newer(take);
-    const bool may_change =
-        rules_ > 3 ? forecast.if_some_are_cancelled(take) && !let_down : forecast.may_change();
-    if (rules_ > 1 && (may_change || awaits_closing) && !take.closing) {
+    const bool may_change = forecast.if_some_are_cancelled(take) && !let_down;
+    if ((may_change || awaits_closing) && !take.closing) {
       set_rests(destination, at, rests);
       set_barred(destination, at, true);
     } else {
@@ -180,7 +176,7 @@ void TakeChanges::stop_false_restatements(DestinationId destination) {
 // A take that its destination's lock met has cut all the same. What that spoils, the lock stops.
 void TakeChanges::note_cut_through(DestinationId destination, SalvoKey salvo) {
   const auto& lock = schedule_[destination].lock;
-  const auto record = rules_ > 3 && lock ? history_.record(salvo) : nullptr;
+  const auto record = lock ? history_.record(salvo) : nullptr;
   if (!record) return;
   for (const SalvoKey key : record->locks) {
     const auto met = history_.record(key);
@@ -219,10 +215,9 @@ void TakeChanges::withdraw_barred(const pb::AmendEntry& entry, Record& record) {
 
 void TakeChanges::spoil(Record& record, RouteResult& route, bool by_lock) {
   SalvoResult& salvo = record.result;
-  const std::string cause = describe(*schedule_[route.destination].lock) +
-                            (rules_ > 1 && by_lock ? "" : ", and it has other sources now");
+  const std::string cause =
+      describe(*schedule_[route.destination].lock) + (by_lock ? "" : ", and it has other sources now");
   withdraw(record, route, cause);
-  if (rules_ < 2) return;
   const bool whole = by_lock && salvo.require_all && !has_partly_aired(salvo);
   const auto note = [&](const RouteResult& stopped) {
     const auto place = static_cast<std::uint32_t>(&stopped - salvo.routes.data());
@@ -260,7 +255,7 @@ Changed TakeChanges::unbar(const SalvoResult& unlock) {
     for (std::size_t at = 0; at < schedule_[route.destination].takes.size(); ++at) {
       const Take& take = schedule_[route.destination].takes[at];
       const bool is_past = take.barred && schedule_.due(route.destination, take.frame) <= unlock.asked &&
-                           !(rules_ > 3 && forecast.if_all_cut(take));
+                           !forecast.if_all_cut(take);
       if (RouteResult* own = is_past ? drafts_.take(take.key, route.destination, take.route) : nullptr) {
         withdraw(*drafts_.record(take.key), *own, "it was locked on its frame, and had other sources");
       } else {

@@ -99,7 +99,7 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     } else {
       change_take(*route, record.entry, [&](Timeline& timeline, auto changed) {
         for (const LevelChange& change : foresee(timeline, *changed)) {
-          if (rules_ >= 2 && change.level == named.level()) route->cancelled.push_back(change);
+          if (change.level == named.level()) route->cancelled.push_back(change);
         }
         changed->flows = rest;
         changed->named_by = revision_;
@@ -146,8 +146,7 @@ std::ptrdiff_t TakeChanges::prefetch_for(std::span<const Waiting> waiting) const
 Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
   const PlantTime from = decode_time(entry.binds_from());
   // A device may hold a nearer one already. The lock may have waited since it was asked for.
-  const PlantTime relays_from =
-      std::max(result.asked + 2 * timing::kRelayLead, rules_ >= 4 ? from + timing::kRelayLead : PlantTime{});
+  const PlantTime relays_from = std::max(result.asked + 2 * timing::kRelayLead, from + timing::kRelayLead);
   follows_lock_ = takes_away_ = true;
   leader_started_ = decode_time(entry.leader_started());
   const std::vector<Waiting> waiting = find_waiting(entry, result);
@@ -170,12 +169,12 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
     };
     const auto is_under_way = [&](const RouteResult& route) { return stands(route.state) && is_near(route); };
     // One that is far enough off is judged below, once its restatements are marked.
-    const bool spared = std::binary_search(entry.spared().begin(), entry.spared().end(), key) ||
-                        (rules_ > 1 && salvo.verb == Verb::fire && salvo.time >= from &&
-                         std::ranges::none_of(salvo.routes, is_under_way));
+    const bool spared =
+        std::binary_search(entry.spared().begin(), entry.spared().end(), key) ||
+        (salvo.verb == Verb::fire && salvo.time >= from && std::ranges::none_of(salvo.routes, is_under_way));
     const bool whole = salvo.require_all && !spared && !has_partly_aired(salvo);
     // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
-    const bool under_way = whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, is_under_way);
+    const bool under_way = whole && std::ranges::any_of(salvo.routes, is_under_way);
     const RouteResult* first_stopped = nullptr;
     const std::size_t met_before = result.stopped.size();
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
@@ -183,7 +182,7 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       const auto which = Waiting{key, route.destination, route.name}.which();
       const auto after = std::ranges::upper_bound(first, next, which, {}, &Waiting::which);
       if (after == first || std::prev(after)->which() != which || !stands(route.state)) continue;
-      if (rules_ > 0 && spared && route.state == TakeState::accepted && !is_near(route)) {
+      if (spared && route.state == TakeState::accepted && !is_near(route)) {
         change_take(route, record->entry, [](Timeline&, auto take) { take->restates = true; });
         continue;
       }
@@ -199,17 +198,15 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
       for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route));
     }
     record->closes_whole = record->closes_whole || under_way;
-    if (rules_ < 3 || result.stopped.size() > met_before) record->locks.push_back(lock_key);
+    if (result.stopped.size() > met_before) record->locks.push_back(lock_key);
     following.add(*record);
     drop_settings_if_void(*record);
   }
-  if (rules_ > 1) {
-    stop_false_restatements();
-    name_spoilt(result);
-    std::set<SalvoKey> spoilt;
-    for (const auto& [destination, each] : spoilt_) {
-      if (spoilt.insert(each.key).second) following.add(*drafts_.record(each.key));
-    }
+  stop_false_restatements();
+  name_spoilt(result);
+  std::set<SalvoKey> spoilt;
+  for (const auto& [destination, each] : spoilt_) {
+    if (spoilt.insert(each.key).second) following.add(*drafts_.record(each.key));
   }
   following.update(result);
   std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
@@ -247,7 +244,7 @@ void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) 
   }
   drop_settings_if_void(record);
   follows_lock_ = !record.locks.empty();
-  if (rules_ > 1 && follows_lock_) name_spoilt_in_locks(record);
+  if (follows_lock_) name_spoilt_in_locks(record);
 }
 
 void TakeChanges::stop(Record& record, RouteResult& route, const std::string& cause, bool near) {
@@ -306,7 +303,7 @@ void TakeChanges::drop_activations(const Record& record, DestinationId destinati
 }
 
 void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const std::string& cause) {
-  if (settings_.cancel(record.key, revision_, setting) && rules_ >= 3 && !is_receiver(*setting))
+  if (settings_.cancel(record.key, revision_, setting) && !is_receiver(*setting))
     record.result.called_off.push_back({setting->key(), cause});
 }
 

@@ -11,11 +11,11 @@ TEST(CrowdedHistory, OnlyWhatStillWaitsCrowdsIt) {
   for (SalvoKey key = 1; key <= kSalvos; ++key) {
     EXPECT_FALSE(history.crowded());
     history.put({.key = key});
-    history.trim([](const Record&) { return true; }, true);
+    history.trim([](const Record&) { return true; });
   }
   EXPECT_TRUE(history.crowded());
   for (SalvoKey key = 1; key <= kSalvos; ++key) {
-    if (history.record(key)->aside) history.release(*history.edit(key), 3);
+    if (history.record(key)->aside) history.release(*history.edit(key));
   }
   EXPECT_FALSE(history.crowded());
 }

@@ -289,62 +289,6 @@ TEST_F(Stored, ALaterFormatIsRefusedAndChangesNothing) {
   EXPECT_EQ(state.revision(), 1);
 }
 
-// Stored data as format 1 had it: a take of cam2 that was replaced by one of cam3, and one that is in doubt.
-TEST_F(Stored, Format1OpensWithEveryTakeInTheStateThatItHad) {
-  const auto route = [](const State& of, const char* id) {
-    return of.history().record(digest(id))->result.routes.at(0);
-  };
-  const auto format1 = [&](State& of, const auto& fill) {
-    pb::Entry entry;
-    entry.set_format(1);
-    fill(entry);
-    of.apply(entry);
-  };
-  salvo("missed", 0, 1);
-  salvo("played", 0, 2);
-  format1(state, [&](pb::Entry& entry) {
-    for (const Revision take : {state.revision() - 1, state.revision()}) {
-      entry.mutable_settle()->add_destinations(0);
-      entry.mutable_settle()->add_entries(take);
-    }
-    entry.mutable_settle()->add_reported(0);
-  });
-  EXPECT_EQ(route(state, "missed").state, TakeState::replaced);
-  EXPECT_TRUE(std::ranges::equal(state.timeline(0).before_last, plant.destinations[0].first_route));
-  salvo("waiting", 1, 1);
-  salvo("doubted", 2, 1);
-  format1(state, [](pb::Entry& entry) { entry.mutable_cancel()->set_key(digest("doubted")); });
-
-  std::vector<std::string> old = pieces(state.snapshot());
-  for (std::string& bytes : old) {
-    pb::Piece piece;
-    ASSERT_TRUE(piece.ParseFromString(bytes));
-    if (piece.format() != 0) piece.set_format(1);
-    for (pb::Record& record : *piece.mutable_records()) {
-      pb::Result& result = *record.mutable_result();
-      result.clear_notes();
-      if (result.id() == "missed") result.add_notes()->set_format1_replaced(true);
-      if (result.id() != "doubted") continue;
-      result.add_notes()->set_state(2);
-      result.mutable_notes(0)->set_format1_doubt(1);
-    }
-    bytes = piece.SerializeAsString();
-  }
-  State copy;
-  copy.restore(old);
-  EXPECT_EQ(route(copy, "missed").state, TakeState::replaced);
-  EXPECT_EQ(route(copy, "played").state, TakeState::cut);
-  EXPECT_EQ(route(copy, "waiting").state, TakeState::accepted);
-  EXPECT_EQ(route(copy, "doubted").state, TakeState::withdrawn);
-  format1(copy, [](pb::Entry& entry) {
-    entry.mutable_amend()->set_key(digest("doubted"));
-    entry.mutable_amend()->add_format1_confirmed(2);
-    entry.mutable_amend()->add_format1_doubts(3);
-  });
-  EXPECT_EQ(route(copy, "doubted").state, TakeState::reverted);
-  EXPECT_TRUE(copy.in_doubt().empty());
-}
-
 TEST_F(Stored, TheRecordKeepsTheNamesOfWhatIsRemovedAndNeverSaysThatItsWaitingTakeCut) {
   fired_salvo("played", 1);
   salvo("waiting", 0, 2);
