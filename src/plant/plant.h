@@ -112,6 +112,7 @@ struct Colorimetry {
   std::string colorimetry = "BT709";
   std::string transfer = "SDR";
   std::string range = "NARROW";
+  bool segmented = false;  // an interlaced format's two fields are of one instant (PsF)
 
   bool operator==(const Colorimetry&) const = default;
 };

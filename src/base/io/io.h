@@ -111,6 +111,7 @@ class Io {
   virtual EdgeSocket open_edge(const std::string& address, std::uint16_t port) = 0;
   virtual EdgeSocket listen_edge(const EdgePort& at) { return open_edge(at.address, at.port); }
   virtual void close_edge(EdgeSocket /*socket*/) {}
+  virtual void rejoin_edge(const EdgePort& /*group*/) {}  // tells the network again, and loses no packet
   virtual std::uint16_t edge_port(EdgeSocket /*socket*/) const { return 0; }
   virtual void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) = 0;
   virtual void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) {
