@@ -218,7 +218,6 @@ void Leader::store_catalog() {
 
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
-  entry.set_rules(kRules);
   if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
   if (const auto& files = context_.plant.edition.digests;
       files.size() == 1 && files[0] != context_.state.naming().file()) {

@@ -10,13 +10,6 @@
 namespace fabric::registry {
 namespace {
 
-std::vector<std::string> pieces_of(State& state) {
-  std::vector<std::string> pieces;
-  for (const log::SnapshotPieces next = state.snapshot(); auto piece = next();)
-    pieces.push_back(std::move(*piece));
-  return pieces;
-}
-
 pb::Entry new_entry() {
   pb::Entry entry;
   entry.set_format(kStoredFormat);
@@ -46,15 +39,14 @@ struct Salvage {
 // Entries not known to be committed count too: any of them may have been acknowledged.
 Salvage salvage(Context& context, const Restored* restored) {
   State state;
-  state.restore(pieces_of(context.state));
+  Migration migration;
+  migration.restore(pieces_of(context.migration.snapshot(context.state)), state);
   Adoption adoption(context, state);
   for (const auto& bytes : context.log->unapplied()) {
-    pb::Entry entry;
-    if (!entry.ParseFromString(*bytes)) throw FormatError();
-    void_if_flawed(entry, state);
-    state.apply(entry);
+    migration.apply(*bytes, state);
     adoption.compare(state);
   }
+  migration.end(state);
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry();
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
@@ -84,7 +76,6 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
   }
   for (const SalvoKey key : scheduled) {
     pb::Entry entry = new_entry();
-    entry.set_rules(kRules);
     entry.mutable_cancel()->set_key(key);
     entry.mutable_cancel()->set_who("a restore");
     state.apply(entry);
@@ -207,7 +198,7 @@ void start_epoch(Context& context, const Restored* restored) {
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
   for (const LatestReport& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
-  std::vector<std::string> pieces = pieces_of(state);
+  std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
   pieces.push_back(context.sittings.piece());  // for the nodes that it has not heard
   const log::Epoch epoch = context.log->start_epoch(context.now, at_least, std::move(pieces));

@@ -114,6 +114,8 @@ void Replica::wake(LocalTime now) {
 }
 
 LocalTime Replica::poll() {
+  // Once for a whole run of old entries, which come over many wake-ups.
+  if (!std::exchange(replayed_, false)) follow_replay();
   follow_edition();
   if (!behind_) leader_.store_catalog();
   if (stalls_ != nullptr && context.steady() >= next_stalls_) {

@@ -84,6 +84,9 @@ class Replica final : public log::Application {
   void on_request(ProcessId from, const pb::Request& message);
   void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
 
+  void replay(std::string_view bytes);
+  void follow_replay();
+  void on_state_replaced();
   void publish_library();
   void probe(const std::string& name);
   void tally(const pb::Entry& entry, std::size_t changed);
@@ -122,6 +125,7 @@ class Replica final : public log::Application {
   std::optional<PlantTime> shared_time_;  // when the last time was founded that had the leader's date
   bool in_service_ = false;
   bool poll_again_ = false;
+  bool replayed_ = false;  // an old entry, since the last poll
 
  public:
   std::multimap<SteadyTime, std::function<void(LocalTime)>> timers;  // looked at every kSettlePeriod at least

@@ -17,10 +17,15 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   wake(now);
   Pooled<pb::Entry> entry;
   if (!entry.parse(committed.data)) throw FormatError();
+  if (Migration::is_old(entry->format())) return replay(committed.data);
+  if (context.migration.end(context.state)) on_state_replaced();
   void_if_flawed(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   if (in_service_ && !context.same_plant()) follow_edition();
-  if (context.annex != nullptr) context.annex->apply(*entry, changed);
+  if (context.annex != nullptr) {
+    context.annex->apply({*entry, context.state.revision(), changed,
+                          [this](SalvoKey key) { return context.state.history().record(key); }});
+  }
   if (entry->has_annex()) {
     poll_again_ = true;
     status_.reset();
@@ -49,10 +54,30 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (context.same_plant() || ((leaving_ || parting_) && entry->has_salvo())) tracker.on_applied(*entry);
 }
 
+// Of an earlier release. Nobody waits for its answer, and the nodes get what comes of it as of a snapshot.
+void Replica::replay(std::string_view bytes) {
+  const auto [entry, revision, changed] = context.migration.replay(bytes, context.state);
+  if (context.annex != nullptr)
+    context.annex->apply({entry, revision, changed, std::bind_front(&Migration::record, &context.migration)});
+  if (!entry.has_annex()) context.sittings.apply(entry, revision);
+  replayed_ = poll_again_ = true;
+  if (context.log->serving()) follow_replay();
+}
+
+void Replica::follow_replay() {
+  if (context.migration.update(context.state)) on_state_replaced();
+}
+
+void Replica::on_state_replaced() {
+  context.used_off_timelines = context.state.revision();
+  publish_library();
+  leave_service();
+}
+
 log::SnapshotPieces Replica::snapshot() {
   // The snapshot that was installed is let go only when the next is built.
   if (std::exchange(tidy_again_, false)) tidy_at_ = context.steady() + kTimeToLetGo;
-  return [own = context.state.snapshot(),
+  return [own = context.migration.snapshot(context.state),
           annexed = context.annex != nullptr ? context.annex->snapshot() : nullptr,
           last = std::optional(context.sittings.piece())]() mutable {
     auto piece = own();
@@ -62,12 +87,10 @@ log::SnapshotPieces Replica::snapshot() {
 }
 
 void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) {
-  context.state.restore(pieces);
+  context.migration.restore(pieces, context.state);
   context.sittings.restore(pieces);
-  context.used_off_timelines = context.state.revision();
   if (context.annex != nullptr) context.annex->restore(pieces);
-  publish_library();
-  leave_service();
+  on_state_replaced();
   if (!tidy || pieces.empty()) return;
   tidy_at_ = context.steady() + kTimeToLetGo;
   tidy_again_ = true;
@@ -75,11 +98,13 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
 
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
   spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
+  follow_replay();
   leading ? tracker.on_leading() : leader_.on_deposed();
   poll_again_ = true;
 }
 
 void Replica::on_serving(LocalTime /*now*/, bool /*serving*/) {
+  follow_replay();
   leave_service();
   poll_again_ = true;
 }

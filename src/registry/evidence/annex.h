@@ -15,13 +15,21 @@ struct Relay {
   FlowId flow = kNoFlow;  // if the source is one of the plant's
 };
 
+// An entry that the registry's own state has just taken. While an earlier release's entries replay, that is
+// not the live state, so this is all that the annex may read of it.
+struct Applied {
+  const pb::Entry& entry;
+  Revision revision = 0;
+  std::span<const DestinationId> changed;
+  std::function<std::shared_ptr<const Record>(SalvoKey)> record;
+};
+
 // Everything is called on the machine's thread.
 class Annex {
  public:
   virtual ~Annex() = default;
 
-  // Every entry, after the registry's own state has taken it.
-  virtual void apply(const pb::Entry& entry, std::span<const DestinationId> changed) = 0;
+  virtual void apply(const Applied& applied) = 0;
 
   // Its pieces set Piece::annex alone. `restore` is given the registry's pieces too.
   virtual log::SnapshotPieces snapshot() = 0;

@@ -1,1 +1,1 @@
-fabric_library(planning fabric_evidence)
+fabric_library(planning fabric_evidence fabric_migration)

@@ -11,6 +11,7 @@
 #include "registry/evidence/lateness.h"
 #include "registry/evidence/sittings.h"
 #include "registry/evidence/transit.h"
+#include "registry/migration/migration.h"
 #include "registry/planning/reservations.h"
 #include "registry/planning/standby.h"
 
@@ -65,6 +66,7 @@ struct Context {
   Transit transit;
   Evidence evidence;
   State state;
+  Migration migration;
   Reservations reservations;
   Counts counts;
   std::unique_ptr<log::Log> log;

@@ -7,14 +7,10 @@
 #include "control/timeline.h"
 #include "registry/admission/prefetch.h"
 #include "registry/state/destination_set.h"
+#include "registry/state/format_error.h"
 #include "registry/state/paged.h"
 
 namespace fabric::registry {
-
-struct FormatError : std::runtime_error {
-  FormatError()
-      : std::runtime_error("the registry's data is damaged, or was written by a later version of fabric") {}
-};
 
 using Timelines = Paged<std::shared_ptr<const Timeline>>;
 

@@ -94,10 +94,9 @@ std::string_view flaw_in(const pb::Entry& entry, const State& state) {
   for (const pb::TakeReport& report : entry.has_amend() ? amend.confirmed() : entry.settle().reports()) {
     if (!all_exist(report.from(), state) || !all_exist(report.to(), state)) return kNotInPlant;
   }
-  const bool even =
-      amend.rescheduled_size() == amend.frames_size() &&
-      (entry.format() == 1 || entry.settle().reported_size() == entry.settle().reports_size()) &&
-      entry.settle().destinations_size() == entry.settle().entries_size();
+  const bool even = amend.rescheduled_size() == amend.frames_size() &&
+                    entry.settle().reported_size() == entry.settle().reports_size() &&
+                    entry.settle().destinations_size() == entry.settle().entries_size();
   return even ? "" : kUneven;
 }
 

@@ -1,6 +1,6 @@
 // Every replica applies every entry, again at each start, so one that cannot be applied would end them all
 // for good. The leader checks each entry before it proposes it. Replicas check again before they apply it,
-// since the state may have moved meanwhile, and logs from 0.3.0 hold entries that nothing checked.
+// since the state may have moved meanwhile.
 #pragma once
 
 #include "registry/state/state.h"

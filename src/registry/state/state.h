@@ -10,11 +10,10 @@
 
 namespace fabric::registry {
 
-// Of entries and snapshots. A replica migrates the first, and stops rather than misread a later one.
-inline constexpr std::uint32_t kStoredFormat = 2;
-
-// Each entry names the rules that it applies by, so that a stored log replays to what it always did.
-inline constexpr std::uint32_t kRules = 4;
+// Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
+// so raise it in any release that changes either. Earlier ones are for registry/migration. A replica stops at
+// a later one, since it would otherwise come to differ from the others unseen.
+inline constexpr std::uint32_t kStoredFormat = 3;
 
 // The processes that are out of service for maintenance.
 struct Drains {

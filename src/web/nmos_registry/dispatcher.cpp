@@ -48,7 +48,6 @@ const stored::Order* next_on_its_frame(const stored::Routing& routing) {
 std::string undelivered(const stored::Order& order, const std::string& reason, bool stops_all = false) {
   pb::Entry entry;
   entry.set_format(registry::kStoredFormat);
-  entry.set_rules(registry::kRules);
   entry.mutable_amend()->set_stops_all(stops_all);
   entry.mutable_amend()->set_key(order.salvo());
   pb::Note& note = *entry.mutable_amend()->add_undelivered();
@@ -150,7 +149,7 @@ void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const
   const stored::Order& order = receiver.routing().waiting(0);
   const stored::Order& last = receiver.routing().delivered();
   attempt = {.salvo = order.salvo(), .followed = last.salvo() != 0 && plays(receiver, last)};
-  const RouteResult* route = route_of(context_.state, order);
+  const RouteResult* route = route_of(context_.state.history().record(order.salvo()).get(), order);
   if (route == nullptr || route->state == TakeState::relayed) return;
   attempt.outcome.emplace().set_failure(route->reason);
   attempt.on_record = true;

@@ -21,6 +21,18 @@ void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
   }
 }
 
+// An earlier entry may have had the same id.
+bool decides_its_id(const registry::Applied& applied) {
+  const auto record = applied.record(digest(applied.entry.salvo().result().id()));
+  return record && record->entry == applied.revision;
+}
+
+bool is_cancelled(const registry::Applied& applied, const stored::Order& order) {
+  const auto record = applied.record(order.salvo());
+  const RouteResult* route = route_of(record.get(), order);
+  return route != nullptr && route->state == TakeState::cancelled;
+}
+
 }  // namespace
 
 Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access)
@@ -157,10 +169,12 @@ void Registrar::on_change(const Record& record, bool gone) {
   if (gone && kind_of(*record) == Kind::node) leases_.forget(record->id());
 }
 
-void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> changed) {
+void Registrar::apply(const registry::Applied& applied) {
+  const pb::Entry& entry = applied.entry;
   if (entry.has_annex()) apply_batch(entry);
-  if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
-  if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge))
+  if (entry.salvo().orders_size() > 0 && decides_its_id(applied)) apply_orders(entry.salvo());
+  if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge) &&
+      decides_its_id(applied))
     apply_acknowledgement(entry.salvo());
   if (entry.salvo().settings_size() > 0) senders_.look_again();
   if (entry.has_cancel() && !entry.cancel().near())
@@ -170,13 +184,13 @@ void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> cha
     dispatcher_.look_again();
   }
   if (entry.salvo().has_intent())
-    ledger_.drop_orders(std::bind_front(&Registrar::is_cancelled, this));  // by a lock
+    ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock
   if (entry.has_catalog()) {
     ledger_.forget_description();
     briefed_ = 0;
   }
   if (!entry.has_settle() || ledger_.head().described() == 0) return;
-  for (const DestinationId destination : changed) {
+  for (const DestinationId destination : applied.changed) {
     const Stamp stamp = ledger_.note_switch(destination, entry.made());
     if (briefed_ == 0 || !context_.same_plant()) continue;
     news_.emplace_back(switch_of(context_.plant, destination, context_.state.timeline(destination),
@@ -201,26 +215,13 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   outbox_.on_applied(batch, verdicts);
 }
 
-// Of the entry just applied. An earlier one may have had the same id.
-bool Registrar::decides_its_id(const pb::SalvoEntry& salvo) const {
-  const auto record = context_.state.history().record(digest(salvo.result().id()));
-  return record && record->entry == context_.state.revision();
-}
-
 void Registrar::apply_acknowledgement(const pb::SalvoEntry& salvo) {
-  if (!decides_its_id(salvo)) return;
   for (const pb::ThirdPartyTarget& target : salvo.third_parties()) ledger_.clear_alarm(target.id());
 }
 
 void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
-  if (!decides_its_id(salvo)) return;
   add_orders(ledger_, salvo);
   dispatcher_.look_again();
-}
-
-bool Registrar::is_cancelled(const stored::Order& order) const {
-  const RouteResult* route = route_of(context_.state, order);
-  return route != nullptr && route->state == TakeState::cancelled;
 }
 
 void Registrar::restore(std::span<const std::string> pieces) {
@@ -336,13 +337,10 @@ std::vector<std::string> Registrar::salvage(const registry::State& state) const 
     if (pb::Entry entry; entry.ParseFromString(*bytes)) add_orders(left, entry.salvo());
   }
   left.drop_orders([&](const stored::Order& order) {
-    const RouteResult* route = route_of(state, order);
+    const RouteResult* route = route_of(state.history().record(order.salvo()).get(), order);
     return route == nullptr || route->state != TakeState::relayed;
   });
-  std::vector<std::string> pieces;
-  for (const log::SnapshotPieces next = left.snapshot(); auto piece = next();)
-    pieces.push_back(std::move(*piece));
-  return pieces;
+  return registry::pieces_of(left.snapshot());
 }
 
 std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& name) const {

@@ -30,7 +30,7 @@ class Registrar final : public registry::Annex {
               std::function<void(const Verdict&, PlantTime heard)> done);
   void consult(QueryService::Work work, OnVerdict refuse);
 
-  void apply(const pb::Entry& entry, std::span<const DestinationId> changed) override;
+  void apply(const registry::Applied& applied) override;
   log::SnapshotPieces snapshot() override { return ledger_.snapshot(); }
   void restore(std::span<const std::string> pieces) override;
   void on_message(std::string_view message) override;
@@ -51,8 +51,6 @@ class Registrar final : public registry::Annex {
   void apply_batch(const pb::Entry& entry);
   void apply_orders(const pb::SalvoEntry& salvo);
   void apply_acknowledgement(const pb::SalvoEntry& salvo);
-  bool decides_its_id(const pb::SalvoEntry& salvo) const;
-  bool is_cancelled(const stored::Order& order) const;
   void on_change(const Record& record, bool gone);
   void renew_lease(const std::string& node);
   void hear(const std::string& node);

@@ -142,9 +142,8 @@ FlowId flow_of(const OwnNames& names, const stored::Order& order, const std::str
   return order.own_sender() ? names.flow(order.source(), essence).value_or(kNoFlow) : kNoFlow;
 }
 
-const RouteResult* route_of(const registry::State& state, const stored::Order& order) {
-  const auto record = state.history().record(order.salvo());
-  if (!record) return nullptr;
+const RouteResult* route_of(const registry::Record* record, const stored::Order& order) {
+  if (record == nullptr) return nullptr;
   const auto route = std::ranges::find_if(record->result.routes, [&](const RouteResult& each) {
     return each.name == order.name() && each.state != TakeState::rejected;
   });

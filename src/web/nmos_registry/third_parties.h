@@ -16,7 +16,7 @@ inline constexpr Nanos kGiveUp = 2s;
 inline PlantTime time_of(const stored::Order& order) { return PlantTime{Nanos{order.time()}}; }
 
 // In its salvo's record, or null.
-const RouteResult* route_of(const registry::State& state, const stored::Order& order);
+const RouteResult* route_of(const registry::Record* record, const stored::Order& order);
 
 using FindRecord = std::function<Record(const std::string& id)>;
 

@@ -97,10 +97,7 @@ TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
 
 class Scheduled : public Stored {
  protected:
-  void apply_by_rules(pb::Entry& entry) {
-    entry.set_rules(kRules);
-    apply(entry);
-  }
+  void apply_by_rules(pb::Entry& entry) { apply(entry); }
   void add(const std::string& id, DestinationId destination, const std::string& who = "ada",
            PlantTime time = {}) {
     pb::Entry entry;

@@ -1,0 +1,2 @@
+add_subdirectory(frozen)
+fabric_library(migration fabric_registry_state fabric_frozen)

@@ -1,0 +1,1 @@
+fabric_library(frozen fabric_control fabric_log spdlog::spdlog)

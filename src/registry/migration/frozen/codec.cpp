@@ -1,0 +1,213 @@
+#include "registry/migration/frozen/codec.h"
+
+#include "control/digest.h"
+
+namespace fabric::frozen {
+namespace {
+
+constexpr std::uint32_t encode_destination(DestinationId destination) { return destination + 1; }
+constexpr DestinationId decode_destination(std::uint32_t wire) { return wire - 1; }
+
+Take decode(const pb::Take& take) {
+  const FrameNumber place = decode_frame(take.place());
+  return {.key = take.key(),
+          .entry = take.entry(),
+          .place = place,
+          .frame = place + decode_frame(take.delay()).value,
+          .named_by = take.entry() + take.named_by(),
+          .flows = decode_flows(take.flows()),
+          .force = take.force(),
+          .repair = take.repair(),
+          .immediate = take.immediate(),
+          .reschedules = static_cast<std::uint8_t>(take.reschedules()),
+          .closing = take.closing(),
+          .overdue = take.overdue(),
+          .restates = take.restates(),
+          .barred = take.barred(),
+          .rests = take.rests(),
+          .late = take.late(),
+          .notice = static_cast<std::uint16_t>(take.notice()),
+          .awaited = take.awaited() & kAllLevels};
+}
+
+using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
+
+void encode_levels(const std::vector<LevelChange>& levels, Numbers& numbers) {
+  for (const auto& [level, from, to, aired] : levels) {
+    for (const std::uint32_t number : {level, encode_flow(from), encode_flow(to), aired ? 1U : 0U})
+      numbers.Add(number);
+  }
+}
+
+std::vector<LevelChange> decode_levels(const Numbers& numbers) {
+  std::vector<LevelChange> levels;
+  levels.reserve(numbers.size() / 4);
+  for (int i = 0; i + 3 < numbers.size(); i += 4)
+    levels.push_back(
+        {numbers[i], decode_flow(numbers[i + 1]), decode_flow(numbers[i + 2]), numbers[i + 3] != 0});
+  return levels;
+}
+
+void encode(const RouteResult& route, pb::Note& note) {
+  note.set_state(static_cast<std::uint32_t>(route.state));
+  if (!route.name.empty()) note.set_name(route.name);
+  if (!route.reason.empty()) note.set_reason(route.reason);
+  note.set_rescheduled(route.rescheduled);
+  note.set_locked(route.locked);
+  encode_levels(route.levels, *note.mutable_levels());
+  encode_levels(route.cancelled, *note.mutable_cancelled());
+  if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
+  note.set_aired_at(epoch_ns(route.aired_at));
+}
+
+void decode(const pb::Note& note, RouteResult& route) {
+  route.state = decode_enum(note.state(), kLastTakeState);
+  route.name = note.name();
+  route.reason = note.reason();
+  route.rescheduled = note.rescheduled();
+  route.locked = note.locked();
+  route.levels = decode_levels(note.levels());
+  route.cancelled = decode_levels(note.cancelled());
+  if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
+  route.aired_at = decode_time(note.aired_at());
+}
+
+}  // namespace
+
+Flows decode_flows(std::span<const std::uint32_t> wire) {
+  Flows flows(wire.size());
+  std::ranges::transform(wire, flows.begin(), decode_flow);
+  return flows;
+}
+
+void encode(const SalvoResult& result, pb::Result& out) {
+  out.set_id(result.id);
+  out.set_outcome(static_cast<std::uint32_t>(result.outcome));
+  out.set_refusal(static_cast<std::uint32_t>(result.refusal));
+  out.set_reason(result.reason);
+  out.set_frame(result.frame.value);
+  out.set_time(epoch_ns(result.time));
+  out.set_dry_run(result.dry_run);
+  out.set_resent(result.resent);
+  out.set_who(result.who);
+  out.set_asked(epoch_ns(result.asked));
+  out.set_verb(static_cast<std::uint32_t>(result.verb));
+  out.set_subject(result.subject);
+  out.set_require_all(result.require_all);
+  FrameNumber before;
+  for (const RouteResult& route : result.routes) {
+    if (route.state != TakeState::accepted || route.rescheduled || !route.reason.empty() ||
+        !route.name.empty() || !route.cancelled.empty() || (result.dry_run && !route.levels.empty())) {
+      pb::Note& note = *out.add_notes();
+      note.set_route(out.destinations_size());
+      encode(route, note);
+    }
+    out.add_destinations(encode_destination(route.destination));
+    out.add_frames(route.frame - before);
+    before = route.frame;
+  }
+  for (const Stoppage& stoppage : result.stopped) {
+    pb::Stoppage& each = *out.add_stopped();
+    each.set_route(stoppage.route);
+    each.set_salvo(stoppage.salvo);
+    each.set_who(stoppage.who);
+    each.set_place(stoppage.place);
+    each.set_whole(stoppage.whole);
+    each.set_state(static_cast<std::uint32_t>(stoppage.state));
+  }
+  out.mutable_former()->Add(result.former.begin(), result.former.end());
+  for (const auto& [key, reason] : result.called_off) {
+    pb::Result::CalledOff& each = *out.add_called_off();
+    each.set_key(key);
+    each.set_reason(reason);
+  }
+}
+
+SalvoResult decode(const pb::Result& result) {
+  SalvoResult out{.id = result.id(),
+                  .outcome = decode_enum(result.outcome(), Outcome::not_found),
+                  .refusal = decode_enum(result.refusal(), Refusal::unavailable),
+                  .reason = result.reason(),
+                  .frame = decode_frame(result.frame()),
+                  .time = decode_time(result.time()),
+                  .dry_run = result.dry_run(),
+                  .resent = result.resent(),
+                  .who = result.who(),
+                  .asked = decode_time(result.asked()),
+                  .verb = decode_enum(result.verb(), kLastVerb),
+                  .subject = result.subject(),
+                  .require_all = result.require_all()};
+  out.routes.resize(std::min(result.destinations_size(), result.frames_size()));
+  FrameNumber frame;
+  for (std::size_t i = 0; i < out.routes.size(); ++i) {
+    frame = decode_frame(frame.value + decode_frame(result.frames(i)).value);
+    out.routes[i].destination = decode_destination(result.destinations(i));
+    out.routes[i].frame = frame;
+  }
+  for (const pb::Note& note : result.notes()) {
+    if (note.route() < out.routes.size()) decode(note, out.routes[note.route()]);
+  }
+  for (const pb::Stoppage& each : result.stopped())
+    out.stopped.push_back({each.route(), each.salvo(), digest(each.salvo()), each.who(), each.place(),
+                           each.whole(), decode_enum(each.state(), kLastTakeState)});
+  out.former.assign(result.former().begin(), result.former().end());
+  for (const auto& each : result.called_off()) out.called_off.push_back({each.key(), each.reason()});
+  return out;
+}
+
+void encode(const Take& take, pb::Take& out) {
+  out.set_key(take.key);
+  out.set_entry(take.entry);
+  out.set_place(take.place.value);
+  out.set_delay(take.frame - take.place);
+  out.set_named_by(take.named_by - take.entry);
+  append_flows(*out.mutable_flows(), take.flows);
+  out.set_force(take.force);
+  out.set_repair(take.repair);
+  out.set_immediate(take.immediate);
+  out.set_reschedules(take.reschedules);
+  out.set_closing(take.closing);
+  out.set_overdue(take.overdue);
+  out.set_restates(take.restates);
+  out.set_barred(take.barred);
+  out.set_rests(take.rests);
+  out.set_notice(take.notice);
+  out.set_awaited(take.awaited);
+}
+
+void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
+  out.set_key(withdrawal.key);
+  out.set_due(epoch_ns(withdrawal.due));
+  out.set_entry(withdrawal.entry);
+  append_flows(*out.mutable_flows(), withdrawal.flows);
+}
+
+void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
+  out.set_destination(destination);
+  out.set_revision(timeline.revision);
+  append_flows(*out.mutable_base(), timeline.base);
+  out.set_failed(timeline.failed);
+  out.set_node_behind(timeline.node_behind);
+  out.set_cut(epoch_ns(timeline.cut));
+}
+
+void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
+  encode_base(destination, timeline, out);
+  for (const Take& take : timeline.takes) encode(take, *out.add_takes());
+  for (const Withdrawal& withdrawal : timeline.withdrawn) encode(withdrawal, *out.add_withdrawn());
+}
+
+Timeline decode(const pb::Timeline& timeline) {
+  Timeline out{.revision = timeline.revision(),
+               .base = decode_flows(timeline.base()),
+               .failed = timeline.failed(),
+               .node_behind = timeline.node_behind(),
+               .cut = decode_time(timeline.cut())};
+  out.takes.reserve(timeline.takes_size());
+  for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
+  for (const pb::Withdrawal& each : timeline.withdrawn())
+    out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry(), decode_flows(each.flows())});
+  return out;
+}
+
+}  // namespace fabric::frozen

@@ -1,0 +1,35 @@
+// The saved salvos. The state holds it as an immutable value, so any thread may read a copy of the pointer.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "registry/migration/frozen/stored.pb.h"
+
+namespace fabric::frozen {
+
+inline constexpr std::size_t kMaxSavedSalvos = 1'000;
+inline constexpr std::size_t kMaxSavedBytes = 1U << 20U;
+inline constexpr std::size_t kMaxLibraryBytes = 8U << 20U;
+
+class Library {
+ public:
+  using Salvos = std::map<std::string, std::shared_ptr<const pb::Saved>, std::less<>>;
+
+  const Salvos& salvos() const { return salvos_; }
+  const pb::Saved* find(std::string_view name) const;
+
+  // Adds or replaces it. Returns the limit that this would pass, and then changes nothing.
+  std::string put(pb::Saved saved);
+  void erase(const std::string& name);
+
+  // Why the salvo of that name is not at `revision`, or nothing. With no revision, any will do.
+  std::string check(const std::string& name, std::optional<std::uint64_t> revision) const;
+
+ private:
+  Salvos salvos_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace fabric::frozen

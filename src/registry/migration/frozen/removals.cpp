@@ -1,0 +1,72 @@
+#include "registry/migration/frozen/removals.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "registry/migration/frozen/codec.h"
+
+namespace fabric::frozen {
+namespace {
+
+using SourceNames = std::map<FlowId, std::string_view>;
+
+SourceNames removed_flows(const pb::Catalog& before, const pb::Catalog& after) {
+  SourceNames flows;
+  for (int id = 0; id < before.sources_size(); ++id) {
+    if (before.sources(id).name().empty() || !after.sources(id).name().empty()) continue;
+    for (const std::uint32_t flow : before.sources(id).flows())
+      flows[decode_flow(flow)] = before.sources(id).name();
+  }
+  return flows;
+}
+
+InUse use_of_destination(const std::string& name, const Timeline& timeline, bool force) {
+  if (timeline.lock) return {fmt::format("\"{}\" is {}", name, describe(*timeline.lock))};
+  if (force) return {};
+  if (!std::ranges::all_of(timeline.takes, &Take::immediate))
+    return {fmt::format("\"{}\" has a scheduled take: cancel it first", name)};
+  if (std::ranges::any_of(wanted_at(timeline, {}), is_flow))
+    return {fmt::format("\"{}\" is in use: route it to (none) first", name)};
+  if (!timeline.takes.empty())
+    return {fmt::format("\"{}\" has a take that has not yet been seen to cut", name), true};
+  return {};
+}
+
+InUse use_of_sources(const std::string& name, const Timeline& timeline, const SourceNames& removed) {
+  const auto source_in = [&](const Flows& flows) {
+    const auto flow = std::ranges::find_if(flows, [&](FlowId each) { return removed.contains(each); });
+    return flow == flows.end() ? std::string_view{} : removed.at(*flow);
+  };
+  if (const auto source = source_in(wanted_at(timeline, {})); !source.empty())
+    return {fmt::format(R"("{}" is in use: "{}" is routed to it)", source, name)};
+  std::string_view leaving = source_in(timeline.base);
+  for (const Take& take : timeline.takes) {
+    const std::string_view source = source_in(take.flows);
+    if (source.empty()) continue;
+    if (!take.immediate) return {fmt::format(R"("{}" is in a scheduled take for "{}")", source, name)};
+    leaving = source;
+  }
+  if (leaving.empty()) return {};
+  return {fmt::format(R"("{}" has not yet been seen to leave "{}")", name, leaving), true};
+}
+
+}  // namespace
+
+InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+                      bool force) {
+  const SourceNames removed = removed_flows(before, after);
+  InUse first;
+  std::size_t count = 0;
+  for (int id = 0; id < before.destinations_size(); ++id) {
+    const std::string& name = before.destinations(id).name();
+    const InUse use = after.destinations(id).name().empty() ? use_of_destination(name, *timelines[id], force)
+                                                            : use_of_sources(name, *timelines[id], removed);
+    if (use.cause.empty()) continue;
+    if (count++ == 0 || (first.settling && !use.settling)) first = use;
+  }
+  if (count > 1) first.cause += fmt::format("; and {} more like that", count - 1);
+  return first;
+}
+
+}  // namespace fabric::frozen

@@ -1,0 +1,68 @@
+// The stored catalog, and each of its destinations' timelines.
+#pragma once
+
+#include <set>
+
+#include "registry/migration/frozen/stored.pb.h"
+#include "registry/migration/frozen/timeline.h"
+#include "registry/state/format_error.h"
+#include "registry/state/paged.h"
+
+namespace fabric::frozen {
+
+using registry::FormatError;
+using Timelines = registry::Paged<std::shared_ptr<const Timeline>>;
+
+class Schedule {
+ public:
+  void set_catalog(const std::string& bytes);  // throws FormatError
+  const std::shared_ptr<const pb::Catalog>& catalog() const { return catalog_; }
+  std::uint64_t catalog_digest() const { return catalog_digest_; }  // 0 while nothing is stored
+  std::size_t flows() const { return flows_; }
+  const std::string& name_of(const RouteResult& route) const;
+
+  // As the free functions of timeline.h, by the catalog's rates.
+  PlantTime due(DestinationId destination, FrameNumber frame) const;
+  FrameNumber first_due(DestinationId destination, PlantTime time) const;
+
+  std::size_t size() const { return timelines_.size(); }
+  const Timeline& operator[](DestinationId destination) const { return *timelines_[destination]; }
+  bool holds(DestinationId destination, Revision entry) const {
+    return destination < size() && (*this)[destination].find(entry) != nullptr;
+  }
+  const Take* find(const RouteResult& route, Revision entry) const {
+    return route.destination < size() ? (*this)[route.destination].find(entry, route.frame) : nullptr;
+  }
+  const Timelines& timelines() const { return timelines_; }
+  Timelines freeze() { return timelines_.freeze(); }
+  const std::set<DestinationId>& in_doubt() const { return in_doubt_; }  // those with withdrawals
+
+  void append(Timeline timeline);
+
+  // Calls `change(timeline)`. Readers that hold a frozen copy see nothing of it.
+  template <class Change>
+  void edit(DestinationId destination, Change change) {
+    Timeline& timeline = timelines_.edit(destination);
+    const bool was_in_doubt = !timeline.withdrawn.empty();
+    change(timeline);
+    if (!timeline.withdrawn.empty()) {
+      in_doubt_.insert(destination);
+    } else if (was_in_doubt) {
+      in_doubt_.erase(destination);
+    }
+  }
+
+ private:
+  const pb::Catalog::Shape& shape_of(DestinationId destination) const {
+    return catalog_->shapes(static_cast<int>(shapes_[destination]));
+  }
+
+  std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
+  std::uint64_t catalog_digest_ = 0;
+  std::size_t flows_ = 0;
+  std::vector<std::uint32_t> shapes_;  // by destination
+  Timelines timelines_;
+  std::set<DestinationId> in_doubt_;
+};
+
+}  // namespace fabric::frozen

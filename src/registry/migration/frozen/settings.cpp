@@ -1,0 +1,128 @@
+#include "registry/migration/frozen/settings.h"
+
+#include "registry/migration/frozen/timing.h"
+
+namespace fabric::frozen {
+namespace {
+
+// The one in force, one that is scheduled, and one that is about to replace that.
+constexpr int kMaxValues = 3;
+
+// With those before them. An input holds whatever its time.
+int count_stranded(const pb::Setting& setting, PlantTime from, PlantTime now) {
+  for (int count = is_input(setting) ? 0 : setting.values_size(); count > 0; --count) {
+    const pb::Setting::Value& value = setting.values(count - 1);
+    const PlantTime time{Nanos{value.time()}};
+    const bool was_due = time <= from || Nanos{value.time() - value.asked()} < timing::kFarAhead;
+    if (was_due && time > now + timing::kFarAhead) return count;
+  }
+  return 0;
+}
+
+// They go well into the past, so that they hold for media that is still on its way.
+bool set_back_values(pb::Setting& setting, PlantTime from, PlantTime now) {
+  const int count = count_stranded(setting, from, now);
+  for (int i = 0; i < count; ++i) {
+    pb::Setting::Value& value = *setting.mutable_values(i);
+    value.set_version(version_of(value));
+    value.set_time(std::min(value.time(), epoch_ns(now - timing::kFarAhead)));
+  }
+  return count > 0;
+}
+
+}  // namespace
+
+void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result,
+                      Revision revision, bool dated, bool at_once) {
+  const SettingsByKey& known = of(change.node()).by_key;
+  const auto before = known.find(change.key());
+  pb::Setting setting = before == known.end() ? pb::Setting{} : *before->second;
+  setting.set_node(change.node());
+  setting.set_key(change.key());
+  setting.set_revision(revision);
+
+  if (dated) set_back_values(setting, {}, result.asked);
+  std::int64_t version = 0;
+  for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
+
+  auto& values = *setting.mutable_values();
+  if (is_input(setting)) values.Clear();
+  const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
+  // A receiver may be showing the activation before its last, and a new one may fail or be cancelled.
+  const bool keeps_past = dated && is_receiver(setting);
+  while (keeps_past ? values.size() > kMaxValues : values.size() >= kMaxValues || outlived())
+    values.DeleteSubrange(0, 1);
+  pb::Setting::Value& value = *values.Add();
+  value.set_salvo(salvo);
+  value.set_time(epoch_ns(result.time));
+  value.set_content(change.value());
+  if (dated) {
+    value.set_asked(epoch_ns(result.asked));
+    value.set_at_once(at_once);
+    value.set_entry(revision);
+  }
+  if (version >= value.time()) value.set_version(version + 1);
+  for (int i = values.size() - 1; i > 0 && values[i].time() < values[i - 1].time(); --i) {
+    values.SwapElements(i, i - 1);
+  }
+  put(std::move(setting));
+}
+
+bool Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) {
+  if (!old || is_input(*old)) return false;
+  const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
+  if (value == old->values().end()) return false;
+  pb::Setting setting = *old;
+  setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
+  setting.set_revision(revision);
+  put(std::move(setting));
+  return true;
+}
+
+bool Settings::has_stranded(PlantTime from, PlantTime now) const {
+  return std::ranges::any_of(all(),
+                             [&](const SettingPtr& each) { return count_stranded(*each, from, now) > 0; });
+}
+
+void Settings::set_back(PlantTime from, PlantTime now, Revision revision) {
+  for (const SettingPtr& old : all()) {
+    pb::Setting setting = *old;
+    setting.set_revision(revision);
+    if (set_back_values(setting, from, now)) put(std::move(setting));
+  }
+}
+
+void Settings::put(pb::Setting setting) {
+  OfNode& node = nodes_[setting.node()];
+  node.revision = std::max(node.revision, setting.revision());
+  SettingPtr& place = node.by_key[setting.key()];
+  place = std::make_shared<const pb::Setting>(std::move(setting));
+}
+
+const Settings::OfNode& Settings::of(const std::string& node) const {
+  static const OfNode none;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? none : found->second;
+}
+
+std::vector<SettingPtr> Settings::all() const {
+  std::vector<SettingPtr> all;
+  for (const auto& [name, node] : nodes_) {
+    for (const auto& [key, setting] : node.by_key) all.push_back(setting);
+  }
+  return all;
+}
+
+Settings::BySalvo Settings::by_salvo() const {
+  BySalvo found;
+  for (const SettingPtr& setting : all()) {
+    const auto& values = setting->values();
+    for (auto value = values.begin(); value != values.end(); ++value) {
+      if (std::ranges::count(values.begin(), value, value->salvo(), &pb::Setting::Value::salvo) == 0)
+        found.emplace(value->salvo(), setting);
+    }
+  }
+  return found;
+}
+
+}  // namespace fabric::frozen

@@ -1,0 +1,191 @@
+#include "registry/migration/frozen/state.h"
+
+#include "control/digest.h"
+#include "registry/migration/frozen/codec.h"
+#include "registry/migration/frozen/format1.h"
+#include "registry/migration/frozen/timing.h"
+#include "registry/migration/frozen/translation.h"
+
+namespace fabric::frozen {
+
+std::vector<DestinationId> State::apply(const pb::Entry& entry) {
+  if (entry.format() == 1) return apply(from_format1(entry));
+  if (entry.format() != kStoredFormat || entry.rules() > kRules) throw FormatError();
+  if (entry.has_annex()) return {};
+  ++revision_;
+  rules_ = entry.rules();
+  if (entry.has_naming()) naming_ = entry.naming();
+  switch (entry.kind_case()) {
+    case pb::Entry::kCatalog:
+      return apply_catalog(entry.catalog(), decode_time(entry.made()));
+    case pb::Entry::kSalvo:
+      return apply_salvo(entry.salvo());
+    case pb::Entry::kCancel:
+      return takes().cancel(entry.cancel());
+    case pb::Entry::kAmend:
+      return takes().amend(entry.amend());
+    case pb::Entry::kSettle:
+      return takes().settle(entry.settle());
+    case pb::Entry::kAdopt:
+      return apply_adoption(entry.adopt(), decode_time(entry.made()));
+    case pb::Entry::kAnnex:
+    case pb::Entry::KIND_NOT_SET:
+      break;
+  }
+  throw FormatError();
+}
+
+Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
+  if (lineage_ == 0) lineage_ = entry.lineage();
+  Schedule next;
+  next.set_catalog(entry.catalog());
+  const auto before = schedule_.catalog();
+  const Translation translation(*before, *next.catalog(), entry.thorough());
+  takes().abandon_removed(translation.removed_destinations(),
+                          made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
+
+  const Schedule old = std::exchange(schedule_, std::move(next));
+  if (entry.thorough()) {
+    clear_settings(*before, false, made == PlantTime{} ? PlantTime::max() : made);
+    forget_drains();
+  }
+  Changed changed;
+  for (int id = 0; id < catalog().destinations_size(); ++id) {
+    const DestinationId was = translation.old_destination(id);
+    Timeline timeline = was == kNoDestination
+                            ? Timeline{.base = decode_flows(catalog().destinations(id).flows())}
+                            : translation.translate(old[was], id);
+    timeline.revision = revision_;
+    schedule_.append(std::move(timeline));
+    changed.push_back(id);
+  }
+  for (std::size_t at = history_.records().first(); at < history_.records().end(); ++at) {
+    Record record = *history_.records()[at];
+    translation.translate(record);
+    history_.put(std::move(record));
+  }
+  for (auto& [name, node] : unheard_) translation.translate(node);
+  return changed;
+}
+
+Changed State::apply_salvo(const pb::SalvoEntry& entry) {
+  Record record{digest(entry.result().id()), entry.content(), revision_, decode(entry.result())};
+  if (history_.knows(record.key)) return {};
+  Changed changed = is_edit(record.result.verb) ? apply_edit(entry, record.result) : add_takes(entry, record);
+  const PlantTime asked = record.result.asked;
+  const SalvoKey key = record.key;
+  const auto still_waits = [&](const Record& each) { return waits(each, asked); };
+  record.aside = rules_ > 0 && !entry.immediate() && !is_edit(record.result.verb) && still_waits(record);
+  history_.put(std::move(record));
+  history_.release_some(key, still_waits, rules_);
+  history_.trim(still_waits, rules_ > 0);
+  return changed;
+}
+
+Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
+  const auto unheard = unheard_.extract(entry.node());
+  if (!unheard && !entry.has_again_after()) return {};
+  const Revision recovered = unheard ? unheard.mapped().revision() : entry.again_after();
+  Playing playing{.as_of = entry.has_as_of() ? decode_time(entry.as_of()) : made};
+  for (const pb::AdoptEntry::Kept& take : entry.kept())
+    playing.kept.emplace(take.destination(), take.entry());
+  std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
+  for (const DestinationId id : entry.destinations()) {
+    playing.routes[id] = decode_flows(flows.first(schedule_[id].base.size()));
+    flows = flows.subspan(playing.routes[id].size());
+  }
+  for (pb::Setting setting : entry.settings()) {
+    const SettingPtr own = find_setting(settings_.of(entry.node()).by_key, setting.key());
+    setting.set_revision(revision_);
+    if (!own || own->revision() <= recovered) settings_.put(std::move(setting));
+  }
+  return takes().adopt(playing, recovered);
+}
+
+// Whether it may yet be changed, or cancelled.
+bool State::waits(const Record& record, PlantTime now) const {
+  const SalvoResult& salvo = record.result;
+  if (salvo.routes.empty()) return salvo.time > now;  // it has only settings
+  return std::any_of(salvo.routes.rbegin(), salvo.routes.rend(), [&](const RouteResult& route) {
+    if (route.state == TakeState::relayed) return salvo.time > now;
+    if (route.state == TakeState::withdrawn) return rules_ > 0;
+    return is_pending(route.state) && schedule_.find(route, record.entry) != nullptr;
+  });
+}
+
+// A slower destination has one frame for several instants, and must end as a quicker one does. But takes that
+// were asked for at once keep their order, whichever instants the leader chose for them.
+void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) const {
+  const auto first = std::ranges::lower_bound(timeline.takes, take.place, {}, &Take::place);
+  auto before = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
+  for (auto other = before; rules_ > 0 && !take.repair && other != first;) {
+    --other;
+    if (other->repair || (other->immediate && take.immediate)) break;
+    const auto salvo = history_.record(other->key);
+    if (salvo && salvo->result.time > named) before = other;
+  }
+  timeline.takes.insert(before, std::move(take));
+}
+
+std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destination,
+                               FrameNumber place) const {
+  if (entry.joins_from() == 0) return 0;
+  const std::int64_t frames = place - schedule_.first_due(destination, decode_time(entry.joins_from())) - 1;
+  return std::clamp<std::int64_t>(frames, 1, std::numeric_limits<std::uint16_t>::max());
+}
+
+Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
+  Changed changed;
+  std::vector<DestinationId> locked;
+  changed.reserve(record.result.routes.size());
+  std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
+  for (const RouteResult& route : record.result.routes) {
+    if (route.state != TakeState::accepted) continue;
+    if (route.destination >= schedule_.size()) throw FormatError();
+    const Timeline& timeline = schedule_[route.destination];
+    if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
+    if (timeline.lock) locked.push_back(route.destination);
+    const std::size_t levels = timeline.base.size();
+    if (levels > flows.size()) throw FormatError();
+    const int accepted = static_cast<int>(changed.size());
+    const std::uint32_t awaited = accepted < entry.awaited_size() ? entry.awaited(accepted) : 0;
+    // A slow node's later frame does not put its take after those that were asked for since.
+    const FrameNumber place =
+        route.rescheduled ? schedule_.first_due(route.destination, record.result.time) : route.frame;
+    Take take{.key = record.key,
+              .entry = revision_,
+              .place = place,
+              .frame = route.frame,
+              .named_by = revision_,
+              .flows = decode_flows(flows.first(levels)),
+              .force = entry.force() && !std::ranges::binary_search(entry.unforced(), changed.size()),
+              .repair = entry.repair(),
+              .immediate = entry.immediate(),
+              .restates = rules_ > 0 && timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .notice = notice_of(entry, route.destination, place),
+              .awaited = awaited & kAllLevels,
+              .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
+    flows = flows.subspan(levels);
+    schedule_.edit(route.destination, [&](Timeline& added_to) {
+      insert_in_order(added_to, std::move(take), record.result.time);
+      added_to.revision = revision_;
+      added_to.failed = added_to.failed && entry.repair();
+    });
+    changed.push_back(route.destination);
+  }
+  if (!locked.empty()) {
+    std::ranges::copy(takes().follow_takes(locked, record.result), std::back_inserter(changed));
+    std::ranges::sort(changed);
+    changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  }
+  for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
+    if (overridden.route() >= record.result.routes.size()) throw FormatError();
+    if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))
+      note_override(record.result, record.result.routes[overridden.route()], *lock);
+  }
+  for (const auto& change : entry.settings())
+    settings_.change(change, record.key, record.result, revision_, rules_ >= 4, entry.immediate());
+  return changed;
+}
+
+}  // namespace fabric::frozen

@@ -1,0 +1,167 @@
+// The entry that changes a running plant. Ids stay, so it touches no timeline that survives, and no node need
+// be told again what it plays.
+#include "registry/migration/frozen/codec.h"
+#include "registry/migration/frozen/removals.h"
+#include "registry/migration/frozen/timing.h"
+#include "registry/migration/frozen/translation.h"
+
+namespace fabric::frozen {
+namespace {
+
+using CatalogItems = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
+
+std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const CatalogItems& after) {
+  std::vector<std::uint32_t> ids;
+  for (int id = 0; id < before.size(); ++id) {
+    if (!before[id].name().empty() && after[id].name().empty()) ids.push_back(id);
+  }
+  return ids;
+}
+
+using SettingOwners = std::set<std::tuple<std::string, std::string, int>>;  // node, key and, if it counts, id
+
+// A source that is replaced keeps its audio delay, but none of its streams.
+SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bool by_id) {
+  SettingOwners owners;
+  const auto visit = [&](const CatalogItems& items, bool are_sources) {
+    for (int id = 0; id < items.size(); ++id) {
+      const std::string& name = items[id].name();
+      if (name.empty() || std::cmp_greater_equal(items[id].node(), catalog.processes_size())) continue;
+      const std::string& node = catalog.processes(static_cast<int>(items[id].node()));
+      const SettingsByKey& held = settings.of(node).by_key;
+      const auto note = [&](const std::string& key, int owner) {
+        if (held.contains(key)) owners.emplace(node, key, by_id ? owner : 0);
+      };
+      if (held.empty()) continue;
+      if (are_sources) note(setting_key::delay(name), 0);
+      for (const pb::Catalog::Level& level : catalog.shapes(static_cast<int>(items[id].shape())).levels()) {
+        note((are_sources ? setting_key::sender : setting_key::receiver)(name, level.name()), id);
+        if (are_sources) note(setting_key::input(name, level.name()), id);
+      }
+    }
+  };
+  visit(catalog.sources(), true);
+  visit(catalog.destinations(), false);
+  return owners;
+}
+
+// The audio delays of sources that are now on another node, for that node.
+std::vector<pb::Setting> moved_delays(const Settings& settings, const SettingOwners& were,
+                                      const pb::Catalog& catalog) {
+  std::map<std::string_view, std::string_view> nodes;  // by key
+  for (const auto& [node, key, id] : were) nodes[key] = node;
+  std::vector<pb::Setting> moved;
+  for (const auto& source : catalog.sources()) {
+    const std::string key = setting_key::delay(source.name());
+    const auto was = nodes.find(key);
+    if (was == nodes.end() || std::cmp_greater_equal(source.node(), catalog.processes_size())) continue;
+    const std::string& node = catalog.processes(static_cast<int>(source.node()));
+    if (node == was->second) continue;
+    moved.emplace_back(*settings.of(std::string(was->second)).by_key.at(key)).set_node(node);
+  }
+  return moved;
+}
+
+}  // namespace
+
+std::string State::apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry,
+                                 Changed& changed) {
+  if (!edition.judged.objection.empty()) return edition.judged.objection;
+  if (edition.running != catalog_digest())
+    return "the plant was changed by someone else at the same moment; ask again";
+  if (edition.catalog.empty()) return {};
+  if (edition.judged.revision < drains_->revision)
+    return "a process was drained or undrained at the same moment; ask again";
+
+  const auto before = schedule_.catalog();
+  pb::Catalog after;
+  if (!after.ParseFromString(edition.catalog) || after.sources_size() < before->sources_size() ||
+      after.destinations_size() < before->destinations_size())
+    throw FormatError();
+  if (InUse use = removals_in_use(*before, after, schedule_.timelines(), entry.force()); !use.cause.empty())
+    return use.cause;
+
+  const auto removed = newly_removed(before->destinations(), after.destinations());
+  takes().abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
+  schedule_.set_catalog(edition.catalog);
+  forget_removed(*before, removed);
+  for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
+    schedule_.append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
+    changed.push_back(id);
+  }
+  if (entry.clears_settings()) clear_settings(*before, true, decode_time(entry.result().asked()));
+  forget_drains();
+  return {};
+}
+
+// A drain that was judged on the plant before is void.
+void State::forget_drains() {
+  Drains drains{revision_, drains_->names};
+  std::erase_if(drains.names, [&](const std::string& name) {
+    return std::ranges::count(catalog().processes(), name) == 0;
+  });
+  drains_ = std::make_shared<const Drains>(std::move(drains));
+}
+
+// Settings go by name, and a later thing of the same name must not find them. Those of a thing that is added
+// may have come from a backup.
+void State::clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now) {
+  if (settings_.nodes().empty()) return;
+  const std::vector<SettingPtr> held = settings_.all();
+  const SettingOwners was = owners_of(settings_, before, ids_stay);
+  const SettingOwners is = owners_of(settings_, catalog(), ids_stay);
+  std::vector<pb::Setting> moved = moved_delays(settings_, was, catalog());
+  SettingOwners changed;
+  std::ranges::set_symmetric_difference(was, is, std::inserter(changed, changed.end()));
+  for (const auto& [node, key, id] : changed) {
+    pb::Setting cleared;
+    cleared.set_node(node);
+    cleared.set_key(key);
+    cleared.set_revision(revision_);
+    settings_.put(std::move(cleared));
+  }
+  for (pb::Setting& setting : moved) {
+    setting.set_revision(revision_);
+    settings_.put(std::move(setting));
+  }
+  if (rules_ >= 3) note_called_off(held, now, "the plant was changed");
+}
+
+// Of the values that were still to come, those that are gone. One may have moved to another node.
+void State::note_called_off(const std::vector<SettingPtr>& before, PlantTime now, const std::string& cause) {
+  std::set<std::pair<std::string, std::int64_t>> kept;
+  for (const SettingPtr& setting : settings_.all()) {
+    for (const pb::Setting::Value& value : setting->values()) kept.emplace(setting->key(), value.time());
+  }
+  for (const SettingPtr& setting : before) {
+    if (is_input(*setting) || is_receiver(*setting)) continue;
+    for (const pb::Setting::Value& value : setting->values()) {
+      if (decode_time(value.time()) <= now || kept.contains({setting->key(), value.time()})) continue;
+      if (Record* record = history_.edit(value.salvo()))
+        record->result.called_off.push_back({setting->key(), cause});
+    }
+  }
+}
+
+// The history keeps their names.
+void State::forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations) {
+  const auto removed = [&](DestinationId id) { return std::ranges::binary_search(destinations, id); };
+  for (const DestinationId id : destinations) schedule_.edit(id, [](Timeline& timeline) { timeline = {}; });
+  if (destinations.empty() && newly_removed(before.sources(), catalog().sources()).empty()) return;
+  const Translation translation(before, catalog());
+  const auto altered = [&](const RouteResult& route) {
+    return removed(route.destination) || translation.alters_levels(route);
+  };
+  for (std::size_t at = history_.records().first(); at < history_.records().end(); ++at) {
+    if (std::ranges::none_of(history_.records()[at]->result.routes, altered)) continue;
+    Record record = *history_.records()[at];
+    for (RouteResult& route : record.result.routes) {
+      const bool gone = removed(route.destination);
+      translation.translate_levels(record.result, route, gone ? kNoDestination : route.destination);
+      if (gone) route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
+    }
+    history_.put(std::move(record));
+  }
+}
+
+}  // namespace fabric::frozen

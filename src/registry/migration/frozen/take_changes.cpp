@@ -1,0 +1,268 @@
+// The entries that move takes on, by what their nodes have said.
+#include "registry/migration/frozen/take_changes.h"
+
+#include <fmt/format.h>
+
+#include <bitset>
+
+#include "registry/migration/frozen/as_run.h"
+#include "registry/migration/frozen/codec.h"
+#include "registry/migration/frozen/miss_cause.h"
+
+namespace fabric::frozen {
+namespace {
+
+void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
+  for (const pb::Note& note : entry.undelivered()) {
+    if (route.state != TakeState::relayed || note.name() != route.name) continue;
+    advance(Holder::log, route.state, TakeState::failed);
+    route.reason = note.reason();
+  }
+}
+
+ReportedTake reported_in(const pb::TakeReport& report) {
+  return {decode_enum(report.state(), kLastTakeState), &report};
+}
+
+}  // namespace
+
+Changed TakeChanges::amend(const pb::AmendEntry& entry) {
+  if (entry.rescheduled_size() != entry.frames_size()) throw FormatError();
+  if (entry.has_set_back())
+    settings_.set_back(decode_time(entry.set_back().from()), decode_time(entry.set_back().to()), revision_);
+  takes_away_ = true;
+  for (const pb::TakeReport& report : entry.confirmed())
+    confirm(report.key() != 0 ? report.key() : entry.key(), report);
+  Record* record = drafts_.record(entry.key());
+  if (record == nullptr) return commit();
+  for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
+  if (entry.stops_all()) stop_for_refusal(entry, *record);
+
+  const auto amend = [&](DestinationId destination, auto change) {
+    RouteResult* route = drafts_.take(record->key, destination);
+    const auto apply = [&](Timeline& timeline, auto take) { change(*route, timeline, take); };
+    if (route != nullptr && is_pending(route->state)) change_take(*route, record->entry, apply);
+  };
+  for (int i = 0; i < entry.rescheduled_size(); ++i) {
+    amend(entry.rescheduled(i), [&](RouteResult& route, Timeline& timeline, auto take) {
+      route.frame = take->frame = decode_frame(entry.frames(i));
+      // The first miss is the one that the operator saw.
+      if (const std::string_view cause = cause_of_miss(entry, i); take->reschedules == 0 && !cause.empty())
+        route.reason.append(route.reason.empty() ? "" : "; ").append("it was late because ").append(cause);
+      route.rescheduled = true;
+      take->named_by = revision_;
+      take->reschedules += take->reschedules < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
+      if (entry.brought_forward()) {
+        take->place = take->frame;
+        std::rotate(std::ranges::upper_bound(timeline.takes.begin(), take, take->place, {}, &Take::place),
+                    take, take + 1);
+      }
+    });
+  }
+  const std::set<DestinationId> unreached(entry.unreached().begin(), entry.unreached().end());
+  for (const DestinationId destination : entry.failed()) {
+    amend(destination, [&](RouteResult& route, Timeline& timeline, auto take) {
+      advance(Holder::log, route.state, TakeState::failed);
+      route.reason = std::string(entry.node_behind() ? kNodeIsBehind
+                                 : unreached.contains(destination)
+                                     ? "its source was present, but its media did not arrive"
+                                     : "its source was absent for a second") +
+                     ", so the old sources play on";
+      timeline.failed_on = take->frame;
+      route.levels = foresee(timeline, *take);
+      timeline.takes.erase(take);
+      if (rules_ >= 4) drop_activations(*record, destination);
+      const auto is_later = [&](const Take& other) { return other.entry > record->entry; };
+      if (entry.node_behind() && std::ranges::any_of(timeline.takes, is_later)) return;
+      timeline.failed = true;
+      timeline.node_behind = entry.node_behind();
+    });
+  }
+  for (const DestinationId destination : entry.stood()) {
+    RouteResult* route = drafts_.take(record->key, destination);
+    if (route == nullptr || route->state != TakeState::closing) continue;
+    set_closing(*record, *route, false);
+    note_cut_through(destination, record->key);
+    if (cut_through_.contains(destination)) changed_.push_back(destination);
+  }
+  for (const DestinationId destination : entry.left_to_node()) assume_cut(destination, record->key);
+  withdraw_barred(entry, *record);
+  withdraw_closing(entry, *record);
+  if (!follows_lock_) name_spoilt_by_cuts();  // or that has named them
+  return commit();
+}
+
+void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
+  const DestinationId destination = report.destination();
+  const ReportedTake reported = reported_in(report);
+  if (!schedule_.in_doubt().contains(destination) ||
+      !may_become(Holder::log, TakeState::withdrawn, reported.state))
+    return;
+  const Withdrawal* withdrawal = schedule_[destination].find_withdrawn(key);
+  if (withdrawal == nullptr) return;
+  const std::ptrdiff_t at = withdrawal - schedule_[destination].withdrawn.data();
+  schedule_.edit(destination, [&](Timeline& timeline) {
+    timeline.withdrawn.erase(timeline.withdrawn.begin() + at);
+    timeline.revision = revision_;
+  });
+  changed_.push_back(destination);
+  RouteResult* route = drafts_.take(key, destination);
+  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, reported);
+}
+
+// What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
+Changed TakeChanges::settle(const pb::SettleEntry& entry) {
+  if (entry.destinations_size() != entry.entries_size() || entry.reported_size() != entry.reports_size())
+    throw FormatError();
+  Flows played;                    // the base, without what this entry has folded into it that never aired
+  std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
+  for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
+    const bool has_report = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
+    const ReportedTake reported =
+        has_report ? reported_in(entry.reports(odd++)) : ReportedTake{TakeState::cut};
+    const DestinationId destination = entry.destinations(i);
+    if (!schedule_.holds(destination, entry.entries(i)) || !is_over(reported.state)) continue;
+    const Timeline& timeline = schedule_[destination];
+    const Take& take = timeline.takes.front();
+    if (take.entry != entry.entries(i)) continue;
+    if (changed_.empty() || changed_.back() != destination) {
+      changed_.push_back(destination);
+      played = timeline.base;
+      unsure.reset();
+    }
+
+    note_cut_through(destination, take.key);
+    RouteResult unrecorded;
+    RouteResult* route = drafts_.take(take.key, destination, take.route);
+    if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
+    route->levels = level_changes(played, take.flows);
+    conclude(*route, reported);
+    if (rules_ > 0 && take.repair && !has_aired(reported.state)) {
+      route->reason = reported.state == TakeState::unknown
+                          ? "its node restarted on the right sources, and cannot tell whether this had played"
+                          : "it was not needed, since the right sources were playing";
+    }
+    if (rules_ > 1 && take.repair && !has_aired(reported.state))
+      route->levels = put_back_levels(timeline.base);
+    Flows before = played;
+    for (LevelChange& change : route->levels) {
+      if (change.level >= played.size()) continue;
+      if (!change.aired && is_one_of(reported.state, {TakeState::unknown, TakeState::resumed}))
+        unsure[change.level] = true;
+      if (!change.aired) continue;
+      if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
+      before[change.level] = change.from;
+      unsure[change.level] = false;
+      played[change.level] = change.to;
+    }
+    schedule_.edit(destination, [&](Timeline& folded) {
+      const Take& first = folded.takes.front();
+      if (has_aired(reported.state) && !first.repair) {
+        folded.failed = folded.failed && !(rules_ > 0 && first.frame > folded.failed_on);
+        folded.last_salvo = first.key;
+        folded.before_last = std::move(before);
+      }
+      // A node that has just restarted may have left a closing take out.
+      if (has_report || (rules_ > 2 && first.closing)) folded.revision = revision_;
+      overlay(folded.base, first.flows);
+      const PlantTime due = schedule_.due(destination, first.frame);
+      folded.cut = rules_ >= 4 ? cut_after(folded.cut, due) : std::max(folded.cut, due);
+      folded.takes.erase(folded.takes.begin());
+    });
+  }
+  name_spoilt_by_cuts();
+  return commit();
+}
+
+// No node will ever speak of these takes. One for later than `gone_by` cannot have cut.
+void TakeChanges::abandon(DestinationId destination, const Take& take, PlantTime gone_by,
+                          std::string_view cause) {
+  RouteResult* route = drafts_.take(take.key, destination);
+  if (route == nullptr || !is_pending(route->state)) return;
+  const bool never = schedule_.due(destination, take.frame) > gone_by;
+  advance(Holder::log, route->state, never ? TakeState::cancelled : TakeState::unknown);
+  route->levels = foresee(schedule_[destination], take);
+  route->reason = fmt::format("{} before its {}", cause, never ? "frame" : "cut was confirmed");
+}
+
+void TakeChanges::abandon(DestinationId destination, const Withdrawal& withdrawal) {
+  RouteResult* route = drafts_.take(withdrawal.key, destination);
+  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, {TakeState::lost});
+}
+
+void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by) {
+  for (const DestinationId destination : destinations) {
+    for (const Take& take : schedule_[destination].takes)
+      abandon(destination, take, gone_by, "its destination was removed from the plant");
+    for (const Withdrawal& withdrawal : schedule_[destination].withdrawn) abandon(destination, withdrawal);
+  }
+  commit();
+}
+
+void TakeChanges::rebase(DestinationId destination, const Playing& playing, Revision recovered) {
+  const Timeline& old = schedule_[destination];
+  Timeline rebased{.revision = old.revision,
+                   .base = playing.routes.at(destination),
+                   .cut = playing.as_of,
+                   .lock = old.lock};
+  for (const Take& take : old.takes) {
+    if (take.entry > recovered || playing.kept.contains({destination, take.entry}) ||
+        (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= playing.as_of)) {
+      rebased.takes.push_back(take);
+    } else {
+      abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
+    }
+  }
+  for (const Withdrawal& withdrawal : old.withdrawn) {
+    if (rules_ >= 4 && withdrawal.entry > recovered) {
+      rebased.withdrawn.push_back(withdrawal);
+    } else {
+      abandon(destination, withdrawal);
+    }
+  }
+  schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
+  changed_.push_back(destination);
+}
+
+void TakeChanges::rebase(const Playing& playing) {
+  for (const auto& [destination, flows] : playing.routes) rebase(destination, playing, revision_);
+  commit();
+}
+
+Changed TakeChanges::adopt(const Playing& playing, Revision recovered) {
+  for (const auto& [destination, flows] : playing.routes) {
+    rebase(destination, playing, recovered);
+    schedule_.edit(destination, [&](Timeline& timeline) { timeline.revision = revision_; });
+  }
+  return commit();
+}
+
+Changed TakeChanges::commit() {
+  stop_false_restatements();
+  for (const DestinationId destination : changed_) {
+    if (!has_gaps_) break;
+    schedule_.edit(destination, [](Timeline& timeline) {
+      auto& takes = timeline.takes;
+      const auto is_gap = [](const Take& take) { return take.entry == kGap; };
+      takes.erase(std::remove_if(takes.begin(), takes.end(), is_gap), takes.end());
+    });
+  }
+  const std::vector<Record*> records = drafts_.finish(rules_);
+  for (Record* drafted : records) {
+    Record& record = *drafted;
+    const SalvoKey key = record.key;
+    std::erase_if(record.closed_by, [&, salvo = key](const auto& each) {
+      const RouteResult* route = drafts_.take(salvo, each.first);
+      return route == nullptr || route->state != TakeState::closing;
+    });
+    if (record.closed_by.empty()) {
+      closing_.erase(key);
+    } else {
+      closing_.insert(key);
+    }
+  }
+  update_locks(records);
+  return std::exchange(changed_, {});
+}
+
+}  // namespace fabric::frozen

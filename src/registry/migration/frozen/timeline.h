@@ -1,0 +1,127 @@
+// What one destination is to play, and when. The registry keeps it, and pushes it to the node.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "registry/migration/frozen/salvo.h"
+
+namespace fabric::frozen {
+
+namespace pb {
+class Lock;
+}
+
+using Revision = std::uint64_t;  // counts the registry's entries
+using SalvoKey = std::uint64_t;  // a digest of a salvo's id
+using Flows = boost::container::small_vector<FlowId, 4>;
+
+struct Take {
+  SalvoKey key = 0;
+  Revision entry = 0;
+  FrameNumber place;  // the frame first named, which keeps its place in the order
+  FrameNumber frame;
+  Revision named_by = 0;  // the entry that named `frame`
+  Flows flows;            // kKeepFlow on the levels that it leaves
+  bool force = false;
+  bool repair = false;  // the registry's own: it sets every level to what the takes before it say
+  bool immediate = false;
+  std::uint8_t reschedules = 0;
+  bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
+  bool overdue = false;   // unless its cut was reported, or was due before the leader started
+  bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
+  bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
+  bool rests = false;     // it passed only by takes before it, and those have yet to cut
+  bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
+
+  std::uint16_t notice = 0;  // if set, its flows are joined no more than this many frames before `place`
+
+  // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
+  std::uint32_t awaited : kMaxLevels = 0;
+
+  std::uint32_t route = 0;  // only in the registry, and not stored: where to look first in its salvo's record
+};
+
+// A take that is `withdrawn`. It stays on the timeline until the log holds its node's word on whether it cut.
+struct Withdrawal {
+  SalvoKey key = 0;
+  PlantTime due;
+  Revision entry = 0;  // that withdrew it
+  Flows flows;         // which its node may still fetch
+};
+
+// A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.
+inline PlantTime cut_after(PlantTime last, PlantTime due) {
+  return due + timing::kFarAhead < last ? last + 1ns : std::max(last, due);
+}
+
+struct Timeline {
+  Revision revision = 0;
+  Flows base;                                     // after every take that is known to have fired
+  boost::container::small_vector<Take, 1> takes;  // by place, then the instant named, then entry
+  bool failed = false;                            // a take failed, and none has been asked for or cut since
+  bool node_behind = false;                       // for want of an edition, and not of its source
+  PlantTime cut;                                  // when the latest of the takes in `base` was due
+  std::vector<Withdrawal> withdrawn;
+
+  // Only the registry has these.
+  std::shared_ptr<const pb::Lock> lock;
+  FrameNumber failed_on;    // the last frame that the failed take missed
+  SalvoKey last_salvo = 0;  // the last that played and was folded into `base`
+  Flows before_last;        // what played before that, for an undo
+
+  const Take* find(Revision entry) const {
+    const auto take = std::ranges::find(takes, entry, &Take::entry);
+    return take == takes.end() ? nullptr : &*take;
+  }
+  // Quick, if the take's place is `likely`.
+  const Take* find(Revision entry, FrameNumber likely) const {
+    auto take = std::ranges::lower_bound(takes, likely, {}, &Take::place);
+    while (take != takes.end() && take->place == likely && take->entry != entry) ++take;
+    return take != takes.end() && take->entry == entry ? &*take : find(entry);
+  }
+  const Withdrawal* find_withdrawn(SalvoKey key) const {
+    const auto found = std::ranges::find(withdrawn, key, &Withdrawal::key);
+    return found == withdrawn.end() ? nullptr : &*found;
+  }
+};
+
+inline constexpr std::uint32_t kAllLevels = (1U << kMaxLevels) - 1;
+
+constexpr bool is_flow(FlowId flow) { return flow < kKeepFlow; }
+
+template <class Levels, class Changes>
+void overlay(Levels& route, const Changes& changes) {
+  for (std::size_t level = 0; level < changes.size(); ++level) {
+    if (changes[level] != kKeepFlow) route[level] = changes[level];
+  }
+}
+
+// Leaves in `changes` only the levels that `later` does not set.
+inline void strike_out(Flows& changes, const Flows& later) {
+  for (std::size_t level = 0; level < changes.size(); ++level) {
+    if (later[level] != kKeepFlow) changes[level] = kKeepFlow;
+  }
+}
+
+template <class Changes>
+bool keeps_all(const Changes& changes) {
+  return std::ranges::all_of(changes, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
+template <class Changes>
+bool changes_nothing(const Flows& route, const Changes& changes) {
+  return std::ranges::equal(route, changes,
+                            [](FlowId now, FlowId next) { return next == kKeepFlow || next == now; });
+}
+
+// The route after every take that was asked for at once, or is placed no later than `frame`.
+inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
+  Flows flows = timeline.base;
+  for (const Take& take : timeline.takes) {
+    if (!take.barred && (take.immediate || take.place <= frame)) overlay(flows, take.flows);
+  }
+  return flows;
+}
+
+}  // namespace fabric::frozen

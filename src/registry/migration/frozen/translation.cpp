@@ -1,0 +1,202 @@
+#include "registry/migration/frozen/translation.h"
+
+#include <fmt/core.h>
+
+#include "registry/migration/frozen/codec.h"
+
+namespace fabric::frozen {
+namespace {
+
+using Items = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
+
+std::unordered_map<std::string_view, int> by_name(const Items& items) {
+  std::unordered_map<std::string_view, int> positions;
+  for (int i = 0; i < items.size(); ++i) positions[items[i].name()] = i;
+  return positions;
+}
+
+std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
+  for (int i = 0; i < shape.levels_size(); ++i) {
+    if (shape.levels(i).name() == name) return i;
+  }
+  return std::nullopt;
+}
+
+PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
+  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+}
+
+// The first frame of the new shape that is due no sooner than `frame` was.
+FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
+  return first_frame_due(due_in(from, frame), {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
+}
+
+}  // namespace
+
+bool is_consistent(const pb::Catalog& catalog) {
+  const auto has_shape = [&](const pb::Catalog::Item& item) {
+    return std::cmp_less(item.shape(), catalog.shapes_size()) &&
+           catalog.shapes(item.shape()).levels_size() == item.flows_size();
+  };
+  const auto has_rate = [&](const pb::Catalog::Item& item) {
+    const auto& shape = catalog.shapes(item.shape());
+    return shape.rate_num() > 0 && shape.rate_den() > 0 && shape.rate_den() < kNanosPerSecond;
+  };
+  return std::ranges::all_of(catalog.sources(), has_shape) &&
+         std::ranges::all_of(catalog.destinations(), has_shape) &&
+         std::ranges::all_of(catalog.destinations(), has_rate);
+}
+
+Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough)
+    : before_(before),
+      after_(after),
+      thorough_(thorough),
+      old_destinations_(after.destinations_size(), kNoDestination),
+      new_destinations_(before.destinations_size(), kNoDestination) {
+  const auto positions = by_name(before.destinations());
+  for (int id = 0; id < after.destinations_size(); ++id) {
+    const auto was = positions.find(after.destinations(id).name());
+    if (was == positions.end()) continue;
+    old_destinations_[id] = was->second;
+    new_destinations_[was->second] = id;
+  }
+  match_flows();
+}
+
+void Translation::match_flows() {
+  const auto positions = by_name(after_.sources());
+  for (const auto& old_source : before_.sources()) {
+    const auto found = positions.find(old_source.name());
+    const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
+    const Shape& from = before_.shapes(old_source.shape());
+    for (int i = 0; i < from.levels_size(); ++i) {
+      const FlowId flow = decode_flow(old_source.flows(i));
+      const std::string& name = from.levels(i).name();
+      const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
+      if (!level) {
+        gone_[flow] = {old_source.name(), name};
+        continue;
+      }
+      const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
+      flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
+    }
+  }
+}
+
+Flows Translation::translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
+                             FlowId if_gone) const {
+  Flows out(to.levels_size(), on_new_level);
+  for (int i = 0; i < to.levels_size(); ++i) {
+    const auto level = find_level(from, to.levels(i).name());
+    if (!level) continue;
+    out[i] = flows[*level];
+    if (!is_flow(out[i])) continue;
+    const auto found = flows_.find(out[i]);
+    const Successor next = found == flows_.end() ? Successor{} : found->second;
+    const std::uint64_t format = to.levels(i).format();
+    const bool unchanged = next.same_format && format == from.levels(*level).format();
+    out[i] = unchanged || next.format == format ? next.flow : kNoFlow;
+    if (out[i] == kNoFlow) out[i] = if_gone;
+  }
+  return out;
+}
+
+Timeline Translation::translate(const Timeline& timeline, DestinationId new_destination) const {
+  const Shape& from = before_.shapes(before_.destinations(old_destination(new_destination)).shape());
+  const Shape& to = after_.shapes(after_.destinations(new_destination).shape());
+  Timeline out = timeline;
+  out.base = translate(timeline.base, from, to, kNoFlow);
+  if (out.last_salvo != 0)
+    out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
+  for (Take& take : out.takes) {
+    take.flows = translate(take.flows, from, to, kKeepFlow);
+    take.place = convert(take.place, from, to);
+    take.frame = convert(take.frame, from, to);
+  }
+  for (Withdrawal& each : out.withdrawn) {
+    if (!each.flows.empty()) each.flows = translate(each.flows, from, to, kKeepFlow);
+  }
+  return out;
+}
+
+void Translation::translate(Record& record) const {
+  std::map<DestinationId, std::string> closed_by;
+  for (auto& [destination, cause] : record.closed_by)
+    closed_by[new_destinations_.at(destination)] = std::move(cause);
+  record.closed_by = std::move(closed_by);
+  for (RouteResult& route : record.result.routes) {
+    const bool known = route.destination < new_destinations_.size();
+    const DestinationId now = known ? new_destinations_[route.destination] : kNoDestination;
+    translate_levels(record.result, route, now);
+    if (!known) continue;
+    const auto& was = before_.destinations(std::exchange(route.destination, now));
+    if (now == kNoDestination) {
+      route.name = was.name();
+    } else if (route.frame != FrameNumber{}) {
+      const Shape& from = before_.shapes(was.shape());
+      const Shape& to = after_.shapes(after_.destinations(now).shape());
+      if (thorough_ && has_aired(route.state)) {
+        if (route.aired_at == PlantTime{} && due_in(from, route.aired_from) != due_in(to, route.aired_from))
+          route.aired_at = due_in(from, route.aired_from);
+        continue;
+      }
+      route.frame = convert(route.frame, from, to);
+      if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
+    }
+  }
+}
+
+void Translation::translate(pb::Unheard& node) const {
+  std::set<DestinationId> left;
+  for (const DestinationId id : node.left()) {
+    if (id < new_destinations_.size()) left.insert(new_destinations_[id]);
+  }
+  left.erase(kNoDestination);
+  node.mutable_left()->Assign(left.begin(), left.end());
+}
+
+std::vector<DestinationId> Translation::removed_destinations() const {
+  std::vector<DestinationId> removed;
+  for (DestinationId id = 0; id < new_destinations_.size(); ++id) {
+    if (new_destinations_[id] == kNoDestination) removed.push_back(id);
+  }
+  return removed;
+}
+
+bool Translation::alters_levels(const RouteResult& route) const {
+  const auto moves = [&](FlowId flow) {
+    const auto next = flows_.find(flow);
+    return next == flows_.end() ? gone_.contains(flow) : next->second.flow != flow;
+  };
+  const auto alters = [&](const LevelChange& change) { return moves(change.from) || moves(change.to); };
+  return std::ranges::any_of(route.levels, alters) || std::ranges::any_of(route.cancelled, alters);
+}
+
+void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const {
+  const Shape& from = route.destination >= new_destinations_.size()
+                          ? Shape::default_instance()
+                          : before_.shapes(before_.destinations(route.destination).shape());
+  const Shape& to =
+      now == kNoDestination ? Shape::default_instance() : after_.shapes(after_.destinations(now).shape());
+  const auto translate = [&](LevelChange& change) {
+    const bool present = std::cmp_less(change.level, from.levels_size());
+    const std::string name = present ? from.levels(static_cast<int>(change.level)).name()
+                                     : std::string(former_name(salvo, change.level));
+    const auto level = find_level(to, name);
+    change.level = level ? *level : former(salvo, name);
+    change.from = translate_played(salvo, change.from, name);
+    change.to = translate_played(salvo, change.to, name);
+  };
+  std::ranges::for_each(route.levels, translate);
+  std::ranges::for_each(route.cancelled, translate);
+}
+
+FlowId Translation::translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const {
+  if (const auto next = flows_.find(flow); next != flows_.end()) return next->second.flow;
+  const auto gone = gone_.find(flow);
+  if (gone == gone_.end()) return flow;
+  const auto [source, own_level] = gone->second;
+  return former(salvo, own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level));
+}
+
+}  // namespace fabric::frozen

@@ -1,0 +1,54 @@
+// Carries stored routes from one catalog to the next, by name.
+#pragma once
+
+#include "registry/migration/frozen/history.h"
+#include "registry/migration/frozen/stored.pb.h"
+
+namespace fabric::frozen {
+
+// Whether every position in it points at something.
+bool is_consistent(const pb::Catalog& catalog);
+
+// A level whose flow is gone, or no longer fits it, becomes unrouted. Both catalogs must outlive this.
+class Translation {
+ public:
+  // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
+  // The entries of earlier releases are not.
+  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false);
+
+  // kNoDestination for one that is new.
+  DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
+
+  Timeline translate(const Timeline& timeline, DestinationId new_destination) const;
+  void translate(Record& record) const;
+  void translate(pb::Unheard& node) const;
+  std::vector<DestinationId> removed_destinations() const;
+
+  // The as-run record keeps the names of the levels and flows that are gone. `now` is the route's
+  // destination.
+  bool alters_levels(const RouteResult& route) const;
+  void translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const;
+
+ private:
+  using Shape = pb::Catalog::Shape;
+  struct Successor {
+    FlowId flow = kNoFlow;
+    std::uint64_t format = 0;
+    bool same_format = false;
+  };
+
+  void match_flows();
+  FlowId translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const;
+  Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
+                  FlowId if_gone = kNoFlow) const;
+
+  const pb::Catalog& before_;
+  const pb::Catalog& after_;
+  bool thorough_;
+  std::vector<DestinationId> old_destinations_;
+  std::vector<DestinationId> new_destinations_;
+  std::unordered_map<FlowId, Successor> flows_;
+  std::unordered_map<FlowId, std::pair<std::string_view, std::string_view>> gone_;  // source and level
+};
+
+}  // namespace fabric::frozen
