@@ -27,6 +27,7 @@ class Checksum {
     add(take.key + static_cast<std::uint64_t>(take.frame.value));
     add(take.named_by);
     for (const FlowId flow : take.flows) add(flow);
+    for (const StreamTag tag : take.tags) add(tag);
   }
   void add(const Withdrawal& withdrawal) { add(withdrawal.key + withdrawal.entry); }
   std::uint64_t value() const { return sum_; }

@@ -27,7 +27,8 @@ Take decode(const pb::Take& take) {
           .rests = take.rests(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
-          .awaited = take.awaited() & kAllLevels};
+          .awaited = take.awaited() & kAllLevels,
+          .tags = fabric::decode(take.tags())};
 }
 
 using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
@@ -80,6 +81,14 @@ Flows decode_flows(std::span<const std::uint32_t> wire) {
   return flows;
 }
 
+void append_tags(google::protobuf::RepeatedPtrField<pb::RouteTags>& out, std::size_t route,
+                 const StreamTags& tags) {
+  if (tags.empty()) return;
+  pb::RouteTags& added = *out.Add();
+  added.set_route(route);
+  encode(tags, *added.mutable_tags());
+}
+
 void encode(const Era& era, pb::Era& out) {
   out.set_lineage(era.lineage);
   out.set_epoch(era.epoch);
@@ -130,6 +139,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
       note.set_reason(route.refusal);
       note.set_asked(route.asked);
     }
+    append_tags(*out.mutable_tags(), out.destinations_size(), route.tags);
     out.add_destinations(encode_destination(route.destination));
     out.add_levels(route.flows.size());
     append_flows(*out.mutable_flows(), route.flows);
@@ -169,6 +179,10 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
     out.routes[note.route()].name = note.name();
     out.routes[note.route()].refusal = note.reason();
     out.routes[note.route()].asked = note.asked();
+  }
+  for (const pb::RouteTags& each : request.tags()) {
+    if (each.route() >= out.routes.size()) return std::nullopt;
+    out.routes[each.route()].tags = decode(each.tags());
   }
   for (const pb::SettingChange& change : request.settings()) {
     if (change.has_route() && change.route() >= out.routes.size()) return std::nullopt;
@@ -271,6 +285,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_rests(take.rests);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
+  encode(take.tags, *out.mutable_tags());
 }
 
 void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
@@ -284,6 +299,7 @@ void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeli
   out.set_destination(destination);
   out.set_revision(timeline.revision);
   append_flows(*out.mutable_base(), timeline.base);
+  encode(timeline.tags, *out.mutable_tags());
   out.set_failed(timeline.failed);
   out.set_node_behind(timeline.node_behind);
   out.set_cut(epoch_ns(timeline.cut));
@@ -300,7 +316,8 @@ Timeline decode(const pb::Timeline& timeline) {
                .base = decode_flows(timeline.base()),
                .failed = timeline.failed(),
                .node_behind = timeline.node_behind(),
-               .cut = decode_time(timeline.cut())};
+               .cut = decode_time(timeline.cut()),
+               .tags = decode(timeline.tags())};
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())

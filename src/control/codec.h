@@ -24,6 +24,15 @@ inline Flows decode_flows(const WireFlows& wire) {
   return decode_flows({wire.data(), std::size_t(wire.size())});
 }
 
+using WireTags = google::protobuf::RepeatedField<StreamTag>;
+
+inline void encode(const StreamTags& tags, WireTags& out) { out.Assign(tags.begin(), tags.end()); }
+inline StreamTags decode(const WireTags& wire) { return {wire.begin(), wire.end()}; }
+
+// Adds nothing for a route that has no tag.
+void append_tags(google::protobuf::RepeatedPtrField<pb::RouteTags>& out, std::size_t route,
+                 const StreamTags& tags);
+
 // Times and frames from outside are kept to a range in which no arithmetic on them overflows.
 inline constexpr std::int64_t kMaxWireTime = 4'000'000'000'000'000'000;
 inline constexpr std::int64_t kMaxWireFrame = 4'000'000'000'000;

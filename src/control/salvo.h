@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/media/stream_tag.h"
 #include "control/intent.h"
 #include "control/take_state.h"
 #include "control/timing.h"
@@ -30,6 +31,9 @@ struct RouteRequest {
   std::string refusal;
   std::string name;   // as asked, where the destination is unknown
   std::string asked;  // then also the whole route as JSON, since a third party may have that name
+
+  // The streams that it means on spare inputs. A level with no tag means the one that its spare has now.
+  StreamTags tags;
 };
 
 inline constexpr std::size_t kMaxSettingBytes = 8192;

@@ -3,6 +3,7 @@
 
 #include "base/media/input_trouble.h"
 #include "base/media/output.h"
+#include "base/media/stream_tag.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -25,7 +26,12 @@ class MediaAccess {
   // Whether all of a held flow's part in that frame is here.
   virtual bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const = 0;
 
-  // Whether the first packet of that part is.
+  // Whether some of that part is from another stream than the one named.
+  virtual bool has_other_stream(DestinationId, FlowId, FrameNumber, StreamTag /*named*/) const {
+    return false;
+  }
+
+  // Whether the first packet of that part is here.
   virtual bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const {
     return complete(destination, flow, frame);
   }
@@ -72,6 +78,9 @@ class Switcher {
   // Asked for frames in order, from kWriteAhead before each is due, and perhaps several times for one frame.
   // With `last_chance` it must not say wait. A node that stalls skips frames.
   virtual RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) = 0;
+
+  // The stream that the route last chosen for that frame names. It is asked only of packets that bear a tag.
+  virtual StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const = 0;
 
   // Whether a take would cut on this frame, which is due, but for media or an entry that should be about to
   // come.

@@ -53,6 +53,8 @@ struct Take {
   std::uint32_t awaited : kMaxLevels = 0;
 
   std::uint32_t route = 0;  // only in the registry, and not stored: where to look first in its salvo's record
+
+  StreamTags tags;  // the streams that `flows` mean
 };
 
 // A take that is `withdrawn`. It stays on the timeline until the log holds its node's word on whether it cut.
@@ -76,12 +78,14 @@ struct Timeline {
   bool node_behind = false;                       // for want of an edition, and not of its source
   PlantTime cut;                                  // when the latest of the takes in `base` was due
   std::vector<Withdrawal> withdrawn;
+  StreamTags tags;  // the streams that `base` means
 
   // Only the registry has these.
   std::shared_ptr<const pb::Lock> lock;
   FrameNumber failed_on;    // the last frame that the failed take missed
   SalvoKey last_salvo = 0;  // the last that played and was folded into `base`
   Flows before_last;        // what played before that, for an undo
+  StreamTags tags_before_last;
 
   const Take* find(Revision entry) const {
     const auto take = std::ranges::find(takes, entry, &Take::entry);
@@ -108,6 +112,13 @@ template <class Levels, class Changes>
 void overlay(Levels& route, const Changes& changes) {
   for (std::size_t level = 0; level < changes.size(); ++level) {
     if (changes[level] != kKeepFlow) route[level] = changes[level];
+  }
+}
+
+inline void overlay(StreamTags& tags, const Take& take) {
+  if (tags.empty() && take.tags.empty()) return;
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    if (take.flows[level] != kKeepFlow) tags.set(level, take.tags[level]);
   }
 }
 

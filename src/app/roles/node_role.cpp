@@ -122,6 +122,13 @@ bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber fram
                                         stamps) == Mark::none;
 }
 
+bool NodeRole::has_other_stream(DestinationId destination, FlowId flow, FrameNumber frame,
+                                StreamTag named) const {
+  const Feed* feed = feeds_.find(flow);
+  return feed != nullptr &&
+         feed->has_other_stream(feed->packing().parts(frame, plant_->destinations[destination].rate), named);
+}
+
 bool NodeRole::begun(DestinationId destination, FlowId flow, FrameNumber frame) const {
   const Feed* feed = feeds_.find(flow);
   return feed != nullptr &&

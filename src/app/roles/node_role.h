@@ -55,6 +55,8 @@ class NodeRole final : public Station, private MediaAccess {
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override;
   void release(DestinationId destination, FlowId flow) override;
   bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const override;
+  bool has_other_stream(DestinationId destination, FlowId flow, FrameNumber frame,
+                        StreamTag named) const override;
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;

@@ -16,8 +16,9 @@ enum class Mark : std::uint8_t {
   clock_unconfirmed = 5,  // it is from another clock, which was not confirmed in time
   clock_bound = 6,        // it is from another clock, and the bounds do not prove one sample
   out_of_step = 7,        // it is a foreign stream, which its timestamps put out of step with the picture
+  other_stream = 8,       // its spare input carried another stream than the one that its route names
 };
-inline constexpr Mark kLastMark = Mark::out_of_step;
+inline constexpr Mark kLastMark = Mark::other_stream;
 
 constexpr std::string_view describe(Mark mark) {
   constexpr std::string_view kTexts[] = {"",
@@ -27,7 +28,8 @@ constexpr std::string_view describe(Mark mark) {
                                          "packets were lost or late",
                                          "its clock was not confirmed in time",
                                          "the clocks' bounds are wider than one sample",
-                                         "it is out of step with another foreign stream"};
+                                         "it is out of step with another foreign stream",
+                                         "its input has another stream than the one that was routed"};
   return kTexts[static_cast<std::size_t>(mark)];
 }
 

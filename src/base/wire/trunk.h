@@ -1,8 +1,9 @@
 // Trunk datagrams.
 //
 //   media:    kind 8 | label | content | label | content | ... | zeros
-//   label:    stream 20 | big 1 | a packet's size 11 | first packet's number 32 | count of packets 8 | clock
-//   stamp 88 control:  kind 8 | a TrunkMessage
+//   label:    stream 20 | big 1 | a packet's size 11 | first packet's number 32 | count of packets 8 |
+//             stream tag 32 | clock stamp 88
+//   control:  kind 8 | a TrunkMessage
 //
 // A stream is a flow on one plane. A label's content is a run of its packets, with no header between them: a
 // packet's number gives all that RTP would say of it. A control datagram is always sent alone, and leaves
@@ -14,6 +15,7 @@
 #include <array>
 
 #include "base/io/io.h"
+#include "base/media/stream_tag.h"
 #include "base/wire/rtp.h"
 
 namespace fabric::wire {
@@ -53,14 +55,16 @@ using StreamId = std::uint32_t;
 using RunStamp = std::array<std::uint8_t, 11>;
 
 inline constexpr std::size_t kKindBytes = 1;
-inline constexpr std::size_t kRunLabelBytes = 9 + sizeof(RunStamp);
+inline constexpr std::size_t kTagAt = 9;  // in a label
+inline constexpr std::size_t kStampAt = kTagAt + sizeof(StreamTag);
+inline constexpr std::size_t kRunLabelBytes = kStampAt + sizeof(RunStamp);
 inline constexpr std::uint32_t kBigBit = 1 << 11;  // of a label's first word
 inline constexpr int kStreamShift = 12;
 inline constexpr std::size_t kLongestRun = 255;
 inline constexpr std::size_t kControlSpare = 32;
 inline constexpr std::size_t kIpAndUdpBytes = 28;
 
-// Consecutive packets of one stream, of one size and under one stamp. It may be cut between any two.
+// Consecutive packets of one stream, of one size, tag and stamp. It may be cut between any two.
 // They lie end to end, unless they are a train: one in each of some received datagrams, behind its own label.
 struct Run {
   const std::uint8_t* data = nullptr;
@@ -71,6 +75,7 @@ struct Run {
   bool big : 1 = false;
   std::uint8_t count = 0;
   RunStamp stamp{};
+  StreamTag tag = kUntagged;
 
   std::size_t size() const { return std::size_t{count} * packet_bytes; }
   bool is_train() const { return datagram_bytes != 0 && datagram_bytes < size(); }
@@ -94,7 +99,8 @@ inline void write_label(std::uint8_t* out, const Run& run) {
   put32(out, run.stream << kStreamShift | (run.big ? kBigBit : 0) | run.packet_bytes);
   put32(out + 4, run.first);
   label_count(out) = run.count;
-  std::memcpy(out + 9, run.stamp.data(), sizeof run.stamp);
+  put32(out + kTagAt, run.tag);
+  std::memcpy(out + kStampAt, run.stamp.data(), sizeof run.stamp);
 }
 
 // A run that has a received datagram to itself may be sent on from there, so its label must keep up with it.
@@ -108,8 +114,8 @@ inline void restamp_in_place(const Run& run) {
 // Whether a label of the run's stream could stand for the run too.
 inline bool may_share(const std::uint8_t* label, const Run& run) {
   return get32(label + 4) + label[8] == run.first && get32(label) % kBigBit == run.packet_bytes &&
-         std::size_t{label[8]} + run.count <= kLongestRun &&
-         std::memcmp(label + 9, run.stamp.data(), sizeof run.stamp) == 0;
+         std::size_t{label[8]} + run.count <= kLongestRun && get32(label + kTagAt) == run.tag &&
+         std::memcmp(label + kStampAt, run.stamp.data(), sizeof run.stamp) == 0;
 }
 
 // Calls visit(kind, body) for each datagram.
@@ -145,8 +151,9 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
             .first = get32(&rest[4]),
             .packet_bytes = static_cast<std::uint16_t>(word % kBigBit),
             .big = (word & kBigBit) != 0,
-            .count = rest[8]};
-    std::memcpy(out->stamp.data(), &rest[9], sizeof(RunStamp));
+            .count = rest[8],
+            .tag = get32(&rest[kTagAt])};
+    std::memcpy(out->stamp.data(), &rest[kStampAt], sizeof(RunStamp));
     ++out;
     rest = rest.subspan(kRunLabelBytes + size);
   }

@@ -192,12 +192,13 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
     together.emplace_back(decode_time(each.from()), std::vector(each.flows().begin(), each.flows().end()));
   Groups groups;
   for (const auto& each : grant.others_groups()) groups.emplace_back(each.group(), each.flow());
-  if (!grant.lease() ||
-      (std::ranges::equal(lent_, grant.lent()) && together == lent_together_ && groups == others_groups_))
+  if (!grant.lease() || (std::ranges::equal(lent_, grant.lent()) && std::ranges::equal(busy_, grant.busy()) &&
+                         together == lent_together_ && groups == others_groups_))
     return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;
   lent_.assign(grant.lent().begin(), grant.lent().end());
+  busy_.assign(grant.busy().begin(), grant.busy().end());
   lent_together_ = std::move(together);
   others_groups_ = std::move(groups);
   if (watcher_ != nullptr) watcher_->on_loans();

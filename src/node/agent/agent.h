@@ -45,6 +45,9 @@ class Agent final : public Switcher {
   void count(const CounterSink& sink) const;
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
+  StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const override {
+    return crosspoint(destination).stream_named(frame, level);
+  }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
   bool shares_time() const override { return dated_ == clock_.founded(); }
   void played(LocalTime now, const OutputFrame& frame) override;
@@ -67,6 +70,7 @@ class Agent final : public Switcher {
   Era era() const { return era_; }
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
+  const std::vector<FlowId>& busy() const { return busy_; }  // and those that any timeline names
   using Together = std::vector<std::pair<PlantTime, std::vector<FlowId>>>;  // as in a Grant
   const Together& lent_together() const { return lent_together_; }
   using Groups = std::vector<std::pair<std::string, FlowId>>;  // likewise
@@ -170,6 +174,7 @@ class Agent final : public Switcher {
 
   SettingsByKey settings_;
   std::vector<FlowId> lent_;
+  std::vector<FlowId> busy_;
   Together lent_together_;
   Groups others_groups_;
   AgentWatcher* watcher_ = nullptr;

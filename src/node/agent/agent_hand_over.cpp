@@ -31,6 +31,7 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     add(kept.run, *to.mutable_run());
   }
   append_flows(*out.mutable_active(), active_);
+  encode(active_tags_, *out.mutable_active_tags());
   out.set_started(started_.value);
   out.set_starts(starts_.value);
   out.set_lost_a_take(lost_a_take_);
@@ -63,6 +64,7 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
     kept_back_.push_back({kept.key(), decode_time(kept.due()), read(kept.run())});
   const Flows active = decode_flows(old.active());
   active_.assign(active.begin(), active.end());
+  active_tags_ = decode(old.active_tags());
   cut_frame_ = kNever;
   started_ = {old.started()};
   starts_ = {old.starts()};

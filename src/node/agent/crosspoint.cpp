@@ -73,7 +73,21 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     runs_[i].displaced = true;
   }
   if (active_.empty()) start(next);
+  follow_tags();
   note_misses(next);
+}
+
+// A level that is astray goes on meaning the stream that it cut to. Any other means what the timeline says.
+void Crosspoint::follow_tags() {
+  StreamTags tags = timeline_.tags;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (has_fired(i)) overlay(tags, timeline_.takes[i]);
+  }
+  if (tags == active_tags_) return;
+  const Flows flows = expected();
+  for (std::size_t level = 0; level < active_.size(); ++level) {
+    if (active_[level] == flows[level]) active_tags_.set(level, tags[level]);
+  }
 }
 
 // With nothing playing there is no cut to make: it starts with what should be playing by now.
@@ -266,27 +280,33 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
 // The takes of one frame fire together or not at all.
 bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   cut_ = active_;
+  cut_tags_ = active_tags_;
   FlowId lacking = kNoFlow;
   for (TakeProgress& run : runs_) run.short_of_media = run.short_of_media && has_missed(run.state);
   for (std::size_t level = 0; level < cut_.size(); ++level) {
     FlowId flow = timeline_.base[level];
+    StreamTag tag = timeline_.tags[level];
     std::optional<std::size_t> setter;  // the last take of this frame that touches the level
     std::optional<std::size_t> repair;
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const Take& take = timeline_.takes[i];
       const bool fires = fires_on(i, frame);
       const bool sets = take.flows[level] != kKeepFlow;
-      if (sets && (fires || has_fired(i))) flow = take.flows[level];
+      if (sets && (fires || has_fired(i))) {
+        flow = take.flows[level];
+        tag = take.tags[level];
+      }
       if (fires && (sets || take.repair)) setter = i;
       if (fires && take.repair) repair = i;
       // A later take has had this level. If it is astray, only a repair is credited with mending that.
       if (sets && has_fired(i)) setter = repair;
     }
-    if (!setter || flow == cut_[level]) continue;
+    if (!setter || (flow == cut_[level] && tag == cut_tags_[level])) continue;
     cut_[level] = flow;
+    cut_tags_.set(level, tag);
     if (flow == kNoFlow) continue;
     hold(flow, frame);  // held already, unless the node has stalled
-    if (media_.complete(id_, flow, frame) || (last_chance && cuts_without(*setter, level))) continue;
+    if (is_ready(level, frame) || (last_chance && cuts_without(*setter, level))) continue;
     runs_[*setter].short_of_media = true;
     runs_[*setter].lacking = lacking = flow;
   }
@@ -294,6 +314,13 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
     if (!runs_[i].short_of_media && fires_on(i, frame)) runs_[i].lacking = lacking;
   }
   return lacking == kNoFlow;
+}
+
+// Of a level of the cut. The last of a spare's earlier stream is not the media that a take waits for.
+bool Crosspoint::is_ready(std::size_t level, FrameNumber frame) const {
+  return media_.complete(id_, cut_[level], frame) &&
+         (cut_tags_[level] == kUntagged ||
+          !media_.has_other_stream(id_, cut_[level], frame, cut_tags_[level]));
 }
 
 // A take that was rescheduled onto this frame, or a repair, must not make the others miss and split their
@@ -373,6 +400,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     ++counts_.fired;
   }
   active_ = cut_;
+  active_tags_ = cut_tags_;
   for (std::size_t i = 0; resuming && i < runs_.size(); ++i) {
     if (runs_[i].state != TakeState::resumed) continue;
     runs_[i].to = own_levels(i);

@@ -48,6 +48,9 @@ class Crosspoint {
   DestinationId id() const { return id_; }
   const Route* active() const { return active_.empty() ? nullptr : &active_; }
   Flows expected() const;  // what it should play: active(), unless it is to be put back
+  StreamTag stream_named(FrameNumber frame, std::size_t level) const {
+    return (frame == cut_frame_ ? cut_tags_ : active_tags_)[level];
+  }
   const Timeline& timeline() const { return timeline_; }
   bool has_fired(std::size_t take) const { return take < runs_.size() && is_over(runs_[take].state); }
   bool awaits_vouching() const { return awaits_vouching_; }
@@ -107,6 +110,7 @@ class Crosspoint {
   std::vector<TakeProgress> drop(std::span<const Withdrawal> withdrawals);
   TakeProgress drop(const Withdrawal& withdrawal);
   void start(FrameNumber next);
+  void follow_tags();
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
   bool is_inherited(std::size_t level) const;
@@ -115,6 +119,7 @@ class Crosspoint {
   FrameNumber joins_on(const Take& take) const;
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
+  bool is_ready(std::size_t level, FrameNumber frame) const;
   bool leave_out_starved();
   bool cuts_without(std::size_t take, std::size_t level) const;
   Nanos starved(std::size_t take) const;
@@ -142,6 +147,8 @@ class Crosspoint {
   std::vector<Hold> holds_;
   Route active_;
   Route cut_;  // as chosen for `cut_frame_`
+  StreamTags active_tags_;
+  StreamTags cut_tags_;
   FrameNumber cut_frame_ = kNever;
   bool lost_a_take_ = false;          // an earlier run may have played one that is off the timeline
   std::bitset<kMaxLevels> unmarked_;  // the levels on which this run has played something

@@ -159,7 +159,8 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
   const std::int64_t unit = packing.unit_of(sender.next);
   const std::size_t packet_bytes = packing.packet_bytes();
   Run run{.first = static_cast<std::uint32_t>(sender.next.value),
-          .packet_bytes = static_cast<std::uint16_t>(packet_bytes)};
+          .packet_bytes = static_cast<std::uint16_t>(packet_bytes),
+          .tag = sender.tag};
   if (packing.format().essence == Essence::video) {
     if (sender.picture_frame != unit) {
       sender.input->lends_pictures() ? borrow(sender, unit) : take(aim(sender, unit));
@@ -169,6 +170,7 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
     run.count = std::min<std::size_t>(most, packing.packets_per_unit() - part);
     if (sender.picture == nullptr) return run;
     run.data = sender.picture + part * packet_bytes;
+    run.tag = sender.picture_tag;
     forwarder_.keep(now, sender.picture_hold);
     return run;
   }
@@ -196,6 +198,7 @@ Capture::Shot Capture::aim(Sender& sender, std::int64_t unit) {
   const Packing& packing = sender.cadence.packing();
   const std::size_t padded = packing.packets_per_unit() * packing.packet_bytes();
   sender.picture_frame = unit;
+  sender.picture_tag = sender.tag;
   sender.picture_hold.reset();
   const SendBuffers::Room room = buffers_.take(padded);
   sender.picture_hold = room.hold;
@@ -206,6 +209,7 @@ Capture::Shot Capture::aim(Sender& sender, std::int64_t unit) {
 void Capture::borrow(Sender& sender, std::int64_t unit) {
   std::shared_ptr<const std::uint8_t> picture = sender.input->lend_picture(FrameNumber{unit});
   sender.picture_frame = unit;
+  sender.picture_tag = sender.tag;
   sender.picture = picture.get();
   sender.picture_hold = std::move(picture);
 }

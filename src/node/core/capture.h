@@ -62,6 +62,9 @@ class Capture {
   void set_input(FlowId flow, Input& input) { senders_[index_of(flow)].input = &input; }
   void set_tap(FlowId flow, Tap& tap) { senders_[index_of(flow)].tap = &tap; }
 
+  // Of the stream that the flow's input has from now on. What it holds of another must have been dropped.
+  void set_tag(FlowId flow, StreamTag tag) { senders_[index_of(flow)].tag = tag; }
+
   void count(const CounterSink& sink) const;
 
  private:
@@ -73,6 +76,7 @@ class Capture {
     FlowId flow;
     bool present = true;
     bool assumed = false;  // any of what it has read in this turn
+    StreamTag tag = kUntagged;
     PlantTime last_sent;
     PlantTime vouched;
     Nanos foreign_bound{0};
@@ -82,6 +86,7 @@ class Capture {
     BufferHold picture_hold;
     const std::uint8_t* picture = nullptr;  // null if the input had none
     std::int64_t picture_frame = -1;
+    StreamTag picture_tag = kUntagged;  // its packets may still be leaving when the stream changes
   };
 
   // A picture that is about to be taken.

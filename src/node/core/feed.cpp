@@ -107,17 +107,18 @@ Arrival Feed::store(const wire::Run& run, Copies* later) {
   if (!is_sound(run) || first - latest_.end > kFurthestLead * reach_) return Arrival::malformed;
 
   const ClockStamp& stamp = stamp_of(run);
-  if (first == latest_.end && run.count <= reach_ && stamp.claim() == latest_.stamp.claim() &&
-      latest_.first < first) [[likely]] {
+  if (first == latest_.end && run.count <= reach_ && latest_.is_like(stamp, run.tag) && latest_.first < first)
+      [[likely]] {
     write(first, run, later);
     latest_.end = end;
     return Arrival::stored;
   }
+  tagged_ = tagged_ || run.tag != kUntagged;
   while (from < end) {
     const PacketNumber to = next_present(from, end);
     from = std::max(from, to - reach_);
     write(from, run.part(from - first, to - from), later);
-    to > latest_.end ? append({from, to, stamp}) : fill({from, to, stamp});
+    to > latest_.end ? append({from, to, stamp, run.tag}) : fill({from, to, stamp, run.tag});
     from = next_missing(to);
   }
   return Arrival::stored;
@@ -182,7 +183,7 @@ std::pair<MutableBytes, const std::uint8_t*> Feed::leave(const std::uint8_t* roo
 }
 
 void Feed::append(const Stretch& stretch) {
-  if (stretch.first == latest_.end && stretch.stamp.claim() == latest_.stamp.claim()) {
+  if (stretch.first == latest_.end && latest_.is_like(stretch.stamp, stretch.tag)) {
     latest_.end = stretch.end;
     return;
   }
@@ -194,8 +195,7 @@ void Feed::append(const Stretch& stretch) {
 
 void Feed::fill(const Stretch& stretch) {
   auto at = std::ranges::upper_bound(earlier_, stretch.first, {}, &Stretch::end);
-  if (at != earlier_.begin() && at[-1].end == stretch.first &&
-      at[-1].stamp.claim() == stretch.stamp.claim()) {
+  if (at != earlier_.begin() && at[-1].end == stretch.first && at[-1].is_like(stretch.stamp, stretch.tag)) {
     (--at)->end = stretch.end;
   } else {
     at = earlier_.insert(at, stretch);
@@ -221,6 +221,15 @@ Mark Feed::check(const FrameParts& parts, StampSpan& stamps) const {
     next = stretch.end;
   }
   return Mark::none;
+}
+
+bool Feed::has_other_stream(const FrameParts& parts, StreamTag named) const {
+  for (PacketNumber next = next_present(parts.first, parts.end); next < parts.end;) {
+    const Stretch& stretch = stretch_from(next);
+    if (is_other_stream(named, stretch.tag)) return true;
+    next = next_present(stretch.end, parts.end);
+  }
+  return false;
 }
 
 std::size_t Feed::copy(const FrameParts& parts, MutableBytes out) const {

@@ -52,6 +52,10 @@ class Feed {
   // Mark::none once every packet of the frame is here. `stamps` then sums up their clock stamps.
   Mark check(const FrameParts& parts, StampSpan& stamps) const;
 
+  // Whether any packet has borne a tag, and whether any that it has of the frame is not of the stream named.
+  bool is_tagged() const { return tagged_; }
+  bool has_other_stream(const FrameParts& parts, StreamTag named) const;
+
   // Of a frame that check() has just found complete, and that is not lodged. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
 
@@ -71,11 +75,16 @@ class Feed {
   void prefetch_copy(const FrameParts& parts) const;
 
  private:
-  // Packets that are here, with one claim.
+  // Packets that are here, with one claim and tag.
   struct Stretch {
     PacketNumber first;
     PacketNumber end;
     ClockStamp stamp;
+    StreamTag tag = kUntagged;
+
+    bool is_like(const ClockStamp& other, StreamTag other_tag) const {
+      return stamp.claim() == other.claim() && tag == other_tag;
+    }
   };
 
   struct Lodging {
@@ -107,6 +116,7 @@ class Feed {
   PacketNumber whole_from_;  // no packet is missing from here on, though the ring may have let some go
   std::uint32_t reach_ = 0;  // the ring's size, in packets
   std::uint32_t packet_bytes_;
+  bool tagged_ = false;
   const Packing* packing_;
   Ring ring_{nullptr, {}};
   std::vector<Stretch> earlier_;  // in order

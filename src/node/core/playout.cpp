@@ -304,7 +304,7 @@ void Playout::prefetch_for(Group& group, const Settled& settled) const {
 
 bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled,
                          bool last_chance) {
-  if (!gather(now, group, settled, last_chance)) return false;
+  if (!gather(now, switcher, group, settled, last_chance)) return false;
   Output& output = outputs_[settled.index];
   const std::span levels(levels_.data(), group.formats.size());
   const OutputFrame frame{output.id, group.frame, group.due, align(group, last_chance), levels};
@@ -328,7 +328,8 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
 }
 
 // Finds each level's packets. False if it is worth waiting for more.
-bool Playout::gather(LocalTime now, Group& group, const Settled& settled, bool last_chance) {
+bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, const Settled& settled,
+                     bool last_chance) {
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     Part& part = parts_[i];
@@ -347,6 +348,10 @@ bool Playout::gather(LocalTime now, Group& group, const Settled& settled, bool l
       level.mark = part.feed->check(part.packets, part.stamps);
       if (level.mark != Mark::none && !last_chance)
         feeds_.miss(now, level.flow, part.packets.end, group.end, group.link_offset);
+      if (feed->is_tagged() &&
+          feed->has_other_stream(part.packets,
+                                 switcher.stream_named(outputs_[settled.index].id, group.frame, i)))
+        level.mark = Mark::other_stream;
       // A flow with one packet a frame would otherwise wait two frames for its clock's confirmation.
       if (group.formats[i].essence != Essence::audio)
         part.stamps.captured_by(group.start + (group.end - group.start) / 2);

@@ -107,7 +107,8 @@ class Playout {
   void draw_ahead(Group& group, std::span<const Settled> some, bool last_chance);
   void prefetch_for(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
-  bool gather(LocalTime now, Group& group, const Settled& settled, bool last_chance);
+  bool gather(LocalTime now, const Switcher& switcher, Group& group, const Settled& settled,
+              bool last_chance);
   Alignment align(const Group& group, bool last_chance);
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
   void note_needs(PlantTime now, std::size_t index, const Group& group);

@@ -128,6 +128,10 @@ class Inquiry {
                "play each of the two where it is",
            .remedy = "connect the stream to this receiver with IS-05, so that it gets a spare of its own"},
           spec_.levels[output.marked_level].name);
+    } else if (output.mark == Mark::other_stream) {
+      add({.cause = "its spare input has been given another stream than the one that was routed",
+           .remedy = "take the source again to play that one, or connect the first stream anew with IS-05"},
+          spec_.levels[output.marked_level].name);
     } else if (output.mark != Mark::none && is_flow(marked)) {
       add(output.mark >= Mark::clock_unconfirmed ? scene_.clocks(marked, route, output.mark)
                                                  : scene_.losses(marked),
