@@ -44,6 +44,7 @@ LocalTime Heartbeat::poll(LocalTime now) {
     if (stored_) message.mutable_report()->set_stored(*stored_);
     message.mutable_report()->mutable_unheard()->Add(unheard_.begin(), unheard_.end());
     message.mutable_report()->set_flows(plant_->flows.size());
+    message.mutable_report()->set_links(plant_->links.size());
     message.mutable_report()->set_emptied(emptied_);
     message.mutable_report()->set_standby(standby_);
     if (add_to_report) add_to_report(*message.mutable_report());

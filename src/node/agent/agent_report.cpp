@@ -68,6 +68,7 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_wants_whole(wants_whole_);
   report.set_settings_revision(settings_revision());
   report.set_flows(plant_->flows.size());
+  report.set_links(plant_->links.size());
   report.set_destinations(slots_.size());
   for (const auto& [id, revision] : set_aside_) {
     pb::Stray& stray = *report.add_set_aside();

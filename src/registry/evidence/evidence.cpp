@@ -76,6 +76,8 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
             .emptied = report.emptied(),
             .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,
             .edition = report.edition(),
+            .links = report.links(),
+            .flows = report.flows(),
             .era = decode(report.era()),
             .revision = report.revision(),
             .sitting = report.sitting(),

@@ -20,6 +20,8 @@ struct LatestReport {
   bool emptied = false;
   std::optional<Revision> stored;  // of the drains on a replica's disk; none while it cannot store changes
   std::uint32_t edition = 0;
+  std::uint32_t links = 0;  // that this has
+  std::uint32_t flows = 0;
   Era era;
   Revision revision = 0;
   std::uint64_t sitting = 0;
