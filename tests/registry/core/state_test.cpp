@@ -86,7 +86,8 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
 TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
   salvo("pending", 1, 1);
   for (int i = 0; i < 5000; ++i) fired_salvo(std::to_string(i), 2);
-  EXPECT_EQ(state.history().ids(), kSmall.records + kSmall.stubs);
+  // Salvos that wait do not count, and the last still waited when the history was last trimmed.
+  EXPECT_EQ(state.history().ids(), kSmall.records + kSmall.stubs + 2);
   EXPECT_TRUE(state.history().record(digest("pending")));
   EXPECT_FALSE(state.history().knows(digest("0")));
 
@@ -97,7 +98,6 @@ TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
 
 class Scheduled : public Stored {
  protected:
-  void apply_by_rules(pb::Entry& entry) { apply(entry); }
   void add(const std::string& id, DestinationId destination, const std::string& who = "ada",
            PlantTime time = {}) {
     pb::Entry entry;
@@ -109,13 +109,13 @@ class Scheduled : public Stored {
            *entry.mutable_salvo()->mutable_result());
     append_flows(*entry.mutable_salvo()->mutable_flows(), plant.sources[1].flows);
     entry.mutable_salvo()->set_immediate(destination == 0);
-    apply_by_rules(entry);
+    apply(entry);
   }
   void settle(const std::string& id, DestinationId destination) {
     pb::Entry entry;
     entry.mutable_settle()->add_destinations(destination);
     entry.mutable_settle()->add_entries(state.history().record(digest(id))->entry);
-    apply_by_rules(entry);
+    apply(entry);
   }
   void play(const std::string& id, const std::string& who = "ada") {
     add(id, 0, who);
@@ -160,7 +160,7 @@ TEST_F(Scheduled, ALockDoesNotReadEverySettingForEachSalvoThatItStops) {
     encode(ask::Lock{}, *entry.mutable_salvo()->mutable_intent());
     for (int i = 0; i < kMany; ++i) add(fmt::format("{}-{}", id, i), 1 + i % 7);
     const std::clock_t start = std::clock();
-    apply_by_rules(entry);
+    apply(entry);
     const std::clock_t took = std::clock() - start;
     EXPECT_EQ(state.history().record(digest(id))->result.stopped.size(), kMany);
     return took;
@@ -184,13 +184,13 @@ TEST_F(Scheduled, NorDoTheyOnceTheyAreCancelled) {
   for (int i = 0; i < 6; ++i) {
     pb::Entry cancel;
     cancel.mutable_cancel()->set_key(digest(fmt::format("cue{}", i)));
-    apply_by_rules(cancel);
+    apply(cancel);
     pb::Entry confirm;
     pb::TakeReport& word = *confirm.mutable_amend()->add_confirmed();
     word.set_destination(1);
     word.set_key(cancel.cancel().key());
     word.set_state(static_cast<std::uint32_t>(TakeState::cancelled));
-    apply_by_rules(confirm);
+    apply(confirm);
   }
   play("next");
   for (const char* id : {"real", "next", "cue5"}) EXPECT_TRUE(has(id)) << id;
@@ -223,7 +223,7 @@ TEST_F(Scheduled, ACancelledSalvoIsKeptUntilItsNodeHasSpokenAndThenKnownAsCancel
   add("cue", 1);
   pb::Entry entry;
   entry.mutable_cancel()->set_key(digest("cue"));
-  apply_by_rules(entry);
+  apply(entry);
   play_enough_to_forget();
   ASSERT_TRUE(has("cue"));
 
@@ -231,7 +231,7 @@ TEST_F(Scheduled, ACancelledSalvoIsKeptUntilItsNodeHasSpokenAndThenKnownAsCancel
   word.set_destination(1);
   word.set_key(digest("cue"));
   word.set_state(static_cast<std::uint32_t>(TakeState::cancelled));
-  apply_by_rules(entry);
+  apply(entry);
   play_enough_to_forget();
   ASSERT_FALSE(has("cue"));
   State copy(kSmall);

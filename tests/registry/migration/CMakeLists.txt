@@ -1,0 +1,1 @@
+fabric_test(migration fabric_migration)
