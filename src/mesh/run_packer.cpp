@@ -6,7 +6,6 @@ namespace fabric {
 namespace {
 
 using wire::kKindBytes;
-using wire::kRunLabelBytes;
 
 // To send datagrams from where they arrived takes a call of their own, which costs what copying these would.
 constexpr std::size_t kLeastUncopiedBytes = 32 << 10;
@@ -14,7 +13,7 @@ constexpr std::size_t kLeastUncopiedBytes = 32 << 10;
 constexpr std::size_t kFirstBufferBytes = 4 << 10;
 constexpr std::size_t kLongestPrefetch = 1536;
 
-const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - kRunLabelBytes - kKindBytes; }
+const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - run.label_bytes() - kKindBytes; }
 
 // The first runs, as far as they lie as one batch of whole datagrams that this trunk can carry as they are.
 struct ReadyMade {
@@ -67,7 +66,8 @@ inline std::uint8_t RunPacker::add_packets(Rest& rest) {
 
 void RunPacker::add_in_parts(const wire::Run& run) {
   const std::uint32_t packet_bytes = run.packet_bytes;
-  if (kKindBytes + kRunLabelBytes + packet_bytes > room_) {
+  const std::size_t label_bytes = run.label_bytes();
+  if (kKindBytes + label_bytes + packet_bytes > room_) {
     oversized_ += run.count;
     return;
   }
@@ -75,8 +75,8 @@ void RunPacker::add_in_parts(const wire::Run& run) {
   Rest rest{run.data, run.first, run.count, packet_bytes};
   if (run.stream == stream_ && wire::may_share(label_, run)) wire::label_count(label_) += add_packets(rest);
   while (rest.count > 0) {
-    if (kRunLabelBytes + packet_bytes > std::size_t(datagram_end_ - next_)) open_datagram();
-    std::uint8_t* const label = label_ = std::exchange(next_, next_ + kRunLabelBytes);
+    if (label_bytes + packet_bytes > std::size_t(datagram_end_ - next_)) open_datagram();
+    std::uint8_t* const label = label_ = std::exchange(next_, next_ + label_bytes);
     wire::write_label(label, run);
     wire::put32(label + 4, rest.first);
     wire::label_count(label) = add_packets(rest);
@@ -137,8 +137,11 @@ std::size_t pack_runs(std::span<const wire::Run> runs, const Packaging& packagin
                       const SendBatch& send) {
   constexpr std::size_t kLead = 4;
   // Packets of one size that travel alone need not be moved up afterwards.
-  const std::size_t alone = runs.empty() ? 0 : kKindBytes + kRunLabelBytes + runs.front().packet_bytes;
-  const auto is_alike = [&](const wire::Run& run) { return run.packet_bytes == runs.front().packet_bytes; };
+  const std::size_t alone =
+      runs.empty() ? 0 : kKindBytes + runs.front().label_bytes() + runs.front().packet_bytes;
+  const auto is_alike = [&](const wire::Run& run) {
+    return kKindBytes + run.label_bytes() + run.packet_bytes == alone;
+  };
   const bool uniform = alone > packaging.room * 2 / 3 && std::ranges::all_of(runs, is_alike);
   RunPacker packer(uniform ? std::min(alone, packaging.room) : packaging.room, packaging.kind,
                    std::cref(send), scratch);

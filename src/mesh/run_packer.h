@@ -19,11 +19,11 @@ class RunPacker {
 
   void add(const wire::Run& run) {
     const std::size_t size = run.size();
-    if (wire::kRunLabelBytes + size > std::size_t(datagram_end_ - next_) || run.stream == stream_)
+    if (run.label_bytes() + size > std::size_t(datagram_end_ - next_) || run.stream == stream_)
       return add_in_parts(run);
     wire::write_label(label_ = next_, run);
     stream_ = run.stream;
-    next_ += wire::kRunLabelBytes + size;
+    next_ += run.label_bytes() + size;
     copy_short(next_ - size, {run.data, size});
   }
 

@@ -16,9 +16,9 @@ class TrunkQueue {
   TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way);
 
   void add(const Run& run) {
-    bytes_ += wire::kRunLabelBytes + run.size();
+    bytes_ += run.label_bytes() + run.size();
     if (run.big) [[unlikely]] {
-      big_bytes_ += wire::kRunLabelBytes + run.size();
+      big_bytes_ += run.label_bytes() + run.size();
       return big_->add(way_, run);
     }
     packer_.add(run);

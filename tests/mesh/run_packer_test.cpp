@@ -38,11 +38,11 @@ struct Hop {
 };
 
 auto packets_of(std::span<const wire::Run> runs) {
-  std::vector<std::tuple<wire::StreamId, std::uint32_t, wire::RunStamp, Buffer>> packets;
+  std::vector<std::tuple<wire::StreamId, std::uint32_t, wire::RunStamp, StreamTag, Buffer>> packets;
   for (const wire::Run& run : runs) {
     for (std::size_t i = 0; i < run.count; ++i) {
       const Bytes bytes = run.part(i, 1).bytes();
-      packets.emplace_back(run.stream, run.first + i, run.stamp, Buffer(bytes.begin(), bytes.end()));
+      packets.emplace_back(run.stream, run.first + i, run.stamp, run.tag, Buffer(bytes.begin(), bytes.end()));
     }
   }
   return packets;
@@ -104,6 +104,41 @@ TEST(RunPacker, ReadsABigFlowsBatchesAsTrainsAndSendsThemOnUncopiedOrOverAnyMtu)
                                               first.batches[2].data()}));
   EXPECT_EQ(packets_of(Hop(trains, 8972).runs), packets_of(trains));
   EXPECT_EQ(packets_of(Hop(trains, 1472, TrunkKind::backlog).runs), packets_of(trains));
+}
+
+TEST(RunPacker, KeepsEachPacketsTagWhereRunsAreCutAndJoined) {
+  const Buffer content = noise();
+  std::mt19937 random(1);
+  std::vector<wire::Run> runs;
+  for (std::uint32_t next = 0; runs.size() < 300; next = runs.back().end()) {
+    runs.push_back({.data = &content[random() % 1000],
+                    .first = next,
+                    .packet_bytes = 96,
+                    .count = static_cast<std::uint8_t>(1 + random() % 30),
+                    .tag = std::array<StreamTag, 3>{kUntagged, 7, 0x0700'0000}[random() % 3]});
+  }
+  const Hop first(runs, 572);
+  const Hop second(first.runs, 8972);
+  EXPECT_TRUE(packets_of(second.runs) == packets_of(runs));
+}
+
+TEST(RunPacker, SendsATaggedTrainOnUncopiedAndEndsItWhereItsTagChanges) {
+  const Buffer content = noise();
+  wire::Run run{.data = content.data(), .packet_bytes = 1420, .big = true, .count = 40, .tag = 7};
+  std::vector<wire::Run> sent{run.part(0, 30), run.part(30, 10)};
+  sent.back().tag = 8;
+  const Hop first(sent, 1472);
+  std::vector<wire::Run> trains;
+  Datagrams rest{first.batches.at(0), 1446};
+  while (const std::size_t size = wire::read_train(rest, 4, run)) {
+    trains.push_back(run);
+    rest.bytes = rest.bytes.subspan(size);
+  }
+  EXPECT_EQ(trains.size(), 2);
+  EXPECT_TRUE(packets_of(trains) == packets_of(sent));
+  const Hop second(trains, 1472);
+  EXPECT_TRUE(packets_of(second.runs) == packets_of(sent));
+  EXPECT_EQ(second.sent_from, std::vector<const std::uint8_t*>{first.batches[0].data()});
 }
 
 TEST(RunPacker, JoinsWhatAnEarlierHopCut) {

@@ -2,7 +2,8 @@
 //
 //   media:    kind 8 | label | content | label | content | ... | zeros
 //   label:    stream 20 | big 1 | a packet's size 11 | first packet's number 32 | count of packets 8 |
-//             stream tag 32 | clock stamp 88
+//             clock stamp 88
+//   tagged:   as a label, with 0 for its count, and then before the stamp: count of packets 8 | stream tag 32
 //   control:  kind 8 | a TrunkMessage
 //
 // A stream is a flow on one plane. A label's content is a run of its packets, with no header between them: a
@@ -55,10 +56,9 @@ using StreamId = std::uint32_t;
 using RunStamp = std::array<std::uint8_t, 11>;
 
 inline constexpr std::size_t kKindBytes = 1;
-inline constexpr std::size_t kTagAt = 9;  // in a label
-inline constexpr std::size_t kStampAt = kTagAt + sizeof(StreamTag);
-inline constexpr std::size_t kRunLabelBytes = kStampAt + sizeof(RunStamp);
-inline constexpr std::uint32_t kBigBit = 1 << 11;  // of a label's first word
+inline constexpr std::size_t kRunLabelBytes = 9 + sizeof(RunStamp);
+inline constexpr std::size_t kTagBytes = 1 + sizeof(StreamTag);  // more, which only a spare input's runs pay
+inline constexpr std::uint32_t kBigBit = 1 << 11;                // of a label's first word
 inline constexpr int kStreamShift = 12;
 inline constexpr std::size_t kLongestRun = 255;
 inline constexpr std::size_t kControlSpare = 32;
@@ -77,6 +77,7 @@ struct Run {
   RunStamp stamp{};
   StreamTag tag = kUntagged;
 
+  std::size_t label_bytes() const { return kRunLabelBytes + (tag == kUntagged ? 0 : kTagBytes); }
   std::size_t size() const { return std::size_t{count} * packet_bytes; }
   bool is_train() const { return datagram_bytes != 0 && datagram_bytes < size(); }
   std::size_t stride() const { return is_train() ? datagram_bytes : packet_bytes; }
@@ -93,14 +94,20 @@ struct Run {
   }
 };
 
-inline std::uint8_t& label_count(std::uint8_t* label) { return label[8]; }
+inline std::uint8_t& label_count(std::uint8_t* label) { return label[label[8] == 0 ? 9 : 8]; }
 
 inline void write_label(std::uint8_t* out, const Run& run) {
   put32(out, run.stream << kStreamShift | (run.big ? kBigBit : 0) | run.packet_bytes);
   put32(out + 4, run.first);
-  label_count(out) = run.count;
-  put32(out + kTagAt, run.tag);
-  std::memcpy(out + kStampAt, run.stamp.data(), sizeof run.stamp);
+  if (run.tag != kUntagged) [[unlikely]] {
+    out[8] = 0;
+    put32(out + 10, run.tag);
+    out[9] = run.count;
+    out += kTagBytes;
+  } else {
+    out[8] = run.count;
+  }
+  std::memcpy(out + 9, run.stamp.data(), sizeof run.stamp);
 }
 
 // A run that has a received datagram to itself may be sent on from there, so its label must keep up with it.
@@ -113,9 +120,11 @@ inline void restamp_in_place(const Run& run) {
 
 // Whether a label of the run's stream could stand for the run too.
 inline bool may_share(const std::uint8_t* label, const Run& run) {
-  return get32(label + 4) + label[8] == run.first && get32(label) % kBigBit == run.packet_bytes &&
-         std::size_t{label[8]} + run.count <= kLongestRun && get32(label + kTagAt) == run.tag &&
-         std::memcmp(label + kStampAt, run.stamp.data(), sizeof run.stamp) == 0;
+  const bool tagged = label[8] == 0;
+  const std::uint32_t count = label[tagged ? 9 : 8];
+  return get32(label + 4) + count == run.first && get32(label) % kBigBit == run.packet_bytes &&
+         count + run.count <= kLongestRun && (tagged ? get32(label + 10) : kUntagged) == run.tag &&
+         std::memcmp(label + run.label_bytes() - sizeof run.stamp, run.stamp.data(), sizeof run.stamp) == 0;
 }
 
 // Calls visit(kind, body) for each datagram.
@@ -143,19 +152,24 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
   for (Bytes rest = body; rest.size() > kRunLabelBytes;) {
     const std::uint32_t word = get32(rest.data());
     if (word == 0) break;
-    const std::size_t size = word % kBigBit * rest[8];
-    if (word >> kStreamShift >= stream_count || size == 0 || kRunLabelBytes + size > rest.size())
+    const bool tagged = rest[8] == 0;
+    const std::size_t label = kRunLabelBytes + (tagged ? kTagBytes : 0);
+    const std::uint8_t count = rest[tagged ? 9 : 8];
+    const StreamTag tag = tagged ? get32(&rest[10]) : kUntagged;
+    const std::size_t size = word % kBigBit * count;
+    if (word >> kStreamShift >= stream_count || size == 0 || label + size > rest.size() ||
+        (tagged && tag == kUntagged))
       return false;
-    *out = {.data = &rest[kRunLabelBytes],
+    *out = {.data = &rest[label],
             .stream = word >> kStreamShift,
             .first = get32(&rest[4]),
             .packet_bytes = static_cast<std::uint16_t>(word % kBigBit),
             .big = (word & kBigBit) != 0,
-            .count = rest[8],
-            .tag = get32(&rest[kTagAt])};
-    std::memcpy(out->stamp.data(), &rest[kStampAt], sizeof(RunStamp));
+            .count = count,
+            .tag = tag};
+    std::memcpy(out->stamp.data(), &rest[label - sizeof(RunStamp)], sizeof(RunStamp));
     ++out;
-    rest = rest.subspan(kRunLabelBytes + size);
+    rest = rest.subspan(label + size);
   }
   if (out == start + 1 && kKindBytes + body.size() < 1 << 15)
     start->datagram_bytes = kKindBytes + body.size();
@@ -165,7 +179,6 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
 // Reads as many of a batch's first datagrams as make a train, and returns their size, or 0 if they make none.
 // A big flow's usually all do, and then cost one decision in place of dozens.
 inline std::size_t read_train(Datagrams batch, std::size_t stream_count, Run& train) {
-  constexpr std::size_t kHead = kKindBytes + kRunLabelBytes;
   constexpr std::size_t kNumberAt = kKindBytes + 4;
   const std::size_t segment = batch.segment;
   if (segment == 0 || segment >= 1 << 15 || batch.bytes.size() < 2 * segment ||
@@ -174,7 +187,10 @@ inline std::size_t read_train(Datagrams batch, std::size_t stream_count, Run& tr
   const std::uint8_t* const first = batch.bytes.data();
   const std::size_t packet_bytes = get32(first + kKindBytes) % kBigBit;
   const bool plain = TrunkKind{*first} == TrunkKind::live || TrunkKind{*first} == TrunkKind::backlog;
-  if (!plain || first[kKindBytes + 8] != 1 || packet_bytes <= kHead || kHead + packet_bytes != segment)
+  const bool tagged = first[kKindBytes + 8] == 0;
+  const std::size_t head = kKindBytes + kRunLabelBytes + (tagged ? kTagBytes : 0);
+  if (!plain || first[kKindBytes + (tagged ? 9 : 8)] != 1 || packet_bytes <= head ||
+      head + packet_bytes != segment)
     return 0;
   Run* end = &train;
   if (!read_runs({first + kKindBytes, segment - kKindBytes}, stream_count, end)) return 0;
@@ -182,7 +198,7 @@ inline std::size_t read_train(Datagrams batch, std::size_t stream_count, Run& tr
        ++train.count) {
     const std::uint8_t* const next = first + train.count * segment;
     if (std::memcmp(next, first, kNumberAt) != 0 || get32(next + kNumberAt) != train.end() ||
-        std::memcmp(next + kNumberAt + 4, first + kNumberAt + 4, kHead - kNumberAt - 4) != 0)
+        std::memcmp(next + kNumberAt + 4, first + kNumberAt + 4, head - kNumberAt - 4) != 0)
       break;
   }
   return train.count * segment;
