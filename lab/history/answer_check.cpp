@@ -98,6 +98,10 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     const auto& own = field(asked, destination.levels[level].name);
     const std::string source = text(own.is_null() ? field(asked, "source") : own);
     if (source.empty()) continue;
+    if (const auto whole = plant_.source_ids.find(source);
+        own.is_null() && whole != plant_.source_ids.end() &&
+        flow_on_level(plant_, whole->second, destination.levels[level].name) == kNoFlow)
+      continue;
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
     takes.push_back(

@@ -55,6 +55,7 @@ class Grounds {
   const Cause* stated() const {
     static constexpr Cause kCauses[] = {
         {"locked by", &Grounds::is_locked},
+        {"whose undo is waiting", &Grounds::is_ahead_of_an_undone_salvo},
         {"unknown destination", &Grounds::names_no_destination},
         {"unknown source", &Grounds::names_no_flow},
         {"lock is being changed", &Grounds::lock_is_changing},
@@ -168,6 +169,17 @@ class Grounds {
   bool is_locked() const {
     return refused_.destination && !salvo_.overrides &&
            ledger_.holds.lock(*refused_.destination).may_be_on(window_);
+  }
+
+  bool is_ahead_of_an_undone_salvo() const {
+    if (!refused_.destination || !salvo_.asked_frame) return false;
+    const auto& takes = ledger_.takes_for(*refused_.destination);
+    return std::ranges::any_of(takes, [&](const Take* undo) {
+      const auto is_undone_and_later = [&](const Take* take) {
+        return take->salvo->id == undo->salvo->undoes && take->salvo->frame > *salvo_.asked_frame;
+      };
+      return undo->salvo->due < window_.until && std::ranges::any_of(takes, is_undone_and_later);
+    });
   }
 
   bool lock_is_changing() const {

@@ -38,7 +38,9 @@ FlowId asked_flow(const Plant& plant, const json::value& route, const Level& lev
   if (const json::value* name = member(route, level.name)) return flow_of(plant, *name, level.name);
   if (!member(route, "source")) return kLeftAlone;
   const auto source = id_of(plant.source_ids, field(route, "source"));
-  return source ? flow_on_level(plant, *source, level.name) : kNoFlow;
+  if (!source) return kNoFlow;
+  const FlowId flow = flow_on_level(plant, *source, level.name);
+  return flow == kNoFlow ? kLeftAlone : flow;
 }
 
 Take::State state_of(std::string_view word) {

@@ -131,5 +131,3 @@ function named<T extends Endpoint>(list: T[], name: string): T | undefined {
 
 export const destinationNamed = (plant: Plant, name: string): Destination | undefined =>
   named(plant.destinations, name);
-
-export const sourceNamed = (plant: Plant, name: string): Source | undefined => named(plant.sources, name);

@@ -1,19 +1,11 @@
 // The routes that are set up on the panel and not yet taken.
 import { changed } from "./changes";
 import { Cue } from "./cue";
-import {
-  at,
-  destinationNamed,
-  levelLetter,
-  NO_FLOW,
-  sourceNamed,
-  type Destination,
-  type Plant,
-} from "./plant";
+import { destinationNamed, levelLetter, NO_FLOW, type Destination, type Plant } from "./plant";
 import type { Named, Verdict } from "./salvos";
 import type { Row } from "./status";
 
-/** As the API takes it: "source" for every level, levels over that, and null to disconnect. */
+/** As the API takes it: "source" for every level that it has, levels over that, and null to disconnect. */
 export type Route = { destination: string } & Partial<Record<string, string | null>>;
 
 export function describeRoute(route: Route): string {
@@ -23,14 +15,12 @@ export function describeRoute(route: Route): string {
     .join(" · ");
 }
 
-/** Whether the route leaves black where there is a picture now, as taking an audio-only source whole does. */
+/** Whether the route leaves black where there is a picture now. */
 export function removesPicture(plant: Plant, rows: Row[], route: Route): boolean {
   const destination = destinationNamed(plant, route.destination);
   const wanted = destination && rows[destination.id]?.wanted[destination.levels.indexOf("video")];
   const name = "video" in route ? route.video : route.source;
-  if (name === undefined || (wanted ?? NO_FLOW) === NO_FLOW) return false;
-  if (name === null) return true;
-  return sourceNamed(plant, name)?.flows.every((flow) => at(plant.flows, flow).level !== "video") ?? false;
+  return name === null && (wanted ?? NO_FLOW) !== NO_FLOW;
 }
 
 /** The part of the route that is for these of its destination's levels, if it has any. */

@@ -8,7 +8,8 @@ namespace {
 struct Take {
   void declare(CLI::App& app) {
     app.add_option("destination", destination, "The destination to switch")->required();
-    app.add_option("source,--source", sources["source"], "The source for every level, or (none)");
+    app.add_option("source,--source", sources["source"],
+                   "The source for every level that it has, or (none) for all");
     for (const std::string_view name : kLevelNames) {
       const std::string level(name);
       auto* option = app.add_option("--" + level, sources[level], "The source for " + level + " alone")

@@ -112,6 +112,15 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
 // A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
 bool Leader::awaits_earlier(const SalvoRequest& request) const {
   const Verb verb = verb_of(request.intent);
+  // A scheduled take is checked against the undos on its timelines, so it waits for any that is on its way.
+  const auto is_named = [&](const RouteResult& route) {
+    return std::ranges::count(request.routes, route.destination, &RouteRequest::destination) != 0;
+  };
+  const auto undoes_there = [&](const auto& each) {
+    return each.second->result.verb == Verb::undo &&
+           std::ranges::any_of(each.second->result.routes, is_named);
+  };
+  if (request.frame && std::ranges::any_of(proposed_, undoes_there)) return true;
   if (verb != Verb::fire && verb != Verb::undo) return false;
   return std::ranges::any_of(proposed_, [&](const auto& each) {
     const SalvoResult& earlier = each.second->result;

@@ -133,6 +133,8 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
     } else if (refusal.empty()) {
       refusal = check_lock(request, lock, plan, result);
     }
+    if (refusal.empty() && request.frame)
+      refusal = check_ahead_of_undo(context_, route, frame_at_instant(route.destination));
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
     if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
     if (refusal.empty() && with_evidence) refusal = check_evidence(request, route, plan, result.reason);

@@ -155,6 +155,24 @@ std::vector<LevelChange> preview_undo(const Context& context, const RouteRequest
   return levels;
 }
 
+std::string check_ahead_of_undo(const Context& context, const RouteRequest& route, FrameNumber frame) {
+  const Timeline& timeline = context.state.timeline(route.destination);
+  const Flows flows(route.flows.begin(), route.flows.end());
+  for (const Take& take : timeline.takes) {
+    const auto undo =
+        take.immediate && take.place > frame ? context.state.history().record(take.key) : nullptr;
+    if (!undo || undo->result.verb != Verb::undo) continue;
+    const auto undone = std::ranges::find(timeline.takes, digest(undo->result.subject), &Take::key);
+    if (undone == timeline.takes.end() || undone->place <= frame) continue;
+    Flows untouched = undone->flows;
+    strike_out(untouched, flows);
+    if (untouched != undone->flows)
+      return fmt::format("it would cut ahead of salvo \"{}\", whose undo is waiting; name a later frame",
+                         undo->result.subject);
+  }
+  return {};
+}
+
 bool passes_scheduled_take(const Context& context, const RouteResult& undo) {
   if (undo.state != TakeState::accepted || undo.destination == kNoDestination) return false;
   const FrameNumber next = first_due(context.plant.destinations[undo.destination], context.time());

@@ -17,7 +17,7 @@ void warn_of_breakaways(const Context& context, const RouteRequest& route, Frame
 // The same warning, if any, for the sources that play on, now that this route has been cancelled.
 std::string warn_of_cancel(const Context& context, const RouteResult& route);
 
-// Adds to `warning` if the route takes a picture away, as naming a source that has only audio does.
+// Adds to `warning` if the route takes a picture away.
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning);
 
 }  // namespace fabric::registry

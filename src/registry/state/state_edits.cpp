@@ -40,6 +40,7 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
   saved.set_require_all(result.require_all);
   saved.set_routes(save.routes);
   saved.set_count(save.count);
+  saved.set_keeps_levels(true);
   saved.set_revision(revision_);
   saved.set_who(result.who);
   saved.set_time(epoch_ns(result.asked));

@@ -88,7 +88,7 @@ Backup read_backup(std::string_view body, const Names& names) {
   }
   Backup backup;
   if (const auto* lineage = object->if_contains("lineage")) backup.rest.lineage = read_lineage(*lineage);
-  for (RouteRequest& route : read_routes(object->at("routes"), names)) {
+  for (RouteRequest& route : read_routes(with_lacking_levels_cleared(object->at("routes"), names), names)) {
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {
       backup.routes.push_back(std::move(route));

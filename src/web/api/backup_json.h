@@ -18,7 +18,7 @@ struct Backup {
   std::vector<std::string> may_lose;  // of third-party receivers
 };
 
-// As a salvo takes it.
+// It states the whole destination, so a level that its `source` lacks is one with nothing routed.
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows);
 
 web::Response write_backup(const Names& names, const StatusSnapshot& status,

@@ -24,6 +24,9 @@ Body read_body(const Call& call, const Names& names, Intent intent, std::span<co
 
 std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names);
 
+// The same routes, with null on each level that their `source` lacks, and so would leave as it is.
+boost::json::value with_lacking_levels_cleared(boost::json::value routes, const Names& names);
+
 // Throws BadRequest unless `id` can be a salvo's.
 std::string checked_id(std::string_view id, std::string_view what = "\"id\"");
 

@@ -106,15 +106,19 @@ class Resolver {
     return refusal;
   }
 
-  // A level that the source lacks is cleared: nothing of the old source is left playing beside the new.
+  // A level that the source lacks stays as it is, so that cutting to a silent camera keeps the programme's
+  // sound.
   std::string set_all(const json::value& name, DestinationId destination, Route& flows) {
-    std::ranges::fill(flows, kNoFlow);
-    if (name.is_null()) return {};
+    if (name.is_null()) {
+      std::ranges::fill(flows, kNoFlow);
+      return {};
+    }
     const auto source = names_.sources().find(name.get_string());
     if (!source) return unknown(names_.sources(), name.get_string());
     for (std::size_t i = 0; i < flows.size(); ++i)
       flows[i] = flow_on_level(names_.plant(), *source, names_.levels_of(destination)[i]);
-    if (std::ranges::count(flows, kNoFlow) < std::ssize(flows)) return {};
+    std::ranges::replace(flows, kNoFlow, kKeepFlow);
+    if (std::ranges::count(flows, kKeepFlow) < std::ssize(flows)) return {};
     return fmt::format(R"("{}" and "{}" share no level)", names_.plant().sources[*source].name,
                        name_of(destination));
   }
@@ -207,6 +211,23 @@ std::optional<PlantTime> time_in_header(const web::Request& request, const std::
 }
 
 }  // namespace
+
+json::value with_lacking_levels_cleared(json::value routes, const Names& names) {
+  const auto find = [](const json::value& route, std::string_view key, const NameIndex& index) {
+    const json::value* name = route.is_object() ? route.get_object().if_contains(key) : nullptr;
+    return name != nullptr && name->is_string() ? index.find(name->get_string()) : std::nullopt;
+  };
+  if (!routes.is_array()) return routes;
+  for (json::value& route : routes.get_array()) {
+    const auto destination = find(route, "destination", names.destinations());
+    const auto source = find(route, "source", names.sources());
+    if (!destination || !source) continue;
+    for (const std::string& level : names.levels_of(*destination)) {
+      if (flow_on_level(names.plant(), *source, level) == kNoFlow) route.get_object().emplace(level, nullptr);
+    }
+  }
+  return routes;
+}
 
 std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
   const json::array& given = Field(value, "routes").array();

@@ -26,6 +26,13 @@ std::optional<std::uint64_t> revision_in(Body& body) {
   return given.is_null() ? std::nullopt : std::optional(Field(given, "revision").count());
 }
 
+// A salvo goes on doing what it was saved to do, whichever release saved it.
+boost::json::value routes_of(const pb::Saved& saved, const Names& names) {
+  boost::json::value routes = parse_json(saved.routes());
+  if (saved.keeps_levels()) return routes;
+  return with_lacking_levels_cleared(std::move(routes), names);
+}
+
 // A misspelt name is caught now, and not when the salvo is needed.
 void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
@@ -51,7 +58,8 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
     JsonText json;
     json.open('[');
     for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
-    std::get<ask::Save>(request.intent).routes = json.close(']').take();
+    std::get<ask::Save>(request.intent).routes =
+        boost::json::serialize(with_lacking_levels_cleared(parse_json(json.close(']').take()), *front.names));
     front.submit_now(std::move(request), reply);
     front.io.post([release](LocalTime) { release(); });  // this thread is too lowly to hold a take up
   };
@@ -104,7 +112,7 @@ void fire(const Front& front, const Call& call, const web::Reply& reply) {
   const auto library = front.registry.library();
   const pb::Saved* saved = library->find(asked.name);
   const bool known = saved != nullptr && revision.value_or(saved->revision()) == saved->revision();
-  if (known) request.routes = read_routes(parse_json(saved->routes()), *front.names);
+  if (known) request.routes = read_routes(routes_of(*saved, *front.names), *front.names);
   if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
   asked.revision = known ? saved->revision() : revision.value_or(0);
   asked.latest = !revision;
@@ -117,9 +125,8 @@ web::Response write_list(const StatusSnapshot& status) {
 }
 
 // Names are stored as they were typed, and shown as the plant spells them, so that a client can match them.
-std::string respelt(std::string_view stored, const Names& names) {
+std::string respelt(boost::json::value routes, const Names& names) {
   const Plant& plant = names.plant();
-  boost::json::value routes = parse_json(stored);
   for (boost::json::value& route : routes.as_array()) {
     if (!route.is_object()) continue;
     for (auto& [key, name] : route.get_object()) {
@@ -144,7 +151,7 @@ void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
                                     : http::error_response(503, "this replica has no quorum");
         }
         JsonText json;
-        write_saved(json.open('{'), *saved).key("routes").raw(respelt(saved->routes(), names));
+        write_saved(json.open('{'), *saved).key("routes").raw(respelt(routes_of(*saved, names), names));
         return finish(json.close('}'), status);
       },
       reply);
@@ -164,6 +171,7 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
   for (const auto& [name, saved] : library.salvos()) {
     write_saved(json.open('{'), *saved);
     if (with_routes) json.key("routes").raw(saved->routes());
+    if (with_routes && saved->keeps_levels()) json.key("keeps_levels").flag(true);
     json.close('}');
   }
   return json.close(']');
@@ -182,6 +190,7 @@ registry::Library read_library(const boost::json::value& list) {
     saved.set_require_all(text("require") != "any");
     saved.set_routes(boost::json::serialize(routes));
     saved.set_count(routes.size());
+    saved.set_keeps_levels(item.as_object().contains("keeps_levels") && each["keeps_levels"].flag());
     saved.set_revision(std::clamp<std::uint64_t>(each["revision"].count(), 1, kLastRevision));
     saved.set_who(text("who"));
     saved.set_time(read_time_ns("time", text("time")));

@@ -134,20 +134,44 @@ Rig with_a_far_node() {
              hall);
 }
 
-TEST(EarlyUndo, KnownIssueGoesBackToATakeThatIsThenScheduledBeforeItsSalvo) {
-  const test::KnownIssue issue(R"(rig.lookup("undo")->routes.at(0).levels.at(0).to)");
+TEST(EarlyUndo, LetsNoTakeBeScheduledAheadOfItsSalvo) {
+  for (const bool stored : {true, false}) {
+    Rig rig = with_a_far_node();
+    rig.start(6s);
+    const Answer take = rig.submit({.id = "take",
+                                    .require_all = true,
+                                    .who = "ada",
+                                    .routes = {rig.route("mon", "cam3"), rig.route("far1", "cam3")}});
+    const SalvoRequest undo{.id = "undo", .who = "ada", .intent = ask::Undo{}};
+    if (stored) rig.submit(undo);
+    const ProcessId leader = rig.leader();
+    rig.on(leader, [&](LocalTime now) { rig.registry(leader).submit(now, undo, [](const Answer&) {}); });
+    const Answer cue = rig.submit(
+        leader, {.id = "cue", .frame = take->frame - 2, .who = "bob", .routes = {rig.route("mon", "cam2")}});
+    EXPECT_THAT(cue->routes.at(0).reason, HasSubstr("ahead of salvo \"take\", whose undo is waiting"))
+        << stored;
+    EXPECT_EQ(
+        rig.submit({.id = "after", .frame = rig.frame_in(4s), .routes = {rig.route("mon", "cam4")}})->outcome,
+        Outcome::accepted);
+    rig.run(3s);
+    EXPECT_EQ(rig.lookup("undo")->routes.at(0).levels.at(0).to,
+              rig.lookup("take")->routes.at(0).levels.at(0).from);
+    EXPECT_EQ(rig.playing("mon"), "cam1 cam1");
+  }
+}
+
+TEST(EarlyUndo, LetsATakeOfOtherLevelsBeScheduledAheadOfItsSalvo) {
   Rig rig = with_a_far_node();
   rig.start(6s);
-  rig.submit({.id = "take",
-              .require_all = true,
-              .who = "ada",
-              .routes = {rig.route("mon", "cam3"), rig.route("far1", "cam3")}});
+  RouteRequest picture = rig.route("mon", "cam3");
+  RouteRequest sound = rig.route("mon", "cam2");
+  picture.flows[1] = sound.flows[0] = kKeepFlow;
+  rig.submit(
+      {.id = "take", .require_all = true, .who = "ada", .routes = {picture, rig.route("far1", "cam3")}});
   rig.submit({.id = "undo", .who = "ada", .intent = ask::Undo{}});
-  rig.submit({.id = "cue", .frame = rig.frame_in(100ms), .who = "bob", .routes = {rig.route("mon", "cam2")}});
+  rig.submit({.id = "cue", .frame = rig.frame_in(100ms), .who = "bob", .routes = {sound}});
   rig.run(3s);
-  EXPECT_EQ(rig.lookup("undo")->routes.at(0).levels.at(0).to,
-            rig.lookup("take")->routes.at(0).levels.at(0).from);
-  EXPECT_EQ(rig.playing("mon"), "cam2 cam2");
+  EXPECT_EQ(rig.playing("mon"), "cam1 cam2");
 }
 
 // The far node holds up the new frame of the first salvo, and puts the second's frame later still.
