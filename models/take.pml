@@ -11,19 +11,20 @@
  *   TRUST_SILENCE       a closing take whose node is silent goes on record as cancelled
  */
 mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lost, cut, resumed, replaced, unknown,
-          missed, overtaken, none, STOP, RENAME };
+          missed, overtaken, skipped, kept, none, STOP, RENAME };
 
-#define log_accepted(s) (s == cancelled || s == failed || s == closing || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
+#define log_accepted(s) (s == cancelled || s == failed || s == kept || s == closing || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
 #define log_relayed(s) (s == cancelled || s == failed)
-#define log_closing(s) (s == accepted || s == cancelled || s == failed || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
+#define log_closing(s) (s == accepted || s == cancelled || s == failed || s == kept || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
 #define log_withdrawn(s) (s == cancelled || s == reverted || s == lost)
-#define node_accepted(s) (s == cancelled || s == lost || s == cut || s == resumed || s == replaced || s == unknown || s == missed)
+#define node_accepted(s) (s == skipped || s == cancelled || s == lost || s == cut || s == resumed || s == replaced || s == unknown || s == missed)
 #define node_cut(s) (s == reverted)
 #define node_resumed(s) (s == reverted || s == unknown)
-#define node_replaced(s) (s == accepted || s == cancelled)
+#define node_replaced(s) (s == skipped || s == accepted || s == cancelled)
+#define node_skipped(s) (s == accepted || s == cancelled || s == lost)
 #define node_unknown(s) (s == lost)
-#define node_missed(s) (s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == overtaken)
-#define node_overtaken(s) (s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == missed)
+#define node_missed(s) (s == skipped || s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == overtaken)
+#define node_overtaken(s) (s == skipped || s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == missed)
 
 #define NAMINGS 3
 #define pending (record == accepted || record == closing)

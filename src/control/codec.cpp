@@ -22,9 +22,7 @@ Take decode(const pb::Take& take) {
           .reschedules = static_cast<std::uint8_t>(take.reschedules()),
           .closing = take.closing(),
           .overdue = take.overdue(),
-          .restates = take.restates(),
-          .barred = take.barred(),
-          .rests = take.rests(),
+          .yields = take.yields(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
@@ -280,9 +278,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_reschedules(take.reschedules);
   out.set_closing(take.closing);
   out.set_overdue(take.overdue);
-  out.set_restates(take.restates);
-  out.set_barred(take.barred);
-  out.set_rests(take.rests);
+  out.set_yields(take.yields);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());
@@ -302,6 +298,7 @@ void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeli
   encode(timeline.tags, *out.mutable_tags());
   out.set_failed(timeline.failed);
   out.set_node_behind(timeline.node_behind);
+  if (timeline.lock) *out.mutable_lock() = *timeline.lock;
   out.set_cut(epoch_ns(timeline.cut));
 }
 
@@ -318,6 +315,7 @@ Timeline decode(const pb::Timeline& timeline) {
                .node_behind = timeline.node_behind(),
                .cut = decode_time(timeline.cut()),
                .tags = decode(timeline.tags())};
+  if (timeline.has_lock()) out.lock = std::make_shared<const pb::Lock>(timeline.lock());
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())

@@ -27,8 +27,9 @@ enum class TakeState : std::uint8_t {
   unknown,    // it is over, and nobody can say whether it played
   missed,     // only at its node: it wants a new frame
   overtaken,  // only at its node: it missed, and wants a new frame only if a later take fails
+  skipped,    // only at its node: it yields to a lock, and its frame has passed
 };
-inline constexpr TakeState kLastTakeState = TakeState::overtaken;
+inline constexpr TakeState kLastTakeState = TakeState::skipped;
 
 constexpr bool is_one_of(TakeState state, std::initializer_list<TakeState> states) {
   return std::ranges::find(states, state) != states.end();
@@ -41,9 +42,9 @@ constexpr bool may_become(Holder holder, TakeState from, TakeState to) {
   if (holder == Holder::log) {
     switch (from) {
       case accepted:
-        return is_one_of(to, {closing, withdrawn, cancelled, failed, cut, resumed, replaced, unknown});
+        return is_one_of(to, {closing, withdrawn, cancelled, failed, kept, cut, resumed, replaced, unknown});
       case closing:
-        return is_one_of(to, {accepted, withdrawn, cancelled, failed, cut, resumed, replaced, unknown});
+        return is_one_of(to, {accepted, withdrawn, cancelled, failed, kept, cut, resumed, replaced, unknown});
       case withdrawn:
         return is_one_of(to, {cancelled, reverted, lost});
       case relayed:
@@ -54,13 +55,15 @@ constexpr bool may_become(Holder holder, TakeState from, TakeState to) {
   }
   switch (from) {
     case accepted:
-      return is_one_of(to, {cut, resumed, missed, replaced, unknown, cancelled, lost});
+      return is_one_of(to, {cut, resumed, missed, skipped, replaced, unknown, cancelled, lost});
     case missed:
-      return is_one_of(to, {accepted, overtaken, replaced, unknown, cancelled, lost});
+      return is_one_of(to, {accepted, overtaken, skipped, replaced, unknown, cancelled, lost});
     case overtaken:
-      return is_one_of(to, {accepted, missed, replaced, unknown, cancelled, lost});
+      return is_one_of(to, {accepted, missed, skipped, replaced, unknown, cancelled, lost});
     case replaced:
-      return is_one_of(to, {accepted, cancelled});
+      return is_one_of(to, {accepted, skipped, cancelled});
+    case skipped:
+      return is_one_of(to, {accepted, cancelled, lost});
     case unknown:
       return to == lost;
     case cut:
@@ -86,6 +89,9 @@ constexpr bool is_pending(TakeState state) {
 constexpr bool is_over(TakeState state) {
   return is_one_of(state, {TakeState::cut, TakeState::resumed, TakeState::replaced, TakeState::unknown});
 }
+
+// Its node will do no more with it, whether or not it counts toward the base.
+constexpr bool can_be_settled(TakeState state) { return is_over(state) || state == TakeState::skipped; }
 
 constexpr bool has_aired(TakeState state) {
   return is_one_of(state, {TakeState::cut, TakeState::resumed, TakeState::reverted});

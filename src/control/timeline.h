@@ -40,12 +40,10 @@ struct Take {
   bool repair = false;  // the registry's own: it sets every level to what the takes before it say
   bool immediate = false;
   std::uint8_t reschedules = 0;
-  bool closing = false;   // a node that starts after `frame` must not start on it; no push is sent for this
-  bool overdue = false;   // unless its cut was reported, or was due before the leader started
-  bool restates = false;  // only in the registry: it passes a lock, for as long as it would change nothing
-  bool barred = false;    // and kept from its node, while a scheduled override before it would spoil that
-  bool rests = false;     // it passed only by takes before it, and those have yet to cut
-  bool late = false;      // only in a push: the replica learned of `frame` too late to vouch for it
+  bool closing = false;  // a node that starts after `frame` must not start on it; no push is sent for this
+  bool overdue = false;  // unless its cut was reported, or was due before the leader started
+  bool yields = false;   // to a lock that it passed: it sets nothing, unless that goes before its frame
+  bool late = false;     // only in a push: the replica learned of `frame` too late to vouch for it
 
   std::uint16_t notice = 0;  // if set, its flows are joined no more than this many frames before `place`
 
@@ -79,9 +77,9 @@ struct Timeline {
   PlantTime cut;                                  // when the latest of the takes in `base` was due
   std::vector<Withdrawal> withdrawn;
   StreamTags tags;  // the streams that `base` means
+  std::shared_ptr<const pb::Lock> lock;
 
   // Only the registry has these.
-  std::shared_ptr<const pb::Lock> lock;
   FrameNumber failed_on;    // the last frame that the failed take missed
   SalvoKey last_salvo = 0;  // the last that played and was folded into `base`
   Flows before_last;        // what played before that, for an undo
@@ -144,7 +142,7 @@ bool changes_nothing(const Flows& route, const Changes& changes) {
 inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   Flows flows = timeline.base;
   for (const Take& take : timeline.takes) {
-    if (!take.barred && (take.immediate || take.place <= frame)) overlay(flows, take.flows);
+    if (!take.yields && (take.immediate || take.place <= frame)) overlay(flows, take.flows);
   }
   return flows;
 }

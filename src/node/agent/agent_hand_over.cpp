@@ -24,12 +24,6 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     out.mutable_timeline()->mutable_takes(static_cast<int>(i))->set_late(timeline_.takes[i].late);
   for (const TakeProgress& run : runs_) add(run, *out.add_runs());
   for (const TakeProgress& run : dropped_) add(run, *out.add_dropped());
-  for (const KeptBack& kept : kept_back_) {
-    pb::OutputHandOver::KeptBack& to = *out.add_kept_back();
-    to.set_key(kept.key);
-    to.set_due(epoch_ns(kept.due));
-    add(kept.run, *to.mutable_run());
-  }
   append_flows(*out.mutable_active(), active_);
   encode(active_tags_, *out.mutable_active_tags());
   out.set_started(started_.value);
@@ -59,9 +53,6 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
   std::ranges::transform(old.runs(), std::back_inserter(runs_), read);
   dropped_.clear();
   std::ranges::transform(old.dropped(), std::back_inserter(dropped_), read);
-  kept_back_.clear();
-  for (const pb::OutputHandOver::KeptBack& kept : old.kept_back())
-    kept_back_.push_back({kept.key(), decode_time(kept.due()), read(kept.run())});
   const Flows active = decode_flows(old.active());
   active_.assign(active.begin(), active.end());
   active_tags_ = decode(old.active_tags());

@@ -54,7 +54,6 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
-  keep_back(timeline);
   std::vector<TakeProgress> dropped = drop(timeline.withdrawn);
   decltype(runs_) runs;
   runs.reserve(in_sight);
@@ -67,7 +66,8 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   // If the take that replaced one has turned out to be cancelled, that one is wanted after all. One that an
   // earlier run may have fired must not fire again, and is left to the repair.
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    if (runs_[i].state != TakeState::replaced || timeline_.takes[i].repair || superseded(i)) continue;
+    const Take& take = timeline_.takes[i];
+    if (runs_[i].state != TakeState::replaced || take.repair || take.yields || superseded(i)) continue;
     runs_[i].become(TakeState::accepted);
     runs_[i].starved_since.reset();
     runs_[i].displaced = true;
@@ -97,7 +97,7 @@ void Crosspoint::start(FrameNumber next) {
   lost_a_take_ = lost_a_take_ || std::ranges::any_of(timeline_.takes, &Take::repair);
   for (std::size_t i = runs_.size(); i-- > 0;) {
     const Take& take = timeline_.takes[i];
-    if (take.frame >= next || (take.closing && !take.overdue)) continue;
+    if (take.frame >= next || take.yields || (take.closing && !take.overdue)) continue;
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
@@ -125,36 +125,15 @@ const Take* Crosspoint::find_same(const Take& take) const {
   return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
 }
 
-// A take that is gone, though neither settled nor withdrawn, is barred. The record must yet learn that it
-// aired.
-void Crosspoint::keep_back(const Timeline& next) {
-  for (std::size_t i = 0; i < runs_.size(); ++i) {
-    const Take& take = timeline_.takes[i];
-    if (runs_[i].state != TakeState::cut || due_at(spec_, take.frame) <= next.cut ||
-        next.find(take.entry, take.place) != nullptr || next.find_withdrawn(take.key) != nullptr)
-      continue;
-    if (kept_back_.size() == kMaxTakes) kept_back_.erase(kept_back_.begin());
-    kept_back_.push_back({take.key, due_at(spec_, take.place), runs_[i]});
-  }
-}
-
-Crosspoint::TakeProgress Crosspoint::take_kept_back(SalvoKey key, PlantTime due) {
-  const auto kept = std::ranges::find_if(
-      kept_back_, [&](const KeptBack& each) { return each.key == key && each.due == due; });
-  if (kept == kept_back_.end()) return {};
-  TakeProgress run = std::move(kept->run);
-  kept_back_.erase(kept);
-  return run;
-}
-
 Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {
   const Take* known = find_same(take);
   const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
-  TakeProgress run =
-      was < runs_.size() ? std::move(runs_[was]) : take_kept_back(take.key, due_at(spec_, take.place));
+  TakeProgress run = was < runs_.size() ? std::move(runs_[was]) : TakeProgress{};
   if (known != nullptr) note_wait(run, *known);
-  if (known != nullptr && known->frame == take.frame) return run;
-  if (has_missed(run.state)) run.become(TakeState::accepted);
+  // The lock went before its frame, and this node heard of that too late. So it has missed.
+  const bool released = run.state == TakeState::skipped && !take.yields;
+  if (known != nullptr && known->frame == take.frame && !released) return run;
+  if (has_missed(run.state) || run.state == TakeState::skipped) run.become(TakeState::accepted);
   run.short_of_media = run.displaced = false;
   run.lacking = kNoFlow;
   run.named_at = now;
@@ -203,7 +182,7 @@ Crosspoint::TakeProgress Crosspoint::drop(const Withdrawal& withdrawal) {
   const std::span in_sight(timeline_.takes.data(), runs_.size());
   const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
-  TakeProgress run = held ? runs_[take] : take_kept_back(withdrawal.key, withdrawal.due);
+  TakeProgress run = held ? runs_[take] : TakeProgress{};
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
   if (run.state == TakeState::resumed) run.from.assign(run.to.size(), kKeepFlow);
@@ -271,7 +250,7 @@ bool Crosspoint::awaits_take(FrameNumber frame) {
 
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
-  if (has_fired(take)) return false;
+  if (has_fired(take) || named.yields) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame != frame || named.late || runs_[take].state != TakeState::accepted) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
@@ -385,6 +364,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
   Levels credited;
   for (const std::size_t i : firing) {
+    assert(!timeline_.takes[i].yields);
     TakeProgress& run = runs_[i];
     run.from = run.to = own_levels(i);
     for (std::size_t level = 0; level < cut_.size(); ++level) {
@@ -428,6 +408,10 @@ void Crosspoint::note_misses(FrameNumber next) {
   Levels passed;  // by those, or by ones that were first named for a frame before `next`
   for (std::size_t i = runs_.size(); i-- > 0;) {
     const Take& take = timeline_.takes[i];
+    if (take.yields) {
+      if (take.frame < next) skip(i);
+      continue;
+    }
     TakeProgress& run = runs_[i];
     const Levels own = levels_of(take);
     const auto is_left_nothing = [&](Levels later) {
@@ -452,6 +436,17 @@ void Crosspoint::miss(std::size_t take) {
   ++counts_.missed;
 }
 
+// One that aired before the lock was heard of, or may have, keeps its state for the record.
+void Crosspoint::skip(std::size_t take) {
+  TakeProgress& run = runs_[take];
+  if (may_become(Holder::node, run.state, TakeState::skipped)) run.become(TakeState::skipped);
+}
+
+// One that yields waits until its frame, since the lock may go at the last moment.
+bool Crosspoint::is_waiting(std::size_t take) const {
+  return take >= runs_.size() || !can_be_settled(runs_[take].state);
+}
+
 TakeState Crosspoint::unplayed(std::size_t take) const {
   return predates_start(take) ? TakeState::unknown : TakeState::replaced;
 }
@@ -461,8 +456,8 @@ TakeState Crosspoint::unplayed(std::size_t take) const {
 Flows Crosspoint::own_levels(std::size_t take, FrameNumber before) const {
   Flows left = timeline_.takes[take].flows;
   for (std::size_t later = take + 1; later < runs_.size() && !keeps_all(left); ++later) {
-    if (has_fired(later) || timeline_.takes[later].place < before)
-      strike_out(left, timeline_.takes[later].flows);
+    const Take& other = timeline_.takes[later];
+    if (has_fired(later) || (other.place < before && !other.yields)) strike_out(left, other.flows);
   }
   return left;
 }
@@ -492,7 +487,7 @@ void Crosspoint::adjust_holds() {
   hold_all(expected(), starts_);
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (!has_fired(i) && joins_on(take) <= next) hold_all(take.flows, take.frame);
+    if (is_waiting(i) && joins_on(take) <= next) hold_all(take.flows, take.frame);
   }
   for (const Hint& hint : hints_) hold_all(hint.flows, hint.from);
 
@@ -526,7 +521,7 @@ FrameNumber Crosspoint::attention() const {
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber soonest = kNever;
   for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {
-    if (has_fired(i)) continue;
+    if (!is_waiting(i)) continue;
     const Take& take = timeline_.takes[i];
     const FrameNumber joins = i < runs_.size() ? joins_on(take) : take.place - prefetch_frames_;
     soonest = std::min(soonest, joins > next ? joins : take.frame);

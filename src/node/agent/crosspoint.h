@@ -52,7 +52,11 @@ class Crosspoint {
     return (frame == cut_frame_ ? cut_tags_ : active_tags_)[level];
   }
   const Timeline& timeline() const { return timeline_; }
-  bool has_fired(std::size_t take) const { return take < runs_.size() && is_over(runs_[take].state); }
+  // A take that yields never counts, even if it aired before this node heard of the lock. It is then put
+  // back.
+  bool has_fired(std::size_t take) const {
+    return take < runs_.size() && is_over(runs_[take].state) && !timeline_.takes[take].yields;
+  }
   bool awaits_vouching() const { return awaits_vouching_; }
   std::size_t in_sight() const { return runs_.size(); }  // takes: its other work does not grow with the rest
   bool needs_new_frame() const;
@@ -82,12 +86,6 @@ class Crosspoint {
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };
-  // A take that aired, and was then barred by an entry that came too late.
-  struct KeptBack {
-    SalvoKey key = 0;
-    PlantTime due;  // of its place
-    TakeProgress run;
-  };
   struct Hint {
     SalvoKey key = 0;
     Flows flows;
@@ -103,8 +101,6 @@ class Crosspoint {
   };
 
   const Take* find_same(const Take& take) const;
-  void keep_back(const Timeline& next);
-  TakeProgress take_kept_back(SalvoKey key, PlantTime due);
   TakeProgress carry_over(const Take& take, PlantTime now);
   void note_wait(TakeProgress& run, const Take& take) const;
   std::vector<TakeProgress> drop(std::span<const Withdrawal> withdrawals);
@@ -125,6 +121,8 @@ class Crosspoint {
   Nanos starved(std::size_t take) const;
   void note_misses(FrameNumber next);
   void miss(std::size_t take);
+  void skip(std::size_t take);
+  bool is_waiting(std::size_t take) const;
   TakeState unplayed(std::size_t take) const;
   Flows own_levels(std::size_t take, FrameNumber before = {}) const;
   bool superseded(std::size_t take, FrameNumber before = {}) const;
@@ -142,7 +140,6 @@ class Crosspoint {
   Timeline timeline_;
   boost::container::small_vector<TakeProgress, 1> runs_;  // one for each take, as far as those in sight
   std::vector<TakeProgress> dropped_;                     // one a withdrawal
-  std::vector<KeptBack> kept_back_;                       // until each is released or withdrawn
   std::vector<Hint> hints_;
   std::vector<Hold> holds_;
   Route active_;

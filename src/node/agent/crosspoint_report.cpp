@@ -26,11 +26,13 @@ void Crosspoint::report(pb::Report& report) const {
     const TakeProgress& run = runs_[i];
     // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
     // If the time has gone back since a cut, silence would not tell of it.
-    const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
+    const bool plain = run.state == TakeState::cut && run.frame == take.frame && !take.yields &&
                        take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
-    for (std::size_t level = 0; level < before.size(); ++level) {
+    // The log folds a take that yields only if it changes nothing, whatever it did here.
+    const bool foretells = has_aired(run.state) && !take.yields;
+    for (std::size_t level = 0; run.state != TakeState::skipped && level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
-      if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
+      if (take.flows[level] != kKeepFlow) before[level] = foretells ? run.to[level] : kKeepFlow;
       // Nor after a repair that put on something else, as one that was rescheduled past a later take does.
       if (take.repair && has_aired(run.state) && run.to[level] != kKeepFlow && run.to[level] != before[level])
         before[level] = kKeepFlow;

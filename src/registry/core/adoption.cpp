@@ -38,7 +38,7 @@ struct Witness {
   }
 
   bool is_due(const Take& take) const {
-    return !take.barred && due_at(context.plant.destinations[id], take.frame) <= context.time();
+    return !take.yields && due_at(context.plant.destinations[id], take.frame) <= context.time();
   }
 
   bool has_passed(const Take& take) const { return same_log ? has_aired(reported_on(take)) : is_due(take); }
@@ -129,7 +129,7 @@ void add_destination(pb::AdoptEntry& entry, const Witness& node, const Flows& ac
 // Then no take of this log can send it astray.
 bool has_stopped_nothing(const Timeline& timeline) {
   return timeline.withdrawn.empty() && std::ranges::none_of(timeline.takes, [](const Take& take) {
-           return take.repair || take.barred || take.closing;
+           return take.repair || take.yields || take.closing;
          });
 }
 

@@ -20,29 +20,21 @@ std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const st
   return std::nullopt;
 }
 
-// A saved salvo often restates routes that it does not mean to change, and a lock on those is no obstacle.
-void spare_saved_salvos(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
-  boost::unordered_flat_map<SalvoKey, bool> harmless;
+// The verdict on a saved salvo is reached as the lock is applied, and depends on how the takes before it
+// went.
+void note_heard(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
   for (const DestinationId id : locked) {
     if (id == kNoDestination) continue;  // no saved salvo has a third party
-    const Timeline& timeline = context.state.timeline(id);
-    const FrameNumber next = first_due(context.plant.destinations[id], context.time());
-    Flows aired = timeline.base;   // by the takes so far
-    Flows wanted = timeline.base;  // with those that may cut before the lock can stop them
-    for (const Take& take : timeline.takes) {
-      const bool near = take.immediate || take.place < next;
-      bool& so_far = harmless.try_emplace(take.key, true).first->second;
-      so_far = so_far && changes_nothing(wanted, take.flows) && (!near || changes_nothing(aired, take.flows));
-      const TakeState said = context.evidence.takes().of(context.plant, context.era(), id, take).state;
-      if (has_aired(said)) overlay(aired, take.flows);
-      if (near && said != TakeState::missed) overlay(wanted, take.flows);
+    const auto& takes = context.state.timeline(id).takes;
+    for (std::size_t i = 0; i + 1 < takes.size(); ++i) {
+      const TakeState said = context.evidence.takes().of(context.plant, context.era(), id, takes[i]).state;
+      if (said == TakeState::accepted) continue;
+      pb::TakeReport& heard = *lock.add_heard();
+      heard.set_destination(id);
+      heard.set_key(takes[i].key);
+      heard.set_state(static_cast<std::uint32_t>(said));
     }
   }
-  for (const auto& [key, spared] : harmless) {
-    const auto salvo = spared ? context.state.history().record(key) : nullptr;
-    if (salvo && salvo->result.verb == Verb::fire) lock.add_spared(key);
-  }
-  std::ranges::sort(*lock.mutable_spared());
 }
 
 }  // namespace
@@ -93,7 +85,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
       epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
   entry.set_reach_by(salvo.binds_from());
   if (verb_of(request.intent) == Verb::lock) {
-    spare_saved_salvos(context_, destinations, salvo);
+    note_heard(context_, destinations, salvo);
     salvo.set_leader_started(epoch_ns(context_.started()));
   }
 

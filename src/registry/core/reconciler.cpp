@@ -17,7 +17,6 @@ SteadyTime Reconciler::poll() {
     gatherings_.clear();
     closings_.clear();
     undecided_.clear();
-    left_to_nodes_.clear();
     hearsay_.forget();
     stranded_since_.reset();
     news_ = may_be_stranded_ = true;

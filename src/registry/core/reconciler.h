@@ -66,7 +66,6 @@ class Reconciler {
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
   void settle();
-  void withdraw_barred(DestinationId destination);
   void inquire_if_silent(DestinationId destination);
   std::span<const Take> finished_takes(DestinationId destination) const;
 
@@ -81,7 +80,6 @@ class Reconciler {
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
   std::set<SalvoKey> undecided_;             // those of them that may yet be withdrawn whole
-  std::set<std::pair<SalvoKey, DestinationId>> left_to_nodes_;  // closing takes that the log has as such
   SteadyTime next_probe_;
   SteadyTime next_look_;  // at misses
   std::set<SalvoKey> amending_;

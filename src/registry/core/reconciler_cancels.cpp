@@ -9,8 +9,6 @@ void Reconciler::close_takes() {
   auto before = std::exchange(closings_, {});
   std::set<ProcessId> awaited;
   undecided_.clear();
-  std::erase_if(left_to_nodes_,
-                [&](const auto& each) { return !context_.state.closing().contains(each.first); });
   for (const SalvoKey key : context_.state.closing()) {
     SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
     const auto salvo = context_.state.history().record(key);
@@ -40,7 +38,7 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     // A lock leaves a slow node the later frame that it was first given.
     const bool still_ahead =
         (salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0) && due >= reachable;
-    const bool stands = is_over(said) && said != TakeState::unknown;
+    const bool stands = can_be_settled(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {
       next_settle_ = {};
@@ -53,9 +51,6 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
                      !hearsay_.is_complete(destination.node, context_.time() - due);
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
-      if (left_to_node && std::ranges::any_of(context_.state.timeline(id).takes, &Take::barred) &&
-          !left_to_nodes_.contains({salvo.key, id}))
-        entry.mutable_amend()->add_left_to_node(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
@@ -66,7 +61,8 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
   for (const DestinationId id : closing) {
     const Take* take = context_.state.timeline(id).find(salvo.entry);
-    if (!may_be_recalled(salvo.key) && reported_on(id, *take).state == TakeState::cut &&
+    if (!may_be_recalled(salvo.key) &&
+        is_one_of(reported_on(id, *take).state, {TakeState::cut, TakeState::skipped}) &&
         due_at(context_.plant.destinations[id], take->frame) <= context_.time() &&
         take >= std::to_address(finished_takes(id).end()))
       entry.mutable_amend()->add_stood(id);
@@ -75,8 +71,6 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   propose_amend(entry);
-  if (!amending_.contains(salvo.key)) return;
-  for (const DestinationId id : entry.amend().left_to_node()) left_to_nodes_.emplace(salvo.key, id);
 }
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.

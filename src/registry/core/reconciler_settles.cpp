@@ -34,7 +34,6 @@ void Reconciler::settle() {
   std::size_t done = 0;
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
     inquire_if_silent(slice[done]);
-    withdraw_barred(slice[done]);
     for (const Take& take : finished_takes(slice[done])) {
       if (const ReportedTake reported = reported_on(slice[done], take); reported.report != nullptr) {
         settle.add_reported(settle.entries_size());
@@ -48,30 +47,6 @@ void Reconciler::settle() {
   if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
   const bool is_needed = settle.entries_size() > 0 || (settling_ == 0 && frames_.wants_commit());
   if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
-}
-
-// A barred take waits for those before it to be settled. One of those that did not play whole waits for the
-// take that kept it off air, and if that is behind the barred one, all would wait for ever.
-void Reconciler::withdraw_barred(DestinationId id) {
-  const Timeline& timeline = context_.state.timeline(id);
-  if (!timeline.lock) return;
-  const auto& takes = timeline.takes;
-  const auto barred = std::ranges::find_if(takes, &Take::barred);
-  if (barred == takes.end() || amending_.contains(barred->key)) return;
-  const auto is_done = [&](const Take& take) {
-    return has_been_due(id, take) && is_over(reported_on(id, take).state);
-  };
-  const auto was_kept_off = [&](const Take& take) {
-    const ReportedTake reported = reported_on(id, take);
-    return !has_aired(reported.state) || reported.report != nullptr;
-  };
-  if (!std::all_of(takes.begin(), barred, is_done) || std::none_of(takes.begin(), barred, was_kept_off) ||
-      std::none_of(barred, takes.end(), is_done) || std::ssize(finished_takes(id)) == barred - takes.begin())
-    return;
-  pb::Entry entry;
-  entry.mutable_amend()->set_key(barred->key);
-  entry.mutable_amend()->add_barred(id);
-  propose_amend(entry);
 }
 
 void Reconciler::inquire_if_silent(DestinationId id) {
@@ -92,21 +67,24 @@ std::span<const Take> Reconciler::finished_takes(DestinationId id) const {
   PlantTime first_withdrawn = PlantTime::max();
   for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return !has_been_due(id, take) || !is_over(reported_on(id, take).state) || may_be_recalled(take.key) ||
-           amending_.contains(take.key) || first_withdrawn <= due_at(destination, take.frame);
+    return !has_been_due(id, take) || !can_be_settled(reported_on(id, take).state) ||
+           may_be_recalled(take.key) || amending_.contains(take.key) ||
+           first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
     const ReportedTake reported = reported_on(id, *--take);
-    if (has_aired(reported.state) && reported.report == nullptr) continue;
+    if (take->yields || (has_aired(reported.state) && reported.report == nullptr)) continue;
     Flows left = take->flows;
     for (std::size_t level = 0; level < left.size(); ++level) {
       if (reported.aired_on(level)) left[level] = kKeepFlow;
     }
-    for (auto later = take + 1; later != end && !keeps_all(left); ++later) strike_out(left, later->flows);
+    for (auto later = take + 1; later != end && !keeps_all(left); ++later) {
+      if (!later->yields) strike_out(left, later->flows);
+    }
     const auto had_some = [&](const Take& later) {
       Flows rest = left;
       strike_out(rest, later.flows);
-      return rest != left &&
+      return rest != left && !later.yields &&
              (reported.state == TakeState::unknown ? due_at(destination, later.place) <= context_.time()
                                                    : has_aired(reported_on(id, later).state));
     };

@@ -13,6 +13,8 @@ registry::ReportedTake StatusSnapshot::reported_on(DestinationId destination, co
   // A node that has later entries than this replica says nothing of the takes that those have ended.
   if (contents_.latest[plant_.destinations[destination].node].revision > contents_.revision) return {};
   const registry::ReportedTake reported = contents_.takes.of(plant_, contents_.era, destination, take);
+  // What became of one that yields depends on how those before it end, which the log works out.
+  if (take.yields) return {};
   // Until the log says that it never played, it is wanted again if the later take turns out to be cancelled.
   return is_over(reported.state) && !has_aired(reported.state) ? registry::ReportedTake{TakeState::overtaken}
                                                                : reported;
@@ -83,6 +85,7 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
     case TakeState::withdrawn:
     case TakeState::lost:
     case TakeState::unknown:
+    case TakeState::skipped:
       break;
   }
   return Progress::unconfirmed;

@@ -13,6 +13,21 @@ struct Pieces {
   std::vector<pb::Piece> next;
 };
 
+// A lock is now part of its timeline, and a take that had passed it yields to it.
+void move_locks(const frozen::pb::Piece& old, pb::Piece& next) {
+  for (const frozen::pb::Unsent& unsent : old.unsent()) {
+    if (!unsent.has_lock()) continue;
+    if (std::cmp_greater_equal(unsent.timeline(), next.timelines_size())) throw FormatError();
+    const int at = static_cast<int>(unsent.timeline());
+    pb::Timeline& timeline = *next.mutable_timelines(at);
+    timeline.mutable_lock()->ParseFromString(unsent.lock().SerializeAsString());
+    for (int i = 0; i < timeline.takes_size(); ++i) {
+      const auto& take = old.timelines(at).takes(i);
+      timeline.mutable_takes(i)->set_yields(take.restates() || take.barred());
+    }
+  }
+}
+
 }  // namespace
 
 // Replicas convert at the same entry and must agree, so a step may read nothing but the pieces.
@@ -24,6 +39,7 @@ std::vector<std::string> convert(std::span<const std::string> old_pieces) {
       throw FormatError();
   }
   pieces.next.front().set_format(kStoredFormat);
+  for (std::size_t i = 0; i < pieces.old.size(); ++i) move_locks(pieces.old[i], pieces.next[i]);
 
   std::vector<std::string> converted;
   converted.reserve(pieces.next.size());

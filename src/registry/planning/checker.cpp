@@ -18,16 +18,18 @@ constexpr const char* kListedTwice = "the salvo has an earlier route to this des
 constexpr std::size_t kFetchedTogether = 8;  // routes
 constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 
-// One frame of a slow destination spans several instants, and its takes go in the order of those.
-Flows wanted_before(const State& state, DestinationId destination, FrameNumber frame, PlantTime instant) {
-  Timeline timeline = state.timeline(destination);
-  const auto comes_after = [&](const Take& take) {
-    const auto salvo = take.place == frame && !take.immediate ? state.history().record(take.key) : nullptr;
-    return salvo && salvo->result.time > instant;
-  };
-  auto& takes = timeline.takes;
-  takes.erase(std::remove_if(takes.begin(), takes.end(), comes_after), takes.end());
-  return wanted_at(timeline, frame);
+// What a destination plays, counting takes under way that are not known to have missed. A scheduled take may
+// yet be cancelled, so it counts neither way until it is due.
+Flows playing_soon(const Context& context, DestinationId id) {
+  const Timeline& timeline = context.state.timeline(id);
+  const FrameNumber next = first_due(context.plant.destinations[id], context.time());
+  Flows flows = timeline.base;
+  for (const Take& take : timeline.takes) {
+    if (take.yields || !(take.immediate || take.closing || take.place <= next)) continue;
+    if (is_counted_on(take, context.evidence.takes().of(context.plant, context.era(), id, take).state))
+      overlay(flows, take.flows);
+  }
+  return flows;
 }
 
 }  // namespace
@@ -146,6 +148,8 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
       continue;
     }
     if (check == Check::shapes_and_paths) continue;
+    if (lock != nullptr)
+      warn_of_yielding(context_, route, frame_at_instant(route.destination), !result.locked, result.reason);
     warn_of_black(plant_, context_.state, route, result.reason);
     warn_of_breakaways(context_, route, frame_at_instant(route.destination), result.reason);
     if (request.dry_run && verb_of(request.intent) == Verb::undo)
@@ -241,7 +245,12 @@ std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* loc
   }
   if (lock == nullptr) return {};
   route.locked = true;
-  if (!request.override_locks || !is_seen(request.seen_locks, lock->since())) return describe(*lock);
+  if (!request.override_locks || !is_seen(request.seen_locks, lock->since())) {
+    // A saved salvo may pass, once the takes on their way are on the timeline.
+    if (verb_of(request.intent) == Verb::fire && route.destination != kNoDestination)
+      plan.undecided = plan.undecided || under_way_.is_changing(route.destination);
+    return describe(*lock);
+  }
   route.reason = "overrode: it is " + describe(*lock);
   return {};
 }
@@ -254,9 +263,9 @@ bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route
   const bool overrides = request.override_locks && is_seen(request.seen_locks, timeline.lock->since());
   return verb_of(request.intent) == Verb::fire && !overrides && !under_way_.is_locking(id) &&
          !under_way_.is_changing(id) &&
-         changes_nothing(request.frame ? wanted_before(context_.state, id, frame_at_instant(id), instant_)
-                                       : wanted_at(timeline, frame_at_instant(id)),
-                         route.flows) &&
+         changes_nothing(
+             request.frame ? playing_soon(context_, id) : wanted_at(timeline, frame_at_instant(id)),
+             route.flows) &&
          (request.frame || !hangs_on_open_take(route) || is_soon_decided(id));
 }
 
@@ -275,7 +284,7 @@ bool Checker::is_soon_decided(DestinationId id) const {
 bool Checker::hangs_on_open_take(const RouteRequest& route) const {
   const DestinationId id = route.destination;
   const auto is_under_way = [&](const Take& take) {
-    return !take.barred && (take.immediate || take.place <= frame_at_instant(id)) &&
+    return !take.yields && (take.immediate || take.place <= frame_at_instant(id)) &&
            !has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state);
   };
   return std::ranges::any_of(context_.state.timeline(id).takes, [&](const Take& take) {

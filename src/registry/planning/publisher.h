@@ -79,7 +79,7 @@ class Publisher {
 
   // The entries whose frames this replica learned too late to vouch for.
   struct Late {
-    SalvoKey salvo = 0;  // whose frames it names; it may also release barred takes of others
+    SalvoKey salvo = 0;  // whose frames it names
     PlantTime kept_until;
   };
   std::map<Revision, Late> late_;

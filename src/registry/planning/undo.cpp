@@ -32,12 +32,12 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   bool restarted = false;  // then only the log works out which levels are in doubt
   // A scheduled take that is not yet due still plays before any that was asked for at once and follows it.
   const auto is_ahead = [&](const Take& take) {
-    return take.repair || (!take.immediate && take.place > last_due);
+    return take.repair || take.yields || (!take.immediate && take.place > last_due);
   };
   const auto end = std::find_if_not(timeline.takes.rbegin(), timeline.takes.rend(), is_ahead).base();
   for (auto next = timeline.takes.begin(); next != end; ++next) {
     const Take& take = *next;
-    if (take.repair) continue;
+    if (take.repair || take.yields) continue;
     const ReportedTake reported = context.evidence.takes().of(context.plant, context.era(), id, take);
     restarted = restarted || reported.state == TakeState::unknown;
     if (reported.state == TakeState::overtaken || (is_over(reported.state) && !has_aired(reported.state)))
@@ -177,7 +177,7 @@ bool passes_scheduled_take(const Context& context, const RouteResult& undo) {
   if (undo.state != TakeState::accepted || undo.destination == kNoDestination) return false;
   const FrameNumber next = first_due(context.plant.destinations[undo.destination], context.time());
   return std::ranges::any_of(context.state.timeline(undo.destination).takes, [&](const Take& take) {
-    return !take.immediate && !take.repair && take.place >= next && take.place <= undo.frame;
+    return !take.immediate && !take.repair && !take.yields && take.place >= next && take.place <= undo.frame;
   });
 }
 

@@ -15,7 +15,7 @@ void warn_of_breakaways(const Context& context, const RouteRequest& route, Frame
   Flows flows = wanted_at(timeline, frame);
   overlay(flows, own);
   for (const Take& take : timeline.takes) {
-    if (take.immediate || take.repair || take.place <= frame) continue;
+    if (take.immediate || take.repair || take.yields || take.place <= frame) continue;
     strike_out(own, take.flows);
     if (keeps_all(own)) return;
     overlay(flows, take.flows);
@@ -38,6 +38,27 @@ std::string warn_of_cancel(const Context& context, const RouteResult& route) {
   std::string warning;
   warn_of_breakaways(context, instead, route.frame, warning);
   return warning;
+}
+
+void warn_of_yielding(const Context& context, const RouteRequest& route, FrameNumber frame, bool yields,
+                      std::string& warning) {
+  const auto differ = [](FlowId one, FlowId other) {
+    return one != other && one != kKeepFlow && other != kKeepFlow;
+  };
+  const auto clashes = [&](const Take& take) {
+    const bool in_order =
+        yields ? !take.yields && !take.immediate && take.place <= frame : take.yields && take.place >= frame;
+    return in_order && !std::ranges::equal(take.flows, route.flows, std::not_fn(differ));
+  };
+  const auto& takes = context.state.timeline(route.destination).takes;
+  const auto first = std::ranges::find_if(takes, clashes);
+  const auto other = first == takes.end() ? nullptr : context.state.history().record(first->key);
+  if (!other) return;
+  const auto more = std::count_if(first + 1, takes.end(), clashes);
+  const std::string named = fmt::format("salvo \"{}\" of {}{}", other->result.id, user_of(other->result.who),
+                                        more > 0 ? fmt::format(" and {} more", more) : "");
+  add_warning(warning, yields ? named + " will put other sources there first"
+                              : named + " will go ahead without it, unless it is unlocked first");
 }
 
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning) {

@@ -17,6 +17,11 @@ void warn_of_breakaways(const Context& context, const RouteRequest& route, Frame
 // The same warning, if any, for the sources that play on, now that this route has been cancelled.
 std::string warn_of_cancel(const Context& context, const RouteResult& route);
 
+// For a locked destination. Adds to `warning` if an override puts other sources there before a saved salvo's
+// take, which then yields. The route, for `frame`, is that take if it `yields`, and otherwise the override.
+void warn_of_yielding(const Context& context, const RouteRequest& route, FrameNumber frame, bool yields,
+                      std::string& warning);
+
 // Adds to `warning` if the route takes a picture away.
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning);
 

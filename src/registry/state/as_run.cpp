@@ -24,7 +24,7 @@ void note_airing(RouteResult& route, const pb::TakeReport& report) {
 
 const Take* last_to_set(const Timeline& timeline, const Take& before, std::uint32_t level) {
   for (const Take* earlier = &before; earlier != timeline.takes.data();) {
-    if ((--earlier)->flows[level] != kKeepFlow && !earlier->barred) return earlier;
+    if ((--earlier)->flows[level] != kKeepFlow && !earlier->yields) return earlier;
   }
   return nullptr;
 }

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "control/timeline.h"
 #include "registry/state/paged.h"
 #include "registry/state/stored.pb.h"
 
@@ -29,6 +30,11 @@ inline std::shared_ptr<const pb::ThirdPartyLock> third_party_lock(std::string id
 inline const pb::Lock* find_lock(const ThirdPartyLocks& locks, const std::string& id) {
   const auto found = locks.find(id);
   return found == locks.end() ? nullptr : &found->second->lock();
+}
+
+// Whether a saved salvo that meets a lock may count on a take under way, by what its node has said of it.
+inline bool is_counted_on(const Take& take, TakeState said) {
+  return has_aired(said) || (take.reschedules == 0 && !has_missed(said) && said != TakeState::replaced);
 }
 
 inline std::string describe(const pb::Lock& lock) {

@@ -134,7 +134,6 @@ std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destin
 
 Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
   Changed changed;
-  std::vector<DestinationId> locked;
   changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) prefetch_for(route.destination);
@@ -143,7 +142,6 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
     if (route.destination >= schedule_.size()) throw FormatError();
     const Timeline& timeline = schedule_[route.destination];
     if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
-    if (timeline.lock) locked.push_back(route.destination);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
     const int accepted = static_cast<int>(changed.size());
@@ -160,7 +158,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .force = entry.force() && !std::ranges::binary_search(entry.unforced(), changed.size()),
               .repair = entry.repair(),
               .immediate = entry.immediate(),
-              .restates = timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .yields = timeline.lock && !route.locked && record.result.verb == Verb::fire,
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
@@ -171,11 +169,6 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
       added_to.failed = added_to.failed && entry.repair();
     });
     changed.push_back(route.destination);
-  }
-  if (!locked.empty()) {
-    std::ranges::copy(takes().follow_takes(locked, record.result), std::back_inserter(changed));
-    std::ranges::sort(changed);
-    changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
   }
   for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
     if (overridden.route() >= record.result.routes.size()) throw FormatError();

@@ -112,14 +112,16 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   lock->set_reason(entry.intent().note());
   lock->set_since(epoch_ns(result.asked));
 
+  Changed changed;
   for (RouteResult& route : result.routes) {
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
     if (!pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route)) continue;
     schedule_.edit(route.destination, [&](Timeline& timeline) {
       timeline.lock = result.verb == Verb::lock ? lock : nullptr;
-      for (Take& take : timeline.takes) take.restates = false;
+      timeline.revision = revision_;
     });
+    changed.push_back(route.destination);
   }
   ThirdPartyLocks locks = *third_party_locks_;
   for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
@@ -133,7 +135,8 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result) : takes().unbar(result);
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed))
+                                   : takes().release(std::move(changed), result.asked);
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

@@ -11,10 +11,9 @@ constexpr std::size_t kItemsPerPiece = 2'000;  // timelines, takes, routes and s
 constexpr std::size_t kBytesPerItem = 20;
 
 void write_unsent(const Timeline& timeline, pb::Piece& piece) {
-  if (!timeline.lock && timeline.last_salvo == 0 && !timeline.failed) return;
+  if (timeline.last_salvo == 0 && !timeline.failed) return;
   pb::Unsent& unsent = *piece.add_unsent();
   unsent.set_timeline(piece.timelines_size() - 1);
-  if (timeline.lock) *unsent.mutable_lock() = *timeline.lock;
   if (timeline.failed) unsent.set_failed_on(timeline.failed_on.value);
   unsent.set_last_salvo(timeline.last_salvo);
   append_flows(*unsent.mutable_before_last(), timeline.before_last);
@@ -26,7 +25,6 @@ std::vector<Timeline> read_timelines(const pb::Piece& piece) {
   for (const pb::Unsent& unsent : piece.unsent()) {
     if (unsent.timeline() >= timelines.size()) throw FormatError();
     Timeline& timeline = timelines[unsent.timeline()];
-    if (unsent.has_lock()) timeline.lock = std::make_shared<const pb::Lock>(unsent.lock());
     timeline.failed_on = decode_frame(unsent.failed_on());
     timeline.last_salvo = unsent.last_salvo();
     timeline.before_last = decode_flows(unsent.before_last());

@@ -31,7 +31,6 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.rescheduled_size() != entry.frames_size()) throw FormatError();
   if (entry.has_set_back())
     settings_.set_back(decode_time(entry.set_back().from()), decode_time(entry.set_back().to()), revision_);
-  takes_away_ = true;
   for (const pb::TakeReport& report : entry.confirmed())
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
@@ -84,13 +83,8 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     RouteResult* route = drafts_.take(record->key, destination);
     if (route == nullptr || route->state != TakeState::closing) continue;
     set_closing(*record, *route, false);
-    note_cut_through(destination, record->key);
-    if (cut_through_.contains(destination)) changed_.push_back(destination);
   }
-  for (const DestinationId destination : entry.left_to_node()) assume_cut(destination, record->key);
-  withdraw_barred(entry, *record);
   withdraw_closing(entry, *record);
-  if (!follows_lock_) name_spoilt_by_cuts();  // or that has named them
   return commit();
 }
 
@@ -133,7 +127,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     const ReportedTake reported =
         has_report ? reported_in(entry.reports(odd++)) : ReportedTake{TakeState::cut};
     const DestinationId destination = entry.destinations(i);
-    if (!schedule_.holds(destination, entry.entries(i)) || !is_over(reported.state)) continue;
+    if (!schedule_.holds(destination, entry.entries(i)) || !can_be_settled(reported.state)) continue;
     const Timeline& timeline = schedule_[destination];
     const Take& take = timeline.takes.front();
     if (take.entry != entry.entries(i)) continue;
@@ -142,8 +136,13 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       played = timeline.base;
       unsure.reset();
     }
+    const bool skipped = reported.state == TakeState::skipped;
+    if (take.yields && (skipped || !changes_nothing(timeline.base, take.flows))) {
+      end_yielding(destination);
+      continue;
+    }
+    if (skipped) continue;  // the lock has since gone, so its node will report a miss
 
-    note_cut_through(destination, take.key);
     RouteResult unrecorded;
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
@@ -181,7 +180,6 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       folded.takes.erase(folded.takes.begin());
     });
   }
-  name_spoilt_by_cuts();
   return commit();
 }
 
@@ -249,7 +247,8 @@ Changed TakeChanges::adopt(const Playing& playing, Revision recovered) {
 }
 
 Changed TakeChanges::commit() {
-  stop_false_restatements();
+  std::ranges::sort(changed_);
+  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
   for (const DestinationId destination : changed_) {
     if (!has_gaps_) break;
     schedule_.edit(destination, [](Timeline& timeline) {

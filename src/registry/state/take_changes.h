@@ -34,50 +34,28 @@ class TakeChanges {
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
-  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
 
-  // In take_restatements.cpp.
-  Changed follow_takes(std::span<const DestinationId> locked, SalvoResult& added);  // just now, to these
-  Changed unbar(const SalvoResult& unlock);
+  // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked);
+  Changed release(Changed unlocked, PlantTime since);
 
  private:
   void rebase(DestinationId destination, const Playing& playing, Revision recovered);
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
   static constexpr Revision kGap = 0;
 
-  // A take that waits for one of a lock's destinations.
-  struct Waiting {
-    SalvoKey key = 0;
-    DestinationId destination = kNoDestination;
-    std::string_view name;  // of a third party
-    std::uint32_t lock_route = 0;
-    std::uint32_t likely_place = 0;  // among its salvo's routes
-
-    auto which() const { return std::tuple(key, destination, name); }
-  };
+  class Locking;
 
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
   void abandon(DestinationId destination, const Withdrawal& withdrawal);
+  void end_yielding(DestinationId destination);
   Changed commit();
 
-  std::vector<Waiting> find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;  // sorted
-  std::ptrdiff_t prefetch_for(std::span<const Waiting> waiting) const;
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause);
   void set_closing(const Record& record, RouteResult& route, bool closing);
-  void stop_false_restatements();
-  void stop_false_restatements(DestinationId destination);
-  void spoil(Record& record, RouteResult& route, bool by_lock);
-  void note_cut_through(DestinationId destination, SalvoKey salvo);
-  void assume_cut(DestinationId destination, SalvoKey salvo);
-  void name_spoilt_by_cuts();
-  void withdraw_barred(const pb::AmendEntry& entry, Record& record);
-  void set_barred(DestinationId destination, std::size_t take, bool barred);
-  void set_rests(DestinationId destination, std::size_t take, bool rests);
-  void name_spoilt(SalvoResult& cause);
-  void name_spoilt_in_locks(const Record& withdrawn);
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
   void stop_for_refusal(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
@@ -106,14 +84,9 @@ class TakeChanges {
   Revision revision_;
   Drafts drafts_{history_};
   Changed changed_;
-  std::optional<Settings::BySalvo> settings_by_salvo_;      // made when it is first needed
-  std::vector<std::pair<DestinationId, Stoppage>> spoilt_;  // restatements that have become false
-  std::map<DestinationId, SalvoKey> cut_through_;           // the lock whose closing take has just cut
-  std::set<DestinationId> left_to_node_;                    // those of them where it is only taken to have
-  PlantTime leader_started_;                                // from a cancel or lock
+  std::optional<Settings::BySalvo> settings_by_salvo_;  // made when it is first needed
+  PlantTime leader_started_;                            // from a cancel or lock
   bool has_gaps_ = false;
-  bool follows_lock_ = false;  // so a salvo that is spoilt goes whole
-  bool takes_away_ = false;    // a cancel, lock or amendment, which puts no new source on any destination
 };
 
 }  // namespace fabric::registry

@@ -117,14 +117,15 @@ bool TakeReports::has_ever_aired(const Plant& plant, Era era, DestinationId dest
 ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
                              const Take& take) {
   const OfNode* said = since(nodes, plant, destination, era, take.named_by);
-  if (said == nullptr || take.barred) return {};
+  if (said == nullptr) return {};
   const auto found = said->takes.find({destination, take.key});
   if (found == said->takes.end()) {
     const bool decided = said->decided_through >= due_at(plant.destinations[destination], take.frame);
     return {decided ? TakeState::cut : TakeState::accepted};
   }
   const auto state = static_cast<TakeState>(found->second.state());
-  const bool current = found->second.named_by() == take.named_by && (is_over(state) || has_missed(state));
+  const bool current =
+      found->second.named_by() == take.named_by && (can_be_settled(state) || has_missed(state));
   return current ? ReportedTake{state, &found->second} : ReportedTake{};
 }
 

@@ -2,80 +2,16 @@
 // `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
 // An all-or-nothing salvo whose closing take then misses is withdrawn whole, and what had cut is put back.
 #include "control/codec.h"
-#include "control/digest.h"
-#include "control/timing.h"
 #include "registry/state/as_run.h"
-#include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
 namespace fabric::registry {
-namespace {
-
-// Of the states that leave a lock's answer in doubt, the one that matters most.
-std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
-  for (const TakeState state :
-       {TakeState::closing, TakeState::reverted, TakeState::withdrawn, TakeState::lost}) {
-    if (std::ranges::count(salvo.routes, state, &RouteResult::state) != 0) return state;
-  }
-  return std::nullopt;
-}
-
-// What a lock says of the salvos that it met, as they now stand.
-class Following {
- public:
-  explicit Following(std::size_t salvos) { salvos_.reserve(salvos); }
-
-  void add(const Record& record) {
-    const SalvoResult& salvo = record.result;
-    salvos_[record.key] = {&salvo, worst_doubt(salvo), has_partly_aired(salvo),
-                           std::ranges::any_of(salvo.routes, stands, &RouteResult::state)};
-  }
-
-  // A take that ended by itself is no news.
-  void update(SalvoResult& lock) const {
-    for (Stoppage& each : lock.stopped) {
-      const Salvo* salvo = find(each);
-      if (salvo == nullptr) continue;
-      each.state = salvo->result->routes[each.place].state;
-      each.whole = each.whole && !salvo->partly_aired && each.state != TakeState::accepted &&
-                   !(salvo->goes_on && is_called_off(each.state));
-      if (each.whole && salvo->doubt && each.state == TakeState::cancelled) each.state = *salvo->doubt;
-    }
-    std::erase_if(lock.stopped, [&](const Stoppage& each) {
-      const bool went_on = is_one_of(each.state, {TakeState::cut, TakeState::accepted});
-      if (!went_on && !is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed}))
-        return false;
-      const Salvo* salvo = find(each);
-      return salvo != nullptr && (!went_on || (salvo->result->time < lock.asked &&
-                                               !salvo->result->routes[each.place].rescheduled));
-    });
-  }
-
- private:
-  struct Salvo {
-    const SalvoResult* result = nullptr;
-    std::optional<TakeState> doubt;
-    bool partly_aired = false;
-    bool goes_on = false;
-  };
-
-  const Salvo* find(const Stoppage& stoppage) const {
-    const auto found = salvos_.find(stoppage.key);
-    return found != salvos_.end() && stoppage.place < found->second.result->routes.size() ? &found->second
-                                                                                          : nullptr;
-  }
-
-  boost::unordered_flat_map<SalvoKey, Salvo> salvos_;
-};
-
-}  // namespace
 
 Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
   leader_started_ = decode_time(entry.leader_started());
-  takes_away_ = true;
   if (!entry.settings().empty()) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
@@ -110,109 +46,6 @@ void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, cons
     drop_setting(record, find_setting(settings_.of(named.node()).by_key, named.key()), cause);
 }
 
-std::vector<TakeChanges::Waiting> TakeChanges::find_waiting(const pb::SalvoEntry& entry,
-                                                            const SalvoResult& lock) const {
-  std::vector<Waiting> waiting;
-  for (std::uint32_t i = 0; i < lock.routes.size(); ++i) {
-    const RouteResult& route = lock.routes[i];
-    if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
-    for (const Take& take : schedule_[route.destination].takes) {
-      if (!take.repair) waiting.push_back({take.key, route.destination, "", i, take.route});
-    }
-  }
-  for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
-    if (lock.routes[target.route()].state != TakeState::accepted) continue;
-    for (int i = 0; i < target.salvos_size(); ++i) {
-      const auto record = history_.record(target.salvos(i));
-      if (record && record->result.time >= lock.asked)
-        waiting.push_back({record->key, kNoDestination, target.names(i), target.route()});
-    }
-  }
-  std::ranges::stable_sort(waiting, {}, &Waiting::which);
-  return waiting;
-}
-
-// The records of the first few will soon be edited. Returns how many.
-std::ptrdiff_t TakeChanges::prefetch_for(std::span<const Waiting> waiting) const {
-  constexpr std::size_t kFetchedTogether = 64;
-  std::vector<std::pair<SalvoKey, std::uint32_t>> routes;
-  for (const Waiting& each : waiting.first(std::min(waiting.size(), kFetchedTogether)))
-    routes.emplace_back(each.key, each.likely_place);
-  history_.prefetch_for(routes);
-  return std::ssize(routes);
-}
-
-// Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
-  const PlantTime from = decode_time(entry.binds_from());
-  // A device may hold a nearer one already. The lock may have waited since it was asked for.
-  const PlantTime relays_from = std::max(result.asked + 2 * timing::kRelayLead, from + timing::kRelayLead);
-  follows_lock_ = takes_away_ = true;
-  leader_started_ = decode_time(entry.leader_started());
-  const std::vector<Waiting> waiting = find_waiting(entry, result);
-  const std::string locked_by = describe(lock);
-  const SalvoKey lock_key = digest(result.id);
-  Following following(waiting.size());
-  result.stopped.reserve(waiting.size());
-  for (auto next = waiting.begin(), expected = next; next != waiting.end();) {
-    if (next >= expected) expected = next + prefetch_for(std::span(next, waiting.end()));
-    const SalvoKey key = next->key;
-    const auto first = next;
-    next = std::find_if(first, waiting.end(), [&](const Waiting& each) { return each.key != key; });
-    Record* record = drafts_.record(key);
-    if (record == nullptr) continue;
-    SalvoResult& salvo = record->result;
-    const auto is_near = [&](const RouteResult& route) {
-      if (route.destination == kNoDestination) return salvo.time < relays_from;
-      const Take* take = schedule_.find(route, record->entry);
-      return salvo.time < from || (take != nullptr && take->immediate);
-    };
-    const auto is_under_way = [&](const RouteResult& route) { return stands(route.state) && is_near(route); };
-    // One that is far enough off is judged below, once its restatements are marked.
-    const bool spared =
-        std::binary_search(entry.spared().begin(), entry.spared().end(), key) ||
-        (salvo.verb == Verb::fire && salvo.time >= from && std::ranges::none_of(salvo.routes, is_under_way));
-    const bool whole = salvo.require_all && !spared && !has_partly_aired(salvo);
-    // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
-    const bool under_way = whole && std::ranges::any_of(salvo.routes, is_under_way);
-    const RouteResult* first_stopped = nullptr;
-    const std::size_t met_before = result.stopped.size();
-    for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
-      RouteResult& route = salvo.routes[place];
-      const auto which = Waiting{key, route.destination, route.name}.which();
-      const auto after = std::ranges::upper_bound(first, next, which, {}, &Waiting::which);
-      if (after == first || std::prev(after)->which() != which || !stands(route.state)) continue;
-      if (spared && route.state == TakeState::accepted && !is_near(route)) {
-        change_take(route, record->entry, [](Timeline&, auto take) { take->restates = true; });
-        continue;
-      }
-      result.stopped.push_back({std::prev(after)->lock_route, salvo.id, key, salvo.who, place, whole});
-      if (!whole || under_way) {
-        stop(*record, route, locked_by, under_way || is_near(route));
-      } else if (first_stopped == nullptr && (route.state != TakeState::relayed || !is_near(route))) {
-        first_stopped = &route;
-      }
-    }
-    if (first_stopped != nullptr) {
-      const std::string cause = cause_for_all(*first_stopped, locked_by);
-      for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route));
-    }
-    record->closes_whole = record->closes_whole || under_way;
-    if (result.stopped.size() > met_before) record->locks.push_back(lock_key);
-    following.add(*record);
-    drop_settings_if_void(*record);
-  }
-  stop_false_restatements();
-  name_spoilt(result);
-  std::set<SalvoKey> spoilt;
-  for (const auto& [destination, each] : spoilt_) {
-    if (spoilt.insert(each.key).second) following.add(*drafts_.record(each.key));
-  }
-  following.update(result);
-  std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
-  return commit();
-}
-
 std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
   return fmt::format("all routes were required, and \"{}\" was {}", schedule_.name_of(stopped), cause);
 }
@@ -243,8 +76,6 @@ void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) 
     }
   }
   drop_settings_if_void(record);
-  follows_lock_ = !record.locks.empty();
-  if (follows_lock_) name_spoilt_in_locks(record);
 }
 
 void TakeChanges::stop(Record& record, RouteResult& route, const std::string& cause, bool near) {
@@ -305,18 +136,6 @@ void TakeChanges::drop_activations(const Record& record, DestinationId destinati
 void TakeChanges::drop_setting(Record& record, const SettingPtr& setting, const std::string& cause) {
   if (settings_.cancel(record.key, revision_, setting) && !is_receiver(*setting))
     record.result.called_off.push_back({setting->key(), cause});
-}
-
-void TakeChanges::update_locks(std::span<Record* const> salvos) {
-  std::set<SalvoKey> locks;
-  for (const Record* salvo : salvos) locks.insert(salvo->locks.begin(), salvo->locks.end());
-  std::erase_if(locks, [&](SalvoKey key) { return !history_.record(key); });  // as the entry in hand is not
-  if (locks.empty()) return;
-  Following following(salvos.size());
-  for (const Record* salvo : salvos) {
-    if (!salvo->locks.empty()) following.add(*salvo);
-  }
-  for (const SalvoKey key : locks) following.update(history_.edit(key)->result);
 }
 
 }  // namespace fabric::registry

@@ -29,6 +29,12 @@ class Takes : public testing::Test, private MediaAccess {
             .flows = std::move(flows)};
   }
 
+  static Take yielding(Take take, bool yields = true) {
+    take.yields = yields;
+    take.named_by += 100;
+    return take;
+  }
+
   static Take rescheduled(Take take, std::int64_t frame) {
     take.frame = {frame};
     take.named_by += 100;
@@ -307,10 +313,39 @@ TEST_F(Takes, OneThatARestartBeganOnAndThatIsWithdrawnNamesNothingAsBeforeIt) {
   EXPECT_EQ(decode_flows(word.from()), (Flows{kKeep, kKeep}));
 }
 
-TEST_F(Takes, ASuccessorKnowsThatATakeHadFiredBeforeItWasBarred) {
+TEST_F(Takes, OneThatYieldsIsSkippedAndDisplacesNothing) {
+  absent = {2};
+  const Take missing = take(1, 103, {2, 3});
+  const Take saved = yielding(take(2, 105, {4, 5}));
+  push({missing, saved});
+  EXPECT_EQ(play_through(106), (Route{0, 1}));
+  EXPECT_EQ(said(TakeState::skipped).size(), 1);
+  EXPECT_EQ(misses().size(), 1);
+  EXPECT_FALSE(held.contains(4));
+  absent.clear();
+  push({rescheduled(missing, 110), saved});
+  EXPECT_EQ(play_through(110), (Route{2, 3}));
+}
+
+TEST_F(Takes, OneThatYieldedHasMissedIfItsLockHadGoneInTime) {
+  const Take saved = yielding(take(1, 105, {2, 3}));
+  push({saved});
+  play_through(106);
+  push({yielding(saved, false)});
+  EXPECT_EQ(misses().size(), 1);
+}
+
+TEST_F(Takes, ANodeDoesNotStartOnOneThatYields) {
+  Crosspoint started{0, spec, media(), counts};
+  started.update({.revision = 1, .base = {0, 1}, .takes = {yielding(take(1, 90, {2, 3}))}});
+  EXPECT_EQ(*started.active(), (Route{0, 1}));
+}
+
+TEST_F(Takes, ASuccessorKnowsThatATakeHadFiredBeforeItWasToldToYield) {
   push({take(1, 105, {2, 3})});
   play_through(106);
-  push({});
+  push({yielding(take(1, 105, {2, 3}))});
+  EXPECT_EQ(report().strays_size(), 1);
   pb::OutputHandOver handed;
   crosspoint.write_hand_over(handed);
   const auto word_after = [&](const Timeline& timeline) {

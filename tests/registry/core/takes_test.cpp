@@ -329,9 +329,10 @@ Steps steps_in(const std::string& text, const std::string& row, const std::strin
 }
 
 TEST(TakeStates, TheManualAndTheModelHaveTheSameTablesAsTheCode) {
-  const std::vector<std::string> names{"accepted", "rejected",  "cancelled", "failed",   "relayed", "kept",
-                                       "closing",  "withdrawn", "reverted",  "lost",     "cut",     "resumed",
-                                       "replaced", "unknown",   "missed",    "overtaken"};
+  const std::vector<std::string> names{"accepted",  "rejected", "cancelled", "failed",   "relayed",
+                                       "kept",      "closing",  "withdrawn", "reverted", "lost",
+                                       "cut",       "resumed",  "replaced",  "unknown",  "missed",
+                                       "overtaken", "skipped"};
   ASSERT_EQ(names.size(), static_cast<std::size_t>(kLastTakeState) + 1);
   for (const Holder holder : {Holder::log, Holder::node}) {
     Steps code;
