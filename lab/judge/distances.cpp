@@ -24,8 +24,8 @@ bool is_router(const Plant& plant, ProcessId id) { return plant.processes[id].ro
 }  // namespace
 
 Nanos round_trip(const Link& link) {
-  return link.a_to_b.steady_delay() + link.b_to_a.steady_delay() +
-         (link.a_to_b.jitter + link.b_to_a.jitter) / 2;
+  return link.a_to_b.steady + link.b_to_a.steady +
+         (link.injected.a_to_b.jitter + link.injected.b_to_a.jitter) / 2;
 }
 
 std::vector<Nanos> round_trips(const Plant& plant, ProcessId from) {

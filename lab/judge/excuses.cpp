@@ -48,10 +48,12 @@ bool Excuses::rests_on_doubtful_link() const {
   if (on_one_clock(plant, route_)) return false;
   Nanos doubt{0};
   for (const Link& link : plant.links) {
-    Nanos its = std::max(std::chrono::abs(link.a_to_b.delay - link.b_to_a.delay) - link.max_asymmetry, 0ns);
+    const Nanos there = link.injected.a_to_b.delay;
+    const Nanos back = link.injected.b_to_a.delay;
+    Nanos its = std::max(std::chrono::abs(there - back) - link.max_asymmetry, 0ns);
     if (!link.asymmetry_stated) {
       const bool between_hosts = plant.processes[link.a].host != plant.processes[link.b].host;
-      its += between_hosts ? 1s : link.a_to_b.latency + link.b_to_a.latency;
+      its += between_hosts ? 1s : link.a_to_b.steady - there + link.b_to_a.steady - back;
     }
     if (its > 0ns && hearing_.clock_ways.passes(route_, link.a) && hearing_.clock_ways.passes(route_, link.b))
       doubt += its;
@@ -377,7 +379,7 @@ bool Excuses::path_fails(FlowId flow, Plane plane, std::span<const Port> path, T
     Nanos way{0};
     Nanos onward{0};
     for (const Port& port : path) {
-      way += inbound(hearing_.plant, port).steady_delay();
+      way += inbound(hearing_.plant, port).steady;
       if (faults_.touches(fault, port.link)) onward = way;
     }
     if (overlaps(fault, lately(due, fault.amount + onward + two_frames))) delay += fault.amount * hops;

@@ -87,9 +87,8 @@ std::vector<Seat> far_seats(const Plant& plant) {
     if (node.role != Role::node || node.ports.empty() || !seated.insert(node.site).second) continue;
     const ProcessId router = node.ports.front().peer;
     const auto ways = cheapest_ways<Nanos>(plant, router, [&](ProcessId at, const Port& port, Nanos so_far) {
-      return plant.processes[at].role == Role::router
-                 ? std::optional{so_far + outbound(plant, port).steady_delay()}
-                 : std::nullopt;
+      return plant.processes[at].role == Role::router ? std::optional{so_far + outbound(plant, port).steady}
+                                                      : std::nullopt;
     });
     const auto distance = [&](ProcessId replica) {
       return ways[replica] ? ways[replica]->cost : Nanos::max();

@@ -51,8 +51,7 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
     if (duty_ != Duty::router || plant.processes[ports[port].peer].role != Role::router) continue;
     if (leads_to_outputs(plant, self, ports[port])) gated_ |= std::uint64_t{1} << port;
     const Link& link = plant.links[ports[port].link];
-    if (link.a_to_b.steady_delay() + link.b_to_a.steady_delay() >= kShortTrip ||
-        borders_a_site(plant, ranking, link))
+    if (link.a_to_b.steady + link.b_to_a.steady >= kShortTrip || borders_a_site(plant, ranking, link))
       dense_ |= ~brisk_ & std::uint64_t{1} << port;
   }
   if (duty_ != Duty::source && watched_ == 0) return;

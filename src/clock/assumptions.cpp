@@ -16,7 +16,7 @@ Assumptions::Assumptions(const Plant& plant) : tick(beat_period(plant)), frame_l
     if (process.clock.host) loosest_host = std::max(loosest_host, process.clock.host->within);
   }
   for (const Link& link : plant.links) {
-    longest_link = std::max(longest_link, std::max(link.a_to_b.steady_delay(), link.b_to_a.steady_delay()));
+    longest_link = std::max(longest_link, std::max(link.a_to_b.steady, link.b_to_a.steady));
   }
   for (const Flow& flow : plant.flows) longest_lag = std::max(longest_lag, flow.lag);
 }

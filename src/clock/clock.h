@@ -121,6 +121,7 @@ class Clock {
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
   // shows the earliest time that it may be, and its outputs go this much ahead. If not, it shows the latest.
   Nanos output_lead() const { return output_lead_; }
+  clock::Follower::Guesswork guesswork(LocalTime now) const { return follower_.guesswork(now); }
 
   // How far ahead plant_time(at) may be, if a gap before that recent reading was a step and not a stall. A
   // link tells which in about 20 ms. With no link left to ask, it is taken for a stall.

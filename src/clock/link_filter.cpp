@@ -53,14 +53,19 @@ bool on_one_host(const Plant& plant, const Link& link) {
   return a.host == b.host && a.address == b.address;
 }
 
+// What the file states as `latency`, each way.
+std::array<Nanos, 2> latencies(const Link& link) {
+  return {link.a_to_b.steady - link.injected.a_to_b.delay, link.b_to_a.steady - link.injected.b_to_a.delay};
+}
+
 bool is_real(const Plant& plant, const Link& link) {
-  return !on_one_host(plant, link) || std::max(link.a_to_b.latency, link.b_to_a.latency) > 0ns;
+  return !on_one_host(plant, link) || std::ranges::max(latencies(link)) > 0ns;
 }
 
 Nanos longest_round_trip(const Plant& plant, const Link& link) {
-  const bool stated = on_one_host(plant, link) || std::min(link.a_to_b.latency, link.b_to_a.latency) > 0ns;
+  const bool stated = on_one_host(plant, link) || std::ranges::min(latencies(link)) > 0ns;
   if (!stated) return worst_delay(link.a_to_b) + worst_delay(link.b_to_a) + kPlainQueue;
-  return link.a_to_b.steady_delay() + link.b_to_a.steady_delay() + kStampTransit;
+  return link.a_to_b.steady + link.b_to_a.steady + kStampTransit;
 }
 
 }  // namespace
@@ -69,7 +74,7 @@ Nanos longest_round_trip(const Plant& plant, const Link& link) {
 LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& assumed)
     : asymmetry_(to_double(link.max_asymmetry)),
       trusts_asymmetry_(link.asymmetry_stated || !is_real(plant, link)),
-      injected_round_trip_(2 * to_double(std::min(link.a_to_b.delay, link.b_to_a.delay)) *
+      injected_round_trip_(2 * to_double(std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay)) *
                            (1 - assumed.drift)),
       longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
       wander_(assumed.wander) {

@@ -23,7 +23,7 @@ constexpr Nanos kLateAnswer = 3ms;
 constexpr Nanos kPlainStall = 12ms;
 
 Nanos answer_time(const Plant& plant, const Link& link) {
-  return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
+  return kLateAnswer + beat_period(plant) + link.a_to_b.steady + link.b_to_a.steady;
 }
 
 // Whether the latest came so long after the one before that a blip could have passed unseen.

@@ -78,10 +78,7 @@ bool guards_a_site(const Plant& plant, const Ranking& ranking, ProcessId process
   });
 }
 
-Nanos stated_spread(const Link& link) {
-  return std::max(worst_delay(link.a_to_b) - link.a_to_b.steady_delay(),
-                  worst_delay(link.b_to_a) - link.b_to_a.steady_delay());
-}
+Nanos stated_spread(const Link& link) { return std::max(link.a_to_b.spread, link.b_to_a.spread); }
 
 Nanos showing_around(const Plant& plant, const Ranking& ranking, const Assumptions& assumed, ProcessId node) {
   Nanos spread{0};

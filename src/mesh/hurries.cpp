@@ -65,7 +65,7 @@ void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
   if (hurry.unhurried() > 0) return passed.set_unhurried(hurry.unhurried() - 1);
 
   const Nanos closes = hurry.closes_us() * 1us;
-  const Impairment& way = inbound(*plant_, process.ports[*from]);
+  const LinkTiming way = inbound(*plant_, paths_.inlet(self_, process.ports[*from]));
   passed.set_closes_us(std::max(closing_upstream(closes, hurry.gap_us() * 1us, way), 0ns) / 1us);
   two_clocks_[0] |= hurry.confirm() ? port_bit(port) : 0;
   book(now,
@@ -83,8 +83,7 @@ void Hurries::book(LocalTime now, const Appointments::Terms& terms, const wire::
   const std::vector<Port> path =
       paths_.path(self_, streams_.flow(hurry.stream()), streams_.plane(hurry.stream()));
   PlantTime answered = time;
-  for (const Port& port : path)
-    answered += inbound(*plant_, port).steady_delay() + outbound(*plant_, port).steady_delay();
+  for (const Port& port : path) answered += least_inbound(*plant_, port) + least_outbound(*plant_, port);
   appointments_.pass_between(terms.from, terms.to, answered,
                              time + round_trip(*plant_, path) + kRoundHop * (std::ssize(path) + 1));
 }

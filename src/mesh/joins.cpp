@@ -12,13 +12,16 @@ Joins::Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& tru
 }
 
 void Joins::take_edition(const Plant& plant) {
+  plant_ = &plant;
   streams_ = Streams(plant);
   port_of_.resize(streams_.count(), kNotJoined);
   for (Upstream& upstream : upstreams_) upstream.joined.grow(streams_);
-  for (const Port& port : std::span(plant.processes[self_].ports).subspan(upstreams_.size())) {
-    upstreams_.push_back(
-        {StreamSet(streams_), inbound(plant, port).steady_delay() + outbound(plant, port).steady_delay()});
-  }
+  while (upstreams_.size() < plant.processes[self_].ports.size()) upstreams_.push_back({StreamSet(streams_)});
+}
+
+Nanos Joins::round_trip_of(PortId port) const {
+  const Port measured = paths_.measured(plant_->processes[self_].ports[port]);
+  return inbound(*plant_, measured).steady + outbound(*plant_, measured).steady;
 }
 
 std::uint8_t Joins::port_toward(StreamId stream) const {
@@ -109,7 +112,7 @@ void Joins::send(PortId port) {
   Upstream& upstream = upstreams_[port];
   wire::TrunkMessage& message = upstream.unsent;
   for (const StreamId stream : message.leaves()) {
-    if (upstream.round_trip > 0ns && !upstream.joined.has(stream)) upstream.left[stream] = {};
+    if (round_trip_of(port) > 0ns && !upstream.joined.has(stream)) upstream.left[stream] = {};
   }
   trunks_.send(port, message.wants_size() > 0 ? Lane::urgent : Lane::live, message);
 }
@@ -121,11 +124,12 @@ void Joins::flush(LocalTime now) {
     const wire::TrunkMessage& unsent = upstreams_[port].unsent;
     if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.crowded().empty())) send(port);
     Upstream& upstream = upstreams_[port];
+    const Nanos trip = round_trip_of(port);
     const auto is_over = [&](const auto& tail) {
-      return tail.second.until <= now || tail.second.until > now + upstream.round_trip;
+      return tail.second.until <= now || tail.second.until > now + trip;
     };
     for (Tails* tails : {&upstream.left, &upstream.rejoined}) {
-      for (auto& [stream, tail] : *tails) tail.until = tail.until.value_or(now + upstream.round_trip);
+      for (auto& [stream, tail] : *tails) tail.until = tail.until.value_or(now + trip);
       std::erase_if(*tails, is_over);
     }
     if (unsent.leaves_size() == 0 && upstream.left.empty() && upstream.rejoined.empty())

@@ -64,7 +64,6 @@ class Joins {
 
   struct Upstream {
     StreamSet joined;
-    Nanos round_trip{0};
     Tails left;
     Tails rejoined;
     wire::TrunkMessage unsent;
@@ -73,10 +72,12 @@ class Joins {
   };
 
   std::uint8_t port_toward(StreamId stream) const;
+  Nanos round_trip_of(PortId port) const;
   void add_join(StreamId stream, std::optional<std::uint32_t> from);
   wire::TrunkMessage& message_with_room(PortId port);
   void send(PortId port);
 
+  const Plant* plant_ = nullptr;
   ProcessId self_;
   Streams streams_;
   const Paths& paths_;

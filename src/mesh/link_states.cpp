@@ -33,8 +33,16 @@ std::uint64_t digest_of(ProcessId origin, const auto& state) {
   if (state.version == 0) return 0;
   const bool usual = state.down == 0 && !state.drained;
   const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
-  return boost::hash_value(std::tuple(origin, state.version, state.down, state.drained, state.strain)) << 32 |
-         map;
+  const auto all =
+      std::tie(origin, state.version, state.down, state.drained, state.strain, state.deviations_us);
+  const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
+  return (boost::hash_value(all) ^ boost::hash_value(lean)) << 32 | map;
+}
+
+bool is_credible(const auto& state) {
+  const auto is_within = [](std::int32_t us) { return abs(Nanos{us * 1us}) <= kLongestMeasured; };
+  return state.deviations_us.size() <= kMaxPorts && std::ranges::all_of(state.deviations_us, is_within) &&
+         std::max(state.lean.captures_late, state.lean.outputs_early) <= kLongestMeasured;
 }
 
 bool same_map(std::uint64_t a, std::uint64_t b) { return static_cast<std::uint32_t>(a ^ b) == 0; }
@@ -113,7 +121,10 @@ void LinkStates::take_edition(LocalTime now, const Plant& plant) {
     neighbours_[port].follows_at = now + wait + (moves_flows ? lag : 0ms);
   }
   close_at_ = now + kEditionSpread + 3 * extra;
-  for (ProcessId id = 0; id < plant.processes.size(); ++id) paths_.set_drained(id, states_[id].drained);
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    paths_.set_drained(id, states_[id].drained);
+    tell_paths_of_measurements(id);
+  }
   const bool routes_media = plant.processes[self_].role != Role::registry;
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (link >= known) judge_links(plant.links[link].a);
@@ -177,10 +188,13 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
 void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
-  const State news{
-      state.version(), state.down(), state.drained(),
-      static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped)))};
-  if (state.origin() >= kMaxProcesses) return;
+  const State news{state.version(),
+                   state.down(),
+                   state.drained(),
+                   static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
+                   {state.deviations_us().begin(), state.deviations_us().end()},
+                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
+  if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
   if (const auto untold = untold_.find(state.origin());
@@ -188,12 +202,16 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
     untold->second &= ~port_bit(port);
 }
 
-void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
+void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
   const State old = std::exchange(states_[origin], state);
   digest_ ^= digest_of(origin, old) ^ digest_of(origin, state);
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
   any_overloaded_ |= state.strain >= Strain::overloaded;
+  if (old.deviations_us != state.deviations_us || old.lean != state.lean) {
+    map_untold_ = true;
+    if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
+  }
   if (old.down == state.down && old.drained == state.drained) return;
   map_untold_ = true;
   if (origin >= plant_->processes.size()) return;
@@ -214,14 +232,40 @@ void LinkStates::judge_links(ProcessId origin) {
   }
 }
 
-void LinkStates::set_drained(bool drained) {
-  const State own = states_[self_];
-  if (own.drained != drained) adopt(self_, {own.version + 1, own.down, drained, own.strain}, kAllPorts);
+// An end that finds the link as the file states it may only have been slower to measure it.
+void LinkStates::tell_paths_of_measurements(ProcessId origin) {
+  const std::vector<Port>& ports = plant_->processes[origin].ports;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const auto [low, high] =
+        std::minmax({states_[origin].deviation(id), states_[ports[id].peer].deviation(ports[id].peer_port)});
+    paths_.set_deviation(ports[id].link, high > 0ns ? high : low);
+  }
+  paths_.set_lean(origin, states_[origin].lean);
 }
 
-void LinkStates::set_strain(Strain strain) {
-  const State own = states_[self_];
-  if (own.strain != strain) adopt(self_, {own.version + 1, own.down, own.drained, strain}, kAllPorts);
+template <class Field>
+void LinkStates::set_own(Field State::*field, Field value) {
+  if (states_[self_].*field == value) return;
+  State own = states_[self_];
+  own.*field = std::move(value);
+  ++own.version;
+  adopt(self_, own, kAllPorts);
+}
+
+void LinkStates::set_drained(bool drained) { set_own(&State::drained, drained); }
+
+void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
+
+void LinkStates::set_measurements(const LinkMeter& meter) {
+  std::vector<std::int32_t> deviations_us;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const Nanos deviation = meter.deviation(port).value_or(states_[self_].deviation(port));
+    if (deviation == 0ns) continue;
+    deviations_us.resize(port);
+    deviations_us.push_back(static_cast<std::int32_t>(deviation / 1us));
+  }
+  set_own(&State::deviations_us, std::move(deviations_us));
+  if (const std::optional<Lean> lean = meter.lean()) set_own(&State::lean, *lean);
 }
 
 Nanos LinkStates::strain_pause() const { return kStrainPause * std::ssize(states_); }
@@ -272,9 +316,7 @@ PortMask LinkStates::poll(LocalTime now) {
     }
   }
   down = (down | left_ | held_) ^ added_;
-  if (down != states_[self_].down)
-    adopt(self_, {states_[self_].version + 1, down, states_[self_].drained, states_[self_].strain},
-          kAllPorts);
+  set_own(&State::down, down);
   // On a full host every process speaks up at once, and each piece of news must not cost a pass over the
   // flows.
   if (strains_changed_ && abs(now - strains_told_) >= std::max(kHelloInterval, strain_pause())) {
@@ -301,16 +343,26 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_down(states_[origin].down);
   state.set_drained(states_[origin].drained);
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
+  state.mutable_deviations_us()->Assign(states_[origin].deviations_us.begin(),
+                                        states_[origin].deviations_us.end());
+  state.set_captures_late_us(states_[origin].lean.captures_late / 1us);
+  state.set_outputs_early_us(states_[origin].lean.outputs_early / 1us);
 }
 
 void LinkStates::flood() {
-  constexpr std::size_t kStateBytes = 32;
+  constexpr std::size_t kStateBytes = 44;  // at most, without its deviations
+  constexpr std::size_t kDeviationBytes = 4;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
+    std::size_t used = 0;
     for (const auto& [origin, ports] : untold_) {
       if ((ports & ~closed_ & port_bit(port)) == 0) continue;
+      const std::size_t bytes = kStateBytes + kDeviationBytes * states_[origin].deviations_us.size();
+      if (used + bytes > trunks_.control_room(port)) {
+        trunks_.send(port, Lane::live, message_);
+        used = 0;
+      }
       describe(origin, *message_.add_link_states());
-      const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
-      if (full) trunks_.send(port, Lane::live, message_);
+      used += bytes;
     }
     if (message_.link_states_size() > 0) trunks_.send(port, Lane::live, message_);
   }

@@ -1,8 +1,10 @@
-// Which links are up: hellos watch a process's own, and flooding spreads every change to the whole plant.
+// Which links are up, and how long they are: hellos watch a process's own, and flooding spreads every change
+// to the whole plant.
 #pragma once
 
 #include <map>
 
+#include "mesh/link_meter.h"
 #include "mesh/trunks.h"
 #include "plant/paths.h"
 
@@ -46,6 +48,7 @@ class LinkStates {
   // Until this is called, a restarted router keeps what its neighbours remember of it.
   void set_drained(bool drained);
   void set_strain(Strain strain);
+  void set_measurements(const LinkMeter& meter);  // likewise, for each figure that it does not have yet
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
   PortMask poll(LocalTime now);
@@ -56,6 +59,12 @@ class LinkStates {
     PortMask down = 0;  // the other way round for added links, so that they are down until both ends speak
     bool drained = false;
     Strain strain = Strain::none;
+    std::vector<std::int32_t> deviations_us;  // by port, with no zeros at its end
+    Lean lean;
+
+    Nanos deviation(PortId port) const {
+      return port < deviations_us.size() ? deviations_us[port] * 1us : 0ns;
+    }
 
     auto operator<=>(const State&) const = default;
   };
@@ -76,7 +85,10 @@ class LinkStates {
     LocalTime follows_at = LocalTime::max();  // its link was just added or removed
   };
 
-  void adopt(ProcessId origin, State state, PortMask tell);
+  void adopt(ProcessId origin, const State& state, PortMask tell);
+  template <class Field>
+  void set_own(Field State::*field, Field value);
+  void tell_paths_of_measurements(ProcessId origin);
   Nanos strain_pause() const;
   void tell_paths_of_strains();
   Nanos timeout_of(PortId port) const;

@@ -34,12 +34,13 @@ std::uint32_t parts_for(std::uint64_t bytes, std::uint64_t room, Rate slots) {
 
 }  // namespace
 
-Slots::Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks)
-    : self_(self), io_(io), trunks_(trunks) {
+Slots::Slots(const Plant& plant, ProcessId self, Io& io, const Paths& paths, Trunks& trunks)
+    : self_(self), io_(io), paths_(paths), trunks_(trunks) {
   take_edition(plant);
 }
 
 void Slots::take_edition(const Plant& plant) {
+  plant_ = &plant;
   const Process& process = plant.processes[self_];
   relays_ = process.role == Role::router;
   captures_ = !process.flows.empty();
@@ -53,7 +54,6 @@ void Slots::take_edition(const Plant& plant) {
     const std::int64_t carried =
         scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
     neighbours_[id].router = plant.processes[port.peer].role == Role::router;
-    neighbours_[id].slots_behind = slots_behind(plant, self_, port);
     neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
   }
   std::int64_t bit_rate = 0;
@@ -62,6 +62,16 @@ void Slots::take_edition(const Plant& plant) {
   }
   least_parts_ =
       parts_for(scale_ceil(bit_rate / 8, slots_.rate.den, slots_.rate.num), io_.burst_room(), slots_.rate);
+  follow_paths();
+}
+
+void Slots::follow_paths() {
+  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
+  for (PortId id = 0; id < neighbours_.size(); ++id) {
+    const Port& port = plant_->processes[self_].ports[id];
+    if (!plant_->links[port.link].removed)
+      neighbours_[id].slots_behind = slots_behind(*plant_, self_, paths_.inlet(self_, port));
+  }
 }
 
 bool Slots::is_lately(LocalTime now, std::optional<LocalTime> at) const {

@@ -6,6 +6,7 @@
 
 #include "clock/clock.h"
 #include "mesh/trunks.h"
+#include "plant/paths.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -14,9 +15,10 @@ constexpr std::int64_t cue_units(PlantTime time) { return epoch_ns(time) >> wire
 
 class Slots {
  public:
-  Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks);
+  Slots(const Plant& plant, ProcessId self, Io& io, const Paths& paths, Trunks& trunks);
 
-  void take_edition(const Plant& plant);  // after the trunks
+  void take_edition(const Plant& plant);  // after the paths and the trunks
+  void follow_paths();                    // for links that are measured to be longer
 
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
 
@@ -83,8 +85,11 @@ class Slots {
   std::int64_t furthest_behind(LocalTime now) const;
   bool is_lately(LocalTime now, std::optional<LocalTime> at) const;
 
+  const Plant* plant_ = nullptr;
   ProcessId self_;
   Io& io_;
+  const Paths& paths_;
+  std::optional<std::uint64_t> paths_version_;
   Trunks& trunks_;
   bool relays_ = false;
   bool captures_ = false;

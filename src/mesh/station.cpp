@@ -31,11 +31,12 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, paths_, trunks_, joins_, now),
-      slots_(plant, self, io, trunks_),
+      slots_(plant, self, io, paths_, trunks_),
       appointments_(plant.tick),
       hurries_(plant, self, clock_, paths_, trunks_, appointments_),
       gauge_(now),
       queues_(plant, self),
+      meter_(plant, self),
       ticked_(now),
       next_hello_(now) {
   set_pace(plant);
@@ -65,6 +66,7 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
   slots_.take_edition(plant);
   hurries_.take_edition(plant);
   queues_.take_edition(plant);
+  meter_.take_edition(plant);
   set_pace(plant);
 }
 
@@ -72,7 +74,11 @@ void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (trunks_.kinship().is_stranger(port)) return;
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
-  if (const auto round_trip = clock_.take_round_trip(port)) queues_.note(now, port, *round_trip);
+  if (const auto round_trip = clock_.take_round_trip(port)) {
+    meter_.note_round_trip(now, port, *round_trip);
+    if (const auto unstated = meter_.least_deviation(port))
+      queues_.note(now, port, *round_trip - 2 * std::max(*unstated, 0ns));
+  }
   if (queues_.held_up(now)) gauge_.note_queue();
 }
 
@@ -187,9 +193,15 @@ void Station::watch_links(LocalTime now) {
     forwarder_.drop_subscriptions(std::countr_zero(silent));
   }
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
+  slots_.follow_paths();
 
   if (now < next_hello_) return;
   next_hello_ = now + kHelloInterval - busy_rest_ / 3;
+  if (clock_.locked()) {
+    const auto [ahead, behind] = clock_.guesswork(now);
+    meter_.note_lean(now, {ahead, behind});
+  }
+  link_states_.set_measurements(meter_);
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
     if (!link_states_.hello_due(now, port, joins_.has_news(port) || slots_.divided())) continue;
     message_.Clear();

@@ -130,6 +130,7 @@ class Station : public Machine {
   Hurries hurries_;
   StrainGauge gauge_;
   QueueWatch queues_;
+  LinkMeter meter_;
   PortMask routers_ = 0;
   bool sends_ = false;  // live media
   Nanos busy_rest_{0};  // the longest between the ticks of a process that only receives

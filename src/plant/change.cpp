@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "plant/timetable.h"
 
@@ -19,7 +20,9 @@ void number(Ids& ids, const IdsByName& known, const std::string& name, Same same
 }
 
 Link without_asymmetry(Link link) {
-  link.a_to_b.delay = link.b_to_a.delay = std::min(link.a_to_b.delay, link.b_to_a.delay);
+  const Nanos even = std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay);
+  link.a_to_b.steady -= std::exchange(link.injected.a_to_b.delay, even) - even;
+  link.b_to_a.steady -= std::exchange(link.injected.b_to_a.delay, even) - even;
   return link;
 }
 

@@ -52,6 +52,9 @@ struct Edition {
   std::uint64_t verbatim_digest = 0;   // of this file with its SDP files' own bytes, as format 2 stored it
   std::map<std::string, std::uint64_t> settings;  // a digest of each top-level key that holds a plain value
 
+  // Why the file would not be accepted as a new one. An edition that is stored plays all the same.
+  std::vector<std::string> objections;
+
   std::optional<std::uint64_t> started_with;  // the digest of the file that this one was resumed for
 
   // Set once they can no longer be worked out: in a later edition, or one that is pruned.

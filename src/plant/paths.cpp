@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "plant/seeded.h"
 
@@ -32,6 +33,8 @@ void Paths::take_edition(const Plant& plant) {
   plant_ = &plant;
   up_.resize(plant.links.size(), false);
   usable_.resize(plant.links.size(), kNeither);
+  measured_.deviations.resize(plant.links.size());
+  measured_.leans.resize(plant.processes.size());
   for (FlowId id = origins_.size(); id < plant.flows.size(); ++id)
     origins_.push_back({plant.flows[id].node, !plant.flows[id].via.empty()});
   for (const Process& process : std::span(plant.processes).subspan(forwards_.size()))
@@ -60,6 +63,27 @@ void Paths::set_drained(ProcessId process, bool drained) {
   ++version_;
   for (Toward& known : toward_) known.hops.clear();
   via_hops_.clear();
+}
+
+void Paths::set_deviation(LinkId link, Nanos deviation) {
+  if (std::exchange(measured_.deviations[link], deviation) != deviation) ++version_;
+}
+
+void Paths::set_lean(ProcessId node, Lean lean) {
+  if (std::exchange(measured_.leans[node], lean) != lean) ++version_;
+}
+
+void Paths::set_measurements(const Measurements& all) {
+  for (LinkId link = 0; link < std::min(measured_.deviations.size(), all.deviations.size()); ++link)
+    set_deviation(link, all.deviations[link]);
+  for (ProcessId id = 0; id < std::min(measured_.leans.size(), all.leans.size()); ++id)
+    set_lean(id, all.leans[id]);
+}
+
+Port Paths::inlet(ProcessId at, const Port& port) const {
+  Port found = measured(port);
+  found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
+  return found;
 }
 
 // When many routers fall behind, the trouble is not theirs, and moving flows would only add to it. Nor is it
@@ -142,8 +166,8 @@ std::vector<std::optional<Nanos>> Paths::slowest_from(ProcessId node, Plane plan
       const Port& back = plant_->processes[port.peer].ports[port.peer_port];
       if (!leads_closer(port.peer, back, plane, hops)) continue;
       if (!slowest[port.peer]) queue.push_back(port.peer);
-      slowest[port.peer] =
-          std::max(slowest[port.peer].value_or(Nanos::min()), *slowest[queue[next]] + cost(back));
+      slowest[port.peer] = std::max(slowest[port.peer].value_or(Nanos::min()),
+                                    *slowest[queue[next]] + cost(inlet(port.peer, back)));
     }
   }
   return slowest;
@@ -205,7 +229,7 @@ std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) co
 std::vector<Port> Paths::path(ProcessId at, FlowId flow, Plane plane) const {
   std::vector<Port> ports;
   while (const auto port = upstream(at, flow, plane)) {
-    ports.push_back(plant_->processes[at].ports[*port]);
+    ports.push_back(inlet(at, plant_->processes[at].ports[*port]));
     at = ports.back().peer;
   }
   return ports;

@@ -11,6 +11,21 @@
 
 namespace fabric {
 
+// A node that is unsure of the time captures by the earliest that it may be, and outputs by the latest. Both
+// come out of its routes' link offsets.
+struct Lean {
+  Nanos captures_late{0};
+  Nanos outputs_early{0};
+
+  auto operator<=>(const Lean&) const = default;
+};
+
+// What the running plant measures. It changes no path, only how long each takes.
+struct Measurements {
+  std::vector<Nanos> deviations;  // by link, as in Port
+  std::vector<Lean> leans;        // by process
+};
+
 // A flow takes a path with the fewest hops over media links that are up in its plane, and only routers
 // carry it onward. Among equal paths its id decides, so that all its receivers share one tree, and the two
 // planes choose differently. A flow with `via` passes that router wherever a path without a loop does.
@@ -42,14 +57,27 @@ class Paths {
   const std::vector<ProcessId>& crowded() const { return crowded_; }       // those that are full, or worse
   Strain worst_strain(ProcessId at, const std::vector<Port>& path) const;  // either end counts
 
-  std::uint64_t version() const { return version_; }  // grows whenever a link changes
+  void set_deviation(LinkId link, Nanos deviation);
+  void set_lean(ProcessId node, Lean lean);
+  void set_measurements(const Measurements& all);  // which may be of an earlier edition, or a later one
+  const Measurements& measurements() const { return measured_; }
+  Nanos deviation(LinkId link) const { return measured_.deviations[link]; }
+  Lean lean(ProcessId process) const { return measured_.leans[process]; }
+
+  // The port with its link as measured, and for media that `at` receives by it, with the leans too.
+  Port measured(const Port& port) const {
+    return {port.link, port.peer, port.peer_port, measured_.deviations[port.link]};
+  }
+  Port inlet(ProcessId at, const Port& port) const;
+
+  std::uint64_t version() const { return version_; }  // grows whenever a link or a measurement changes
 
   ProcessId origin(FlowId flow) const { return origins_[flow].node; }
 
   // The port of `at` that leads toward the flow's node. None at that node, or with no path.
   std::optional<PortId> upstream(ProcessId at, FlowId flow, Plane plane) const;
 
-  // The ports that a join passes on its way from `at` to the flow's node. Empty where upstream() is none.
+  // The inlets that a join passes on its way from `at` to the flow's node. Empty where upstream() is none.
   std::vector<Port> path(ProcessId at, FlowId flow, Plane plane) const;
 
   // Every process's distance from `node`. Valid until a link changes.
@@ -59,7 +87,7 @@ class Paths {
   bool leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const;
 
   // To each process, the most that `cost` sums to over any of the shortest paths from `node`. It is asked
-  // about the port by which each hop receives. Nothing where there is no path.
+  // about the inlet by which each hop receives. Nothing where there is no path.
   std::vector<std::optional<Nanos>> slowest_from(ProcessId node, Plane plane,
                                                  const std::function<Nanos(const Port&)>& cost) const;
 
@@ -86,6 +114,7 @@ class Paths {
   std::vector<bool> up_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
+  Measurements measured_;
   std::vector<Strain> strains_;
   std::vector<ProcessId> crowded_;
   std::vector<ProcessId> shunned_;

@@ -53,10 +53,16 @@ struct Impairment {
   double loss = 0;     // share of datagrams
   double reorder = 0;  // share of datagrams that later ones overtake
   Nanos clump{0};      // traffic is held, and released once in each such period
-  Nanos latency{0};    // the most that a real link adds by itself: planned for, and not injected
 
-  Nanos steady_delay() const { return latency + delay; }
   bool operator==(const Impairment&) const = default;
+};
+
+// How long traffic takes one way over a link, whether the link is real or its delay is injected.
+struct LinkTiming {
+  Nanos steady{0};
+  Nanos spread{0};  // the most that jitter and clumping add
+
+  bool operator==(const LinkTiming&) const = default;
 };
 
 struct Link {
@@ -70,8 +76,17 @@ struct Link {
   Nanos max_asymmetry{0};  // declared; the real difference is in the two delays
   bool asymmetry_stated = true;
   bool ptp_aware = true;  // injected jitter and queueing are reported in correctionField
-  Impairment a_to_b;
-  Impairment b_to_a;
+  LinkTiming a_to_b;      // as the file states it: see timing.h for what is measured
+  LinkTiming b_to_a;
+
+  // For the runtime to act out. No plan may rest on it, or drills would pass where real links fail.
+  struct Injected {
+    Impairment a_to_b;
+    Impairment b_to_a;
+    Nanos hidden_delay{0};  // each way; it stands in for a real link's own, so it is in no LinkTiming
+
+    bool operator==(const Injected&) const = default;
+  } injected;
 
   bool operator==(const Link&) const = default;
 };
@@ -81,6 +96,10 @@ struct Port {
   LinkId link = 0;
   ProcessId peer = 0;
   PortId peer_port = 0;
+
+  // What is measured, in a port that Paths gives out. Both are zero in the plant's own.
+  Nanos deviation{0};  // by which each way is longer than the file states; negative if it is shorter
+  Nanos skew{0};       // by which media seems later still, since a node's clock leans
 };
 
 // Where a process meets one network.

@@ -87,19 +87,27 @@ void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& pl
   }
 }
 
-Impairment read_impairment(const Fields& fields, const Impairment& base) {
-  return {.delay = fields.duration("delay", 0s, 1s, base.delay),
-          .jitter = fields.duration("jitter", 0s, 1s, base.jitter),
-          .loss = fields.number("loss", 0, 1, base.loss),
-          .reorder = fields.number("reorder", 0, 1, base.reorder),
-          .clump = fields.duration("clump", 0s, 1s, base.clump),
+// What the file says of one direction of a link.
+struct Direction {
+  Impairment injected;
+  Nanos latency{0};
+
+  LinkTiming timing() const { return {latency + injected.delay, injected.jitter + injected.clump}; }
+};
+
+Direction read_direction_keys(const Fields& fields, const Direction& base) {
+  return {.injected = {.delay = fields.duration("delay", 0s, 1s, base.injected.delay),
+                       .jitter = fields.duration("jitter", 0s, 1s, base.injected.jitter),
+                       .loss = fields.number("loss", 0, 1, base.injected.loss),
+                       .reorder = fields.number("reorder", 0, 1, base.injected.reorder),
+                       .clump = fields.duration("clump", 0s, 1s, base.injected.clump)},
           .latency = fields.duration("latency", 0s, 1s, base.latency)};
 }
 
-Impairment read_direction(const Fields& entry, std::string_view key) {
+Direction read_direction(const Fields& entry, std::string_view key) {
   const Fields direction = entry.table(key);
   direction.allow_only({"delay", "jitter", "loss", "reorder", "clump", "latency"});
-  return read_impairment(direction, read_impairment(entry, {}));
+  return read_direction_keys(direction, read_direction_keys(entry, {}));
 }
 
 Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
@@ -109,13 +117,16 @@ Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
             .mtu = entry.integer("mtu", 576, 60'000, 1500),
             .max_asymmetry = entry.duration("max_asymmetry", 0s, 1s, 1us),
             .asymmetry_stated = entry.has("max_asymmetry"),
-            .ptp_aware = entry.flag("ptp_aware", true),
-            .a_to_b = read_direction(entry, "a_to_b"),
-            .b_to_a = read_direction(entry, "b_to_a")};
+            .ptp_aware = entry.flag("ptp_aware", true)};
+  Direction a_to_b = read_direction(entry, "a_to_b");
+  Direction b_to_a = read_direction(entry, "b_to_a");
   const Nanos asymmetry = entry.text("asymmetry", "") == "random" ? draw_within(draws, link.max_asymmetry)
                                                                   : entry.duration("asymmetry", -1s, 1s, 0s);
-  (asymmetry > 0s ? link.a_to_b : link.b_to_a).delay += abs(asymmetry);
-  const Nanos difference = abs(link.a_to_b.delay - link.b_to_a.delay);
+  (asymmetry > 0s ? a_to_b : b_to_a).injected.delay += abs(asymmetry);
+  link.a_to_b = a_to_b.timing();
+  link.b_to_a = b_to_a.timing();
+  link.injected = {a_to_b.injected, b_to_a.injected, entry.duration("hidden_delay", 0s, 1s, 0s)};
+  const Nanos difference = abs(a_to_b.injected.delay - b_to_a.injected.delay);
   if (difference > link.max_asymmetry && !plant.allow_faults) {
     entry.fail("max_asymmetry", fmt::format("the link's two delays differ by {}, more than it declares",
                                             describe_ms(difference)));
@@ -137,10 +148,10 @@ void connect(const Fields& entry, Link link, Plant& plant) {
 }
 
 void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
-  entry.allow_only({"each",      "a",         "b",        "mesh",   "count",
-                    "plane",     "media",     "capacity", "mtu",    "max_asymmetry",
-                    "asymmetry", "ptp_aware", "delay",    "jitter", "loss",
-                    "reorder",   "clump",     "latency",  "a_to_b", "b_to_a"});
+  entry.allow_only({"each",   "a",        "b",           "mesh",          "count",     "plane",
+                    "media",  "capacity", "mtu",         "max_asymmetry", "asymmetry", "ptp_aware",
+                    "delay",  "jitter",   "loss",        "reorder",       "clump",     "latency",
+                    "a_to_b", "b_to_a",   "hidden_delay"});
   const bool mesh = entry.has("mesh");
   if (mesh && (entry.has("a") || entry.has("b"))) entry.fail("mesh", "give either mesh, or a and b");
   const std::vector<ProcessId> as = read_process_ids(entry, mesh ? "mesh" : "a", plant);

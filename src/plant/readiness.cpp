@@ -30,8 +30,9 @@ struct Carried {
   FlowId flow = 0;
   Plane plane = Plane::red;
   Nanos transit{0};
+  Nanos lean{0};
 
-  Need need(Nanos sent, Need::Wait wait) const { return {sent + transit, flow, plane, transit, wait}; }
+  Need need(Nanos sent, Need::Wait wait) const { return {sent + transit, flow, plane, transit, wait, lean}; }
 };
 
 // Every packet carries the latest confirmation of its clock, so the first to bring it will do. Audio must be
@@ -62,7 +63,7 @@ Need longest_need(const Plant& plant, Rate rate, std::span<const Transits> route
     two_clocks = two_clocks || spec.node != plant.flows[route.front().flow].node;
     const std::optional<Plane> plane = choose(each);
     if (const auto transit = plane ? each.in_plane[static_cast<int>(*plane)] : std::nullopt)
-      arrivals.push_back({&spec, each.flow, *plane, *transit});
+      arrivals.push_back({&spec, each.flow, *plane, *transit, each.lean});
   }
   Need longest;
   const auto keep = [&](const Need& need) {
@@ -108,13 +109,18 @@ Readiness readiness(const Plant& plant, const Destination& destination, std::spa
   return found;
 }
 
+Nanos lean_between(const Paths& paths, FlowId flow, ProcessId node) {
+  return paths.lean(paths.origin(flow)).captures_late + paths.lean(node).outputs_early;
+}
+
 Transits transits(const Plant& plant, const Paths& paths, const Destination& destination, FlowId flow) {
-  Transits found{flow};
+  Transits found{.flow = flow, .lean = lean_between(paths, flow, destination.node)};
   for (const Plane plane : kPlanes) {
     if (!destination.planes.has(plane)) continue;
     const std::vector<Port> path = paths.path(destination.node, flow, plane);
-    if (!path.empty() || plant.flows[flow].node == destination.node)
-      found.in_plane[static_cast<int>(plane)] = live_transit(plant, flow, path);
+    std::optional<Nanos>& transit = found.in_plane[static_cast<int>(plane)];
+    if (!path.empty()) transit = live_transit(plant, flow, path);
+    if (plant.flows[flow].node == destination.node) transit = live_transit(plant, flow, {}) + found.lean;
   }
   return found;
 }
@@ -132,10 +138,17 @@ std::string describe_late(const Plant& plant, const Need& need, const Destinatio
   const Nanos wait = need.link_offset - need.transit;
   const char* purpose =
       need.wait == Need::Wait::confirmation ? "confirm two clocks" : "fill a frame's last packet";
-  return fmt::format("{} takes up to {} on the {} plane{}, but the link offset of \"{}\" is {}",
-                     describe_flow(plant, need.flow), describe_ms(need.transit),
+  const std::string lean =
+      need.lean > 0ns
+          ? fmt::format(
+                ", and {} more since clocks are unsure by that much across links of unknown asymmetry, "
+                "so it needs {}",
+                describe_ms(need.lean), describe_ms(need.link_offset))
+          : "";
+  return fmt::format("{} takes up to {} on the {} plane{}{}, but the link offset of \"{}\" is {}",
+                     describe_flow(plant, need.flow), describe_ms(need.transit - need.lean),
                      need.plane == Plane::red ? "red" : "blue",
-                     wait > 0ns ? fmt::format(" and {} to {}", describe_ms(wait), purpose) : "",
+                     wait > 0ns ? fmt::format(" and {} to {}", describe_ms(wait), purpose) : "", lean,
                      destination.name, describe_ms(destination.link_offset));
 }
 

@@ -14,6 +14,7 @@ namespace fabric {
 struct Transits {
   FlowId flow = 0;
   std::array<std::optional<Nanos>, 2> in_plane;
+  Nanos lean{0};  // the part of each that is due to the two nodes' clocks
 
   std::optional<Plane> fastest() const;
 };
@@ -27,6 +28,7 @@ struct Need {
   Plane plane = Plane::red;
   Nanos transit{0};
   Wait wait = Wait::packets;
+  Nanos lean{0};  // as in Transits
 };
 
 struct Readiness {
@@ -36,6 +38,9 @@ struct Readiness {
 
 // Flows that no plane brings are left out of account.
 Readiness readiness(const Plant& plant, const Destination& destination, std::span<const Transits> route);
+
+// What a flow's route to `node` loses to the leans of the clocks at its two ends.
+Nanos lean_between(const Paths& paths, FlowId flow, ProcessId node);
 
 // In the planes that the destination takes. `route` may have levels with no flow.
 Transits transits(const Plant& plant, const Paths& paths, const Destination& destination, FlowId flow);

@@ -24,8 +24,8 @@ Nanos on_grid(Nanos time, Nanos gap) {
 
 }  // namespace
 
-Nanos closing_upstream(Nanos closes, Nanos gap, const Impairment& way) {
-  return on_grid(closes - way.steady_delay() - std::min(way.jitter + way.clump, 2 * gap) - gap, gap);
+Nanos closing_upstream(Nanos closes, Nanos gap, const LinkTiming& way) {
+  return on_grid(closes - way.steady - std::min(way.spread, 2 * gap) - gap, gap);
 }
 
 Nanos earliest_closing(const Plant& plant, FlowId flow, Rate rate, bool confirms,
@@ -36,7 +36,7 @@ Nanos earliest_closing(const Plant& plant, FlowId flow, Rate rate, bool confirms
     const Nanos confirmation = spec.format.essence == Essence::audio ? kLinksChecked - spec.lag : 0ns;
     sent = std::max(sent, next_packet(spec.format, rate, confirmation));
   }
-  for (const Port& port : path) sent += inbound(plant, port).steady_delay();
+  for (const Port& port : path) sent += inbound(plant, port).steady;
   return spec.lag + kSlotMargin + sent;
 }
 

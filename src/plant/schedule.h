@@ -22,7 +22,7 @@ struct Schedule {
 };
 
 // When the process before one that `closes` must send, over `way`.
-Nanos closing_upstream(Nanos closes, Nanos gap, const Impairment& way);
+Nanos closing_upstream(Nanos closes, Nanos gap, const LinkTiming& way);
 
 // A flow that `confirms` must also bring confirmation of its clock. Paths are as Paths::path gives them.
 Schedule schedule_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool confirms,

@@ -43,6 +43,16 @@ Nanos round_trip_bound(const Plant& plant) {
   return std::min(longest, 2 * offset);
 }
 
+const LinkTiming& stated_inbound(const Plant& plant, const Port& port) {
+  const Link& link = plant.links[port.link];
+  return port.peer == link.a ? link.a_to_b : link.b_to_a;
+}
+
+const LinkTiming& stated_outbound(const Plant& plant, const Port& port) {
+  const Link& link = plant.links[port.link];
+  return port.peer == link.a ? link.b_to_a : link.a_to_b;
+}
+
 }  // namespace
 
 std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes) {
@@ -81,14 +91,22 @@ std::int64_t trunk_bit_rate(const Format& format) {
                   format.rate.den);
 }
 
-const Impairment& inbound(const Plant& plant, const Port& port) {
-  const Link& link = plant.links[port.link];
-  return port.peer == link.a ? link.a_to_b : link.b_to_a;
+LinkTiming inbound(const Plant& plant, const Port& port) {
+  const LinkTiming& way = stated_inbound(plant, port);
+  return {way.steady + std::max(port.deviation, 0ns) + port.skew, way.spread};
 }
 
-const Impairment& outbound(const Plant& plant, const Port& port) {
-  const Link& link = plant.links[port.link];
-  return port.peer == link.a ? link.b_to_a : link.a_to_b;
+LinkTiming outbound(const Plant& plant, const Port& port) {
+  const LinkTiming& way = stated_outbound(plant, port);
+  return {way.steady + std::max(port.deviation, 0ns) - port.skew, way.spread};
+}
+
+Nanos least_inbound(const Plant& plant, const Port& port) {
+  return std::max(stated_inbound(plant, port).steady + port.deviation, 0ns);
+}
+
+Nanos least_outbound(const Plant& plant, const Port& port) {
+  return std::max(stated_outbound(plant, port).steady + port.deviation, 0ns);
 }
 
 Nanos hop_time(const Plant& plant) { return plant.tick <= kLongestBeat ? plant.tick : kHurriedHop; }

@@ -22,11 +22,16 @@ std::size_t packet_room(const Link& link);
 // Bits a second on a trunk, at most: the content, and more for each packet than its share of labels.
 std::int64_t trunk_bit_rate(const Format& format);
 
-// What traffic that arrives at, or leaves by, one of a process's ports suffers.
-const Impairment& inbound(const Plant& plant, const Port& port);
-const Impairment& outbound(const Plant& plant, const Port& port);
+// What to plan for, on the way in to a port and out of it: the file's figures, or what is measured if that is
+// more. So everything here follows the measurements if its ports come from Paths.
+LinkTiming inbound(const Plant& plant, const Port& port);
+LinkTiming outbound(const Plant& plant, const Port& port);
 
-inline Nanos worst_delay(const Impairment& way) { return way.steady_delay() + way.jitter + way.clump; }
+// The soonest that anything crosses. The file's figure is no floor here, since it may be generous.
+Nanos least_inbound(const Plant& plant, const Port& port);
+Nanos least_outbound(const Plant& plant, const Port& port);
+
+inline Nanos worst_delay(const LinkTiming& way) { return way.steady + way.spread; }
 
 // What a process may add to hurried media. A plant that states a tick allows that.
 Nanos hop_time(const Plant& plant);

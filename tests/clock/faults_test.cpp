@@ -279,7 +279,8 @@ TEST_P(Jitter, ThatIsNotCorrectedWidensTheBoundHonestly) {
     Plant plant = two_planes(seed);
     for (Link& link : plant.links) {
       link.ptp_aware = false;
-      link.a_to_b.jitter = link.b_to_a.jitter = Nanos{GetParam() * 1us};
+      link.injected.a_to_b.jitter = link.injected.b_to_a.jitter = link.a_to_b.spread = link.b_to_a.spread =
+          Nanos{GetParam() * 1us};
     }
     Network network(plant, seed);
     ASSERT_LT(network.run_until_locked(), 5s);

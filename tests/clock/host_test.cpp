@@ -16,7 +16,8 @@ Plant with_hosts(std::initializer_list<const char*> names, Nanos uncorrected_jit
   for (Link& link : plant.links) {
     if (uncorrected_jitter == 0ns) break;
     link.ptp_aware = false;
-    link.a_to_b.jitter = link.b_to_a.jitter = uncorrected_jitter;
+    link.injected.a_to_b.jitter = link.injected.b_to_a.jitter = link.a_to_b.spread = link.b_to_a.spread =
+        uncorrected_jitter;
   }
   return plant;
 }

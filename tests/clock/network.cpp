@@ -85,8 +85,8 @@ Network::Network(Plant plant, std::uint64_t seed) : plant_(std::move(plant)), le
   for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
     for (const Port& port : plant_.processes[id].ports) {
       const Link& link = plant_.links[port.link];
-      hosts_[id].ways.push_back({link.a == id ? link.a_to_b : link.b_to_a, link.ptp_aware, false,
-                                 &hosts_[port.peer], port.peer_port});
+      hosts_[id].ways.push_back({link.a == id ? link.injected.a_to_b : link.injected.b_to_a, link.ptp_aware,
+                                 false, &hosts_[port.peer], port.peer_port});
     }
   }
 }

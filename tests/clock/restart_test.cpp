@@ -63,7 +63,10 @@ TEST_P(HiddenDelay, ShowsIfItBeginsWhileALinkIsFirstMeasured) {
 
 TEST_P(HiddenDelay, ShowsAgainstThePlantFileAtLaunch) {
   Plant declared = on_many_machines(two_planes());
-  for (Link& link : declared.links) link.a_to_b.latency = link.b_to_a.latency = 5us;
+  for (Link& link : declared.links) {
+    link.a_to_b.steady += 5us;
+    link.b_to_a.steady += 5us;
+  }
   for (const Plant& plant : {two_planes(), declared}) {
     Network network(plant);
     network.allowance = 16ms;

@@ -135,7 +135,7 @@ class AtTheLimit : public testing::TestWithParam<std::uint64_t> {
     const Flow& flow = plant.flows[need.flow];
     Nanos sure = flow.lag;
     for (const Port& port : paths.path(probe.node, need.flow, need.plane))
-      sure += inbound(plant, port).steady_delay();
+      sure += inbound(plant, port).steady;
     const bool confirms = need.wait == Need::Wait::confirmation;
     const Nanos packet =
         flow.format.essence == Essence::video  ? frame_period(probe.rate) / packets_per_frame(flow.format)

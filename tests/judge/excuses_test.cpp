@@ -443,7 +443,8 @@ TEST(Excuses, AnotherNodesOutageDoesNotProlongARestart) {
 TEST(Excuses, ALopsidedLinkExcusesOnlyClockMutesOfRoutesThatRestOnIt) {
   const auto excused = [](const std::string& process, Nanos delay, const Change& change) {
     Stage stage({.strict = true}, "50", [&](Plant& plant) {
-      plant.links[plant.processes[plant.process_ids.at(process)].ports[0].link].a_to_b.delay = delay;
+      Link& link = plant.links[plant.processes[plant.process_ids.at(process)].ports[0].link];
+      link.injected.a_to_b.delay = link.a_to_b.steady = delay;
     });
     stage.play(30, on("mon3", 10, 20, change));
     return kinds(stage.finish()).empty();

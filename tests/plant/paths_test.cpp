@@ -60,7 +60,7 @@ TEST(Paths, ARealLinksLatencyCountsInTransitAndIsNotInjected) {
 link = [{ a = "in", b = "out", latency = "7ms", delay = "1ms" }])");
   const auto path = Paths(plant).path(plant.process_ids.at("out"), 0, Plane::red);
   EXPECT_EQ(live_transit(plant, 0, path), 8ms + 2 * hop_time(plant));
-  EXPECT_EQ(plant.links[0].a_to_b.delay, 1ms);
+  EXPECT_EQ(plant.links[0].injected.a_to_b.delay, 1ms);
 }
 
 TEST(Paths, PlanesShareNothingWhereLinksBelongToBoth) {

@@ -77,7 +77,7 @@ TEST(Larkspur, ClocksAndLinksKeepToTheirLimits) {
   }
   EXPECT_NEAR(*drifts.begin(), -19, 1);
   EXPECT_NEAR(*drifts.rbegin(), 19, 1);
-  for (const Link& link : plant.links) EXPECT_LE(abs(link.a_to_b.delay - link.b_to_a.delay), 1us);
+  for (const Link& link : plant.links) EXPECT_LE(abs(link.a_to_b.steady - link.b_to_a.steady), 1us);
 }
 
 TEST(Larkspur, PathsPassFiveRoutersAndSpreadOverTheCore) {

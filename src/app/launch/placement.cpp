@@ -35,7 +35,7 @@ std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, co
     const Link& link = plant.links[id];
     Group& a = groups[group_of[link.a]];
     Group& b = groups[group_of[link.b]];
-    const bool gains = estimate.link_bits[id] > 0 && link.a_to_b.delay < handling_time(plant) / 2;
+    const bool gains = estimate.link_bits[id] > 0 && link.a_to_b.steady < handling_time(plant) / 2;
     if (!gains || &a == &b || a.members.empty() || b.members.empty() || a.load + b.load > fullest) continue;
     for (const ProcessId member : b.members) group_of[member] = group_of[link.a];
     a.members.insert(a.members.end(), b.members.begin(), b.members.end());

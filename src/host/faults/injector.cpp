@@ -69,7 +69,10 @@ void FaultInjector::refresh(TrueTime now) {
                 [&](const Held& held) { return held.fault.end <= now && !acted_out(held.fault.kind); });
   hops_.clear();
   ways_.clear();
-  for (const Link& link : plant_->links) ways_.insert(ways_.end(), {{link.a_to_b}, {link.b_to_a}});
+  for (const Link& link : plant_->links) {
+    for (const Impairment& impairment : {link.injected.a_to_b, link.injected.b_to_a})
+      ways_.emplace_back(Way{impairment}).impairment.delay += link.injected.hidden_delay;
+  }
 
   ways_until_ = TrueTime::max();
   for (const auto& [fault, acted] : faults_) {

@@ -109,7 +109,8 @@ void Admission::clear_survey() {
 }
 
 void Admission::survey_flow(const Destination& destination, FlowId flow, bool two_clocks) {
-  Transits& transits = transits_.emplace_back(Transits{flow});
+  Transits& transits =
+      transits_.emplace_back(Transits{.flow = flow, .lean = lean_between(paths_, flow, destination.node)});
   auto& fetches = fetches_.emplace_back();
   for (const Plane plane : kPlanes) {
     if (!destination.planes.has(plane)) continue;
@@ -219,8 +220,11 @@ std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& 
   fetches_.clear();
   for (const FlowId flow : route) {
     if (flow == kNoFlow) continue;
-    if (!plant_.flows[flow].via.empty()) return std::nullopt;
-    Transits& transits = transits_.emplace_back(Transits{flow});
+    const bool leans_at_home =
+        paths_.origin(flow) == destination.node && paths_.lean(destination.node) != Lean{};
+    if (!plant_.flows[flow].via.empty() || leans_at_home) return std::nullopt;
+    Transits& transits =
+        transits_.emplace_back(Transits{.flow = flow, .lean = lean_between(paths_, flow, destination.node)});
     auto& fetches = fetches_.emplace_back();
     for (const Plane plane : kPlanes) {
       const auto* way = destination.planes.has(plane)

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "plant/readiness.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
 
@@ -50,15 +51,12 @@ void FlowTrees::grow() {
   up_.resize(plant.links.size(), true);
   loads_.resize(plant.links.size() * 2);
   for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
-    const Nanos round_trip = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
-    for (const ProcessId to : {link.b, link.a}) {
-      const Port port{static_cast<LinkId>(ways_.size() / 2), to == link.a ? link.b : link.a};
-      const Times times{micros(worst_delay(inbound(plant, port)) + hop_time(plant)),
-                        micros(slot_hop(plant, to, port))};
-      ways_.push_back({port.peer, times, round_trip});
+    for (const ProcessId from : {link.a, link.b}) {
+      ways_.push_back({from});
       capacities_.push_back(link.media ? link.capacity : std::numeric_limits<std::int64_t>::max() / 2);
     }
   }
+  time_ways();
   first_ports_.clear();
   ways_in_.clear();
   for (const Process& process : plant.processes) {
@@ -78,11 +76,22 @@ void FlowTrees::grow() {
   }
 }
 
+void FlowTrees::time_ways() {
+  for (Way way = 0; way < ways_.size(); ++way) {
+    const ProcessId to = sender(way ^ 1U);
+    const Port port = paths_.inlet(to, {way / 2, sender(way)});
+    ways_[way].times = {micros(worst_delay(inbound(plant_, port)) + hop_time(plant_)),
+                        micros(slot_hop(plant_, to, port))};
+    ways_[way].round_trip = round_trip(plant_, {&port, 1});
+  }
+}
+
 // Without `via`, a lost link moves only the flows that crossed it, and a returning one only those on a
 // detour.
 void FlowTrees::refresh() {
   if (version_ == paths_.version()) return;
   version_ = paths_.version();
+  time_ways();
   bool returned = false;
   bool lost = false;
   all_up_ = true;
@@ -232,6 +241,7 @@ std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, 
   }
   found.journey = found.by_slots;
   add(tree.start);
+  if (node == tree.node) found.transit += lean_between(paths_, flow, node);  // there is no inlet to count it
   return found;
 }
 

@@ -106,6 +106,7 @@ class FlowTrees {
   };
 
   void grow();
+  void time_ways();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
   void recount(FlowId flow);
   void add_holders(FlowId flow, const std::vector<Branch>& branches, std::optional<Use> as = {});

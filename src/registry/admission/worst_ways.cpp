@@ -8,6 +8,7 @@ WorstWays::WorstWays(const Plant& plant, const Paths& paths)
     : plant_(plant), paths_(plant), version_(paths.version()), ways_(plant.processes.size()) {
   for (LinkId link = 0; link < plant.links.size(); ++link)
     paths_.set_link_up(link, paths.carries_media(link));
+  paths_.set_measurements(paths.measurements());
 }
 
 const WorstWays::Way* WorstWays::between(ProcessId origin, ProcessId to, Plane plane) {
@@ -21,8 +22,9 @@ const WorstWays::Way* WorstWays::between(ProcessId origin, ProcessId to, Plane p
     return us + static_cast<std::int32_t>(std::chrono::ceil<std::chrono::microseconds>(time).count());
   };
   way = {0, 0, hops[to]};
-  for (const Port& port : plant_.processes[to].ports) {
-    if (!paths_.leads_closer(to, port, plane, hops)) continue;
+  for (const Port& stated : plant_.processes[to].ports) {
+    if (!paths_.leads_closer(to, stated, plane, hops)) continue;
+    const Port port = paths_.inlet(to, stated);
     const Way& before = *between(origin, port.peer, plane);
     const Nanos hop = worst_delay(inbound(plant_, port)) + hop_time(plant_);
     way.transit_us = std::max(way.transit_us, after(before.transit_us, hop));

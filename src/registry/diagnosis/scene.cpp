@@ -128,8 +128,10 @@ Finding Scene::losses(FlowId flow) const {
     if (path.empty() || !destination_.planes.has(plane)) continue;
     for (const Port& port : path) {
       way.insert(0, name(port.peer) + " > ");
-      if (inbound(plant_, port).loss <= worst) continue;
-      worst = inbound(plant_, port).loss;
+      const Link& link = plant_.links[port.link];
+      const double loss = (port.peer == link.a ? link.injected.a_to_b : link.injected.b_to_a).loss;
+      if (loss <= worst) continue;
+      worst = loss;
       finding.hop = describe_link(plant_, port.link);
     }
     ways.push_back(fmt::format("{}: {}", name_of(plane), way));

@@ -19,10 +19,11 @@ void Transit::list_hops() {
   first_hops_.clear();
   for (const Process& process : plant_.processes) {
     first_hops_.push_back(hops_.size());
-    for (const Port& port : process.ports) {
-      const Impairment& down = inbound(plant_, port);
+    for (const Port& stated : process.ports) {
+      const Port port = paths_.measured(stated);
       hops_.push_back({port.peer, port.peer_port, plant_.processes[port.peer].role == Role::router,
-                       worst_delay(outbound(plant_, port)), worst_delay(down), down.delay});
+                       worst_delay(outbound(plant_, port)), worst_delay(inbound(plant_, port)),
+                       least_inbound(plant_, port)});
     }
   }
 }
@@ -39,8 +40,9 @@ const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   using Delays = std::pair<Nanos, Nanos>;  // the least, which decides the way, and the worst
   const auto step = [&](ProcessId at, const Port& port, Delays so_far) -> std::optional<Delays> {
     if (!paths_.link_up(port.link) || (at != replica && plant_.processes[at].role != Role::router)) return {};
-    const Impairment& way = outbound(plant_, port);
-    return Delays{so_far.first + way.delay, so_far.second + worst_delay(way)};
+    const Port measured = paths_.measured(port);
+    return Delays{so_far.first + least_outbound(plant_, measured),
+                  so_far.second + worst_delay(outbound(plant_, measured))};
   };
   for (const auto& way : cheapest_ways<Delays>(plant_, replica, step))
     times.push_back(way ? Times{way->cost.first, way->cost.second} : Times{});

@@ -59,6 +59,7 @@ void Reservations::follow_paths() {
   for (LinkId id = 0; id < plant_.links.size(); ++id)
     paths_.set_link_up(
         id, known_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
+  paths_.set_measurements(known_.measurements());
 }
 
 void Reservations::follow_silences() {

@@ -23,7 +23,7 @@ void write_link(JsonText& json, const Link& link) {
   const char* plane = link.planes.red == link.planes.blue ? "both" : link.planes.red ? "red" : "blue";
   json.open('{').key("a").number(link.a).key("b").number(link.b).key("plane").plain(plane);
   json.key("media").flag(link.media).key("capacity").number(link.capacity);
-  json.key("delay_ns").number(link.a_to_b.steady_delay().count()).close('}');
+  json.key("delay_ns").number(link.a_to_b.steady.count()).close('}');
 }
 
 void write_flows(JsonText& json, const Plant& plant) {

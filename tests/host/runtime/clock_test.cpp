@@ -59,7 +59,7 @@ class Timekeeper final : public Machine {
 
 // Only a runtime that stamps, delays and corrects clock messages rightly lets this hold.
 TEST_F(Bench, DriftingClocksAgreeWithinTheirBoundsOverAJitteryLink) {
-  for (Link& link : plant.links) link.a_to_b.jitter = 500us;
+  for (Link& link : plant.links) link.injected.a_to_b.jitter = link.a_to_b.spread = 500us;
   plant.processes[plant.process_ids.at("a")].clock = {.offset = 3ms, .drift_ppm = 15};
   plant.processes[plant.process_ids.at("b")].clock = {.offset = -2ms, .drift_ppm = -15};
   Timekeeper a(plant, "a", options);

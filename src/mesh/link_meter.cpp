@@ -1,0 +1,71 @@
+#include "mesh/link_meter.h"
+
+#include <algorithm>
+
+namespace fabric {
+namespace {
+
+// Less is within what each hop is allowed anyway, so a plant that is as its file says floods nothing.
+constexpr Nanos kFigureStep = 250us;
+
+// Several exchanges on the quietest link. The first figure is needed before the first take, and comes sooner.
+constexpr Nanos kMeterWindow = 250ms;
+constexpr int kFirstWindowsOneIn = 5;
+
+Nanos in_steps(Nanos time) {
+  if (abs(time) < kFigureStep) return 0ns;
+  return kFigureStep * scale_ceil(time.count(), 1, kFigureStep.count());
+}
+
+}  // namespace
+
+void SettledFigure::add(LocalTime now, Nanos sample, Nanos window) {
+  sample = std::clamp(sample, -kLongestMeasured, kLongestMeasured);
+  if (windows_ > 0 && abs(now - opened_) < (value_ ? window : kMeterWindow / kFirstWindowsOneIn)) {
+    least_.front() = std::min(least_.front(), sample);
+    return;
+  }
+  if (windows_ >= least_.size()) {
+    const auto [low, high] = std::ranges::minmax(least_);
+    if (!value_ || low >= *value_ + kFigureStep) {
+      value_ = in_steps(low);
+    } else if (high <= *value_ - 2 * kFigureStep ||
+               (abs(high) < kFigureStep / 2 && abs(low) < kFigureStep / 2)) {
+      value_ = in_steps(high);
+    }
+    least_value_ = std::min(least_value_.value_or(*value_), *value_);
+  }
+  std::shift_right(least_.begin(), least_.end(), 1);
+  least_.front() = sample;
+  opened_ = now;
+  ++windows_;
+}
+
+void LinkMeter::take_edition(const Plant& plant) {
+  const Process& self = plant.processes[self_];
+  captures_ = !self.flows.empty();
+  outputs_ = !self.destinations.empty();
+  for (std::size_t port = links_.size(); port < self.ports.size(); ++port) {
+    const Link& link = plant.links[self.ports[port].link];
+    links_.push_back({link.a_to_b.steady + link.b_to_a.steady});
+  }
+}
+
+// A step spoils the exchanges that are under way, so a window lasts a round trip at least.
+void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip) {
+  auto& [stated, deviation] = links_[port];
+  const Nanos usual = stated + 2 * deviation.value().value_or(0ns);
+  deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual));
+}
+
+void LinkMeter::note_lean(LocalTime now, Lean lean) {
+  captures_late_.add(now, captures_ ? lean.captures_late : 0ns, kMeterWindow);
+  outputs_early_.add(now, outputs_ ? lean.outputs_early : 0ns, kMeterWindow);
+}
+
+std::optional<Lean> LinkMeter::lean() const {
+  if (!captures_late_.value() || !outputs_early_.value()) return std::nullopt;
+  return Lean{*captures_late_.value(), *outputs_early_.value()};
+}
+
+}  // namespace fabric
