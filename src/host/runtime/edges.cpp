@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxPacketBytes = 9216;  // more than ST 2110-10's extended limit
 constexpr int kMaxBatchesAtOnce = 64;
 constexpr std::uint64_t kScatter = 0x9E37'79B9'7F4A'7C15;  // 2^64 over the golden ratio
+constexpr Nanos kStillSending = 500ms;  // longer than any frame, in which every essence sends
 
 auto& outlet_of(auto& sender, const EdgeAddress& to) {
   return to.plane == Plane::red ? sender.front() : sender.back();
@@ -18,9 +19,10 @@ auto& outlet_of(auto& sender, const EdgeAddress& to) {
 
 }  // namespace
 
-Edges::Edges(Process process, Dscp dscp)
+Edges::Edges(Process process, Dscp dscp, std::uint16_t source_port)
     : process_(std::move(process)),
       dscp_(dscp),
+      source_port_(source_port),
       readable_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")) {}
 
 EdgeSocket Edges::open(const EdgePort& at) {
@@ -29,7 +31,7 @@ EdgeSocket Edges::open(const EdgePort& at) {
   return next_++;
 }
 
-// The port that the kernel picks at red's address may be taken at blue's.
+// The port that is free at red's address may be taken at blue's.
 Edges::Sender Edges::open_sender() const {
   constexpr int kMostTrials = 8;
   for (int trial = 1;; ++trial) try {
@@ -40,6 +42,7 @@ Edges::Sender Edges::open_sender() const {
         if (!sender.empty() && sender.front().socket().address().host() == own.host()) break;
         SocketOptions options = options_at(process_, own.host_text(), dscp_.media);
         options.reports_drops = !own.loopback();  // which has no queue, and would report every closed port
+        options.preferred_port = trial == 1 ? source_port_ : 0;
         sender.emplace_back(own, options);
       }
       return sender;
@@ -48,9 +51,40 @@ Edges::Sender Edges::open_sender() const {
     }
 }
 
-int Edges::join(UdpSocket& socket, const EdgePort& at) const {
-  return socket.join({at.address, at.port}, {interface_in(process_, at.plane).address, 0},
-                     at.source.empty() ? std::nullopt : std::optional(Address(at.source, 0)));
+Membership Edges::membership(const EdgePort& at) const {
+  return {{at.address, at.port},
+          interface_number(process_, at.plane),
+          at.source.empty() ? std::nullopt : std::optional(Address(at.source, 0))};
+}
+
+// The kernel reports a group only when what the whole interface wants of it changes, so every socket in it
+// takes part. To leave would lose the packets that came meanwhile. So while any come, the sockets narrow to
+// those senders, a passing one asks for all, and they widen again. IGMPv3 reports that.
+void Edges::rejoin(const EdgePort& at) {
+  std::vector<std::pair<UdpSocket*, Membership>> members;
+  std::vector<Address> senders;
+  for (const auto& [id, member] : groups_) {
+    if (member.at.address != at.address || member.at.plane != at.plane || unjoined_.contains(id)) continue;
+    members.emplace_back(&sockets_.at(id), membership(member.at));
+    if (true_now() < member.heard + kStillSending &&
+        std::ranges::count(senders, member.sender.host(), &Address::host) == 0)
+      senders.push_back(member.sender);
+  }
+  for (const auto& [socket, member] : members) {
+    if (senders.empty()) {
+      socket->leave(member);
+    } else if (!member.source) {
+      socket->filter(member, senders);
+    }
+  }
+  if (!senders.empty()) join_in_passing(members.front().second);
+  for (const auto& [socket, member] : members) {
+    if (senders.empty()) {
+      socket->join(member);
+    } else if (!member.source) {
+      socket->filter(member, {});
+    }
+  }
 }
 
 EdgeSocket Edges::listen(const EdgePort& at) {
@@ -67,7 +101,7 @@ EdgeSocket Edges::listen(const EdgePort& at) {
   checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
   socket.receive_batches();
   if (!batch_) batch_.emplace(kMaxReceiveBytes);
-  if (address.multicast()) groups_[next_] = at;
+  if (address.multicast()) groups_[next_] = {at};
   if (error != 0) unjoined_[next_] = at;
   // A group may be joined on each plane, and from more than one sender.
   const std::uint64_t sender = at.source.empty() ? 0 : ntohl(Address(at.source, 0).host());
@@ -139,25 +173,18 @@ void Edges::send(Sender& sender, std::span<const EdgeBatch> batches, std::vector
   }
 }
 
-// An interface with no carrier takes packets without a word. Those for a host may leave by another, unless
-// the plane names its own.
+// A group's packets leave by the plane's interface. A host's may leave by another, unless the plane names its
+// own.
 bool Edges::unsent(const EdgeAddress& to) const {
   const Address address(to.address, to.port);
-  const bool unplugged = unplugged_[static_cast<std::size_t>(to.plane)];
   if (address.multicast()) {
-    if (unplugged) return true;
+    if (unplugged_[static_cast<std::size_t>(to.plane)]) return true;
   } else if (!address.loopback()) {
     const Interface own = interface_in(process_, to.plane);
-    if (own.name.empty()) {
-      const WayOut way{Address(own.address, 0).host(), address.host()};
-      ways_.insert(way);
-      if (unplugged_ways_.contains(way)) return true;
-    } else if (unplugged && to.address != own.address) {
+    if (blocked_.contains(*ways_.insert({Address(own.address, 0).host(), address.host(), own.name}).first))
       return true;
-    }
   }
-  return std::ranges::binary_search(switched_off_, address.host()) ||
-         std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });
+  return std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });
 }
 
 void Edges::tend(TrueTime now) {
@@ -174,21 +201,23 @@ void Edges::follow_interface(std::optional<Plane> plane) {
   }
   for (auto& [id, socket] : sockets_) {
     const auto group = groups_.find(id);
-    if ((group == groups_.end() || group->second.plane != plane) && !socket.has_lost_interface()) continue;
+    if ((group == groups_.end() || group->second.at.plane != plane) && !socket.has_lost_interface()) continue;
     epoll_event event{EPOLLIN, {.u32 = id}};
     const bool watched = epoll_ctl(readable_.get(), EPOLL_CTL_MOD, socket.descriptor(), &event) == 0;
     socket.reopen();
     if (watched) leave(id, false);
-    if (group != groups_.end() && join(socket, group->second) != 0) unjoined_.insert(*group);
+    if (group != groups_.end() && join(socket, group->second.at) != 0)
+      unjoined_.emplace(id, group->second.at);
   }
 }
 
 bool Edges::sends_afar() const { return !senders_.empty() && reaches_afar(process_); }
 
-void Edges::note_unresolved(std::vector<std::uint32_t> hosts) {
-  switched_off_.clear();
-  std::ranges::set_intersection(unresolved_, hosts, std::back_inserter(switched_off_));
-  unresolved_ = std::move(hosts);
+// Any host takes a moment to answer, so it must be silent at two looks.
+void Edges::note_blocked(BlockedWays ways) {
+  blocked_ = std::move(ways.unplugged);
+  std::ranges::set_intersection(unanswered_, ways.unanswered, std::inserter(blocked_, blocked_.end()));
+  unanswered_ = std::move(ways.unanswered);
 }
 
 void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
@@ -210,6 +239,8 @@ void Edges::hand_over(EdgeSocket socket, std::span<const Received> packets, cons
   const Nanos to_true = realtime_to_true();
   const TrueTime now = true_now();
   stamps_.update(now, to_true);
+  if (const auto group = groups_.find(socket); group != groups_.end() && !packets.empty())
+    std::tie(group->second.sender, group->second.heard) = std::pair(packets.back().from, now);
   for (const Received& packet : packets) {
     const TrueTime came = packet.stamp ? stamps_.read(now, *packet.stamp) : now;
     if (packet.truncated || packet.segment > kMaxPacketBytes) {

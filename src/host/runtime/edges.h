@@ -18,7 +18,8 @@ namespace fabric::runtime {
 
 class Edges {
  public:
-  Edges(Process process, Dscp dscp);
+  // Plain RTP leaves from `source_port`, unless that is 0 or taken.
+  Edges(Process process, Dscp dscp, std::uint16_t source_port = 0);
 
   using Sender = std::vector<Outlet>;  // red's, and then blue's if that is another
 
@@ -31,6 +32,7 @@ class Edges {
   EdgeSocket open(const EdgePort& at);
   EdgeSocket listen(const EdgePort& at);
   void close(EdgeSocket socket);
+  void rejoin(const EdgePort& at);  // as Io::rejoin_edge
   std::uint16_t port(EdgeSocket socket) const;
   void send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams);
   void send(EdgeSocket socket, std::span<const EdgeBatch> batches);
@@ -47,14 +49,13 @@ class Edges {
   void hand_over(EdgeSocket socket, std::span<const Received> packets, const Oscillator& oscillator,
                  Machine& machine);
 
-  // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() and
-  // unplugged_planes() too, and those of its ways_in_use() that have no carrier.
+  // About once a second. If it sends beyond loopback, it is to be given the host's unplugged_planes()
+  // too, and those of its ways_in_use() that are blocked.
   void tend(TrueTime now);
   bool sends_afar() const;
-  void note_unresolved(std::vector<std::uint32_t> hosts);
   void note_unplugged(Unplugged planes) { unplugged_ = planes; }
   std::set<WayOut> ways_in_use() { return std::exchange(ways_, {}); }  // since the last call
-  void note_unplugged_ways(std::set<WayOut> ways) { unplugged_ways_ = std::move(ways); }
+  void note_blocked(BlockedWays ways);
 
   // Reopens the sockets whose interface has gone, and those in a group on a plane whose address has come
   // back.
@@ -68,22 +69,29 @@ class Edges {
   void count(const CounterSink& sink, Outlet::Counts beside) const;
 
  private:
+  struct Member {
+    EdgePort at;
+    Address sender = {};  // of its last packet
+    TrueTime heard = {};
+  };
+
   Sender open_sender() const;
-  int join(UdpSocket& socket, const EdgePort& at) const;
+  Membership membership(const EdgePort& at) const;
+  int join(UdpSocket& socket, const EdgePort& at) const { return socket.join(membership(at)); }
 
   Process process_;
   Dscp dscp_;
+  std::uint16_t source_port_;
   boost::container::flat_map<EdgeSocket, UdpSocket> sockets_;  // that listen
   boost::container::flat_map<EdgeSocket, Sender> senders_;
   std::map<EdgeSocket, std::uint64_t> names_;
   std::map<std::uint64_t, EdgeSocket> named_;
-  std::map<EdgeSocket, EdgePort> groups_;
+  std::map<EdgeSocket, Member> groups_;
   std::map<EdgeSocket, EdgePort> unjoined_;  // until the host has their plane's address
-  std::vector<std::uint32_t> unresolved_;    // at the last look
-  std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer
   Unplugged unplugged_{};
   mutable std::set<WayOut> ways_;  // that `unsent` has been asked about
-  std::set<WayOut> unplugged_ways_;
+  std::set<WayOut> unanswered_;    // at the last look
+  std::set<WayOut> blocked_;
   std::vector<epoll_event> events_;  // one for each socket
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing

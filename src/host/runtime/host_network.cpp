@@ -2,12 +2,9 @@
 
 #include <ifaddrs.h>
 #include <net/if.h>
-#include <net/if_arp.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <fstream>
-#include <limits>
 #include <memory>
 
 #include "plant/networks.h"
@@ -15,18 +12,27 @@
 namespace fabric::runtime {
 namespace {
 
-// Calls visit(plane's index, interface) for those that have the process's addresses. False if they are
-// unknown.
+// Calls visit(plane's index, interface) for each plane whose address the host has. The interface is the one
+// that the plane names, since a routed host keeps its address on loopback, or else the one with the address.
+// False if they are unknown.
 bool visit_interfaces(const Process& process, const auto& visit) {
   ifaddrs* all = nullptr;
   if (getifaddrs(&all) != 0) return false;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> release(all, freeifaddrs);
-  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    const std::string address = Address(*reinterpret_cast<const sockaddr_in*>(each->ifa_addr)).host_text();
-    for (const Plane plane : kPlanes) {
-      if (interface_in(process, plane).address == address) visit(static_cast<std::size_t>(plane), *each);
-    }
+  const auto find = [all](const auto& matches) {
+    const ifaddrs* each = all;
+    while (each != nullptr && !matches(*each)) each = each->ifa_next;
+    return each;
+  };
+  for (const Plane plane : kPlanes) {
+    const Interface own = interface_in(process, plane);
+    const ifaddrs* found = find([&](const ifaddrs& each) {
+      return each.ifa_addr != nullptr && each.ifa_addr->sa_family == AF_INET &&
+             Address(*reinterpret_cast<const sockaddr_in*>(each.ifa_addr)).host_text() == own.address;
+    });
+    if (found != nullptr && !own.name.empty())
+      found = find([&](const ifaddrs& each) { return each.ifa_name == own.name; });
+    if (found != nullptr) visit(static_cast<std::size_t>(plane), *found);
   }
   return true;
 }
@@ -63,6 +69,13 @@ std::optional<InterfaceNumbers> interface_numbers(const Process& process) {
   return reaches_afar(process) && visit_interfaces(process, note) ? std::optional(numbers) : std::nullopt;
 }
 
+unsigned interface_number(const Process& process, Plane plane) {
+  const Interface own = interface_in(process, plane);
+  // Loopback has all of 127/8, and lists only one.
+  if (Address(own.address, 0).loopback()) return if_nametoindex(own.name.empty() ? "lo" : own.name.c_str());
+  return interface_numbers(process).value_or(InterfaceNumbers{})[static_cast<std::size_t>(plane)];
+}
+
 Unplugged unplugged_planes(const Process& process) {
   Unplugged unplugged{};
   visit_interfaces(process, [&](std::size_t plane, const ifaddrs& own) {
@@ -74,21 +87,6 @@ Unplugged unplugged_planes(const Process& process) {
 bool reaches_afar(const Process& process) {
   return std::ranges::any_of(
       kPlanes, [&](Plane plane) { return !Address(interface_in(process, plane).address, 0).loopback(); });
-}
-
-std::vector<std::uint32_t> unresolved_hosts() {
-  std::vector<std::uint32_t> hosts;
-  std::ifstream table("/proc/thread-self/net/arp");
-  std::string address;
-  unsigned type = 0;
-  unsigned flags = 0;
-  // The first line names the columns.
-  while (table.ignore(std::numeric_limits<std::streamsize>::max(), '\n') >> address >> std::hex >> type >>
-         flags) {
-    if ((flags & ATF_COM) == 0) hosts.push_back(Address(address, 0).host());
-  }
-  std::ranges::sort(hosts);
-  return hosts;
 }
 
 std::size_t buffer_limit() {

@@ -1,4 +1,4 @@
-// What the host's network offers a process: its interfaces, its neighbours and its limit on buffers.
+// What the host's network offers a process: its interfaces and its limit on buffers.
 #pragma once
 
 #include "host/runtime/udp_socket.h"
@@ -13,20 +13,18 @@ SocketOptions options_at(const Process& process, const std::string& address, std
 // Logs each plane whose address the host does not have. Throws if it has the address, but no such interface.
 void warn_of_absent_addresses(const Process& process);
 
-// By plane, the number of the interface that has the process's address, or 0. It changes if that is made
-// again.
+// By plane, the number of the process's interface, or 0 while the host lacks it or its address. It changes if
+// that is made again.
 using InterfaceNumbers = std::array<unsigned, std::size(kPlanes)>;
 std::optional<InterfaceNumbers> interface_numbers(const Process& process);  // none on loopback, or if unknown
+unsigned interface_number(const Process& process, Plane plane);             // on loopback too
 
-// By plane, whether the interface that has the process's address is down, or has no carrier.
+// By plane, whether the process's interface is down, or has no carrier.
 using Unplugged = std::array<bool, std::size(kPlanes)>;
 Unplugged unplugged_planes(const Process& process);
 
 // Whether either plane's address is beyond loopback.
 bool reaches_afar(const Process& process);
-
-// The hosts on this one's networks that have not answered ARP, as Address::host gives them. Sorted.
-std::vector<std::uint32_t> unresolved_hosts();
 
 // What a socket of this process may hold.
 std::size_t buffer_limit();

@@ -21,6 +21,7 @@ namespace {
 // Above the well-known services, and below the ports that the kernel hands to outgoing connections.
 constexpr int kLowestTrialPort = 20'000;
 constexpr int kHighestTrialPort = 32'767;
+constexpr int kPassingPorts = 28'232;  // that many follow, on Linux
 constexpr int kTrials = 100;
 constexpr int kPortsPerClaim = 32;
 
@@ -115,6 +116,21 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plan
 
 std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) const {
   return url_at(plant.processes[process].address, http_port(process), tls);
+}
+
+std::uint16_t rtp_source_port(const Plant& plant, const PortLayout& layout, ProcessId node) {
+  std::set<int> named;  // others may be about to listen on these, and on RTCP's
+  const auto note = [&](const std::optional<EdgeAddress>& leg) {
+    if (leg) named.insert({leg->port, leg->port + 1});
+  };
+  for (const Flow& flow : plant.flows) std::ranges::for_each(std::array{flow.input, flow.second_input}, note);
+  for (const Destination& destination : plant.destinations) {
+    for (const Level& level : destination.levels)
+      std::ranges::for_each(std::array{level.output, level.second_output}, note);
+  }
+  int port = kHighestTrialPort + 1 + layout.http_port(node) % kPassingPorts;
+  while (named.contains(port)) ++port;
+  return static_cast<std::uint16_t>(port);
 }
 
 std::string url_at(const std::string& address, std::uint16_t port, bool tls) {

@@ -39,6 +39,11 @@ class PortLayout {
   std::vector<std::size_t> link_sets_;
 };
 
+// The port that a node's plain RTP leaves from. A receiver takes a known SSRC from a new port for a collision
+// (RFC 3550, 8.2), so it is the same at every start. It is among those that the kernel hands out, so it needs
+// no room in the node's block.
+std::uint16_t rtp_source_port(const Plant& plant, const PortLayout& layout, ProcessId node);
+
 std::string url_at(const std::string& address, std::uint16_t port, bool tls);
 
 // Throws, naming the port, if another program has one of this process's. It may hold some sets already.

@@ -40,7 +40,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       faults_(plant, self, options.seed),
       links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
       shards_(links_, oscillator_, footing_),
-      edges_(process_, plant.dscp),
+      edges_(process_, plant.dscp, rtp_source_port(plant, layout_, self)),
       metronomes_(oscillator_, footing_),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
@@ -83,15 +83,12 @@ void Loop::tend_sockets(TrueTime now) {
           [this, numbers](LocalTime) { follow_interfaces(numbers->value_or(*interfaces_)); });
   }
   if (!edges_.sends_afar()) return;
-  const auto hosts = std::make_shared<std::vector<std::uint32_t>>();
-  aside([hosts] { *hosts = unresolved_hosts(); },
-        [this, hosts](LocalTime) { edges_.note_unresolved(std::move(*hosts)); });
   const auto planes = std::make_shared<Unplugged>();
   aside([this, planes] { *planes = unplugged_planes(process_); },
         [this, planes](LocalTime) { edges_.note_unplugged(*planes); });
-  const auto ways = std::make_shared<std::set<WayOut>>(edges_.ways_in_use());
-  aside([ways] { *ways = those_with_no_carrier(*ways); },
-        [this, ways](LocalTime) { edges_.note_unplugged_ways(std::move(*ways)); });
+  const auto blocked = std::make_shared<BlockedWays>();
+  aside([blocked, ways = edges_.ways_in_use()] { *blocked = find_blocked(ways); },
+        [this, blocked](LocalTime) { edges_.note_blocked(std::move(*blocked)); });
 }
 
 // After a failure it tries again at the next look.

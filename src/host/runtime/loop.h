@@ -82,6 +82,7 @@ class Loop final : public Io {
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
   EdgeSocket listen_edge(const EdgePort& at) override { return edges_.listen(at); }
   void close_edge(EdgeSocket socket) override;
+  void rejoin_edge(const EdgePort& group) override { edges_.rejoin(group); }
   std::uint16_t edge_port(EdgeSocket socket) const override { return edges_.port(socket); }
   void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
   void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) override {

@@ -40,7 +40,7 @@ bool Outlet::follow_interface() {
 
 Outlet::Trouble* Outlet::apart(const Address& to) {
   const auto found = troubles_.find(to.host());
-  return found != troubles_.end() && found->second.twin ? &found->second : nullptr;
+  return found != troubles_.end() ? &found->second : nullptr;
 }
 
 template <class Offer>
@@ -50,7 +50,7 @@ bool Outlet::attempt(const Address& to, Datagrams datagrams, Offer offer) {
     const std::size_t size = datagrams.bytes.size();
     const std::size_t segment = datagrams.segment == 0 ? size : std::min(size, datagrams.segment);
     const std::size_t packet_bytes = segment + wire::kIpAndUdpBytes;
-    UdpSocket& socket = trouble != nullptr ? *trouble->twin : shared_;
+    UdpSocket& socket = trouble != nullptr ? trouble->twin : shared_;
     int error = offer(socket, datagrams);
     if (reports_drops_ && error != 0 && error != EAGAIN && error != ENOBUFS)
       error = socket.past_icmp_errors([&] { return offer(socket, datagrams); });
@@ -62,7 +62,8 @@ bool Outlet::attempt(const Address& to, Datagrams datagrams, Offer offer) {
     if (retries == kMostRetries || !overcome(error, to, packet_bytes)) break;
   }
   ++counts_.failed;
-  troubles_.try_emplace(to.host(), Trouble{to}).first->second.failed_at = true_now();
+  const TrueTime now = failures_[to.key()] = true_now();
+  if (Trouble* trouble = apart(to)) trouble->failed_at = now;
   return false;
 }
 
@@ -72,7 +73,7 @@ bool Outlet::overcome(int error, const Address& to, std::size_t packet_bytes) {
   if (const std::size_t mtu = error == EMSGSIZE ? shared_.path_mtu(to) : 0; mtu != 0 && mtu < packet_bytes) {
     Trouble* trouble = set_apart(to);
     if (trouble == nullptr) return false;
-    trouble->twin->allow_fragments();
+    trouble->twin.allow_fragments();
     trouble->mtu = mtu;
     spdlog::warn(
         "the path to {} has an MTU of {}, so packets of {} bytes leave in fragments: raise it, or lower the "
@@ -85,8 +86,7 @@ bool Outlet::overcome(int error, const Address& to, std::size_t packet_bytes) {
 
 Outlet::Trouble* Outlet::set_apart(const Address& to) try {
   if (Trouble* trouble = apart(to)) return trouble;
-  Trouble& trouble = troubles_.try_emplace(to.host(), Trouble{to}).first->second;
-  trouble.twin = shared_.twin();
+  Trouble& trouble = troubles_.try_emplace(to.host(), Trouble{to, shared_.twin()}).first->second;
   ++counts_.set_apart;
   return &trouble;
 } catch (const std::system_error&) {  // such as too many open files; the send is counted as failed
@@ -115,17 +115,19 @@ void Outlet::send(std::span<const Outgoing> batches) {
 }
 
 bool Outlet::failing(const Address& to) const {
-  const auto found = troubles_.find(to.host());
-  return found != troubles_.end() && true_now() < found->second.failed_at + kFailureStands;
+  const auto found = failures_.find(to.key());
+  return found != failures_.end() && true_now() < found->second + kFailureStands;
 }
 
 void Outlet::tend(TrueTime now) {
+  for (auto each = failures_.begin(); each != failures_.end();)
+    each = now >= each->second + kFailureStands ? failures_.erase(each) : each + 1;
   if (troubles_.empty()) return;
   const bool room = shared_.unsent_bytes() < kNearlyEmpty;
   const auto over = [&](const Trouble& trouble) {
     if (now < trouble.failed_at + kFailureStands) return false;
-    return !trouble.twin || (room && trouble.twin->unsent_bytes() < kNearlyEmpty &&
-                             (trouble.mtu == 0 || shared_.path_mtu(trouble.to) != trouble.mtu));
+    return room && trouble.twin.unsent_bytes() < kNearlyEmpty &&
+           (trouble.mtu == 0 || shared_.path_mtu(trouble.to) != trouble.mtu);
   };
   for (auto each = troubles_.begin(); each != troubles_.end();)
     each = over(each->second) ? troubles_.erase(each) : each + 1;

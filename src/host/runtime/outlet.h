@@ -39,7 +39,7 @@ class Outlet {
   bool send_stamped(const Address& to, Bytes datagram);
   void send(std::span<const Outgoing> batches);  // in few calls
 
-  // Whether a send to that host has failed in the last few seconds.
+  // Whether a send to that host and port has failed in the last few seconds.
   bool failing(const Address& to) const;
 
   // To be called about once a second.
@@ -48,17 +48,16 @@ class Outlet {
   // Those that a transmit stamp may return on.
   void for_each_socket(const auto& visit) const {
     visit(shared_);
-    for (const auto& [host, trouble] : troubles_) {
-      if (trouble.twin) visit(*trouble.twin);
-    }
+    for (const auto& [host, trouble] : troubles_) visit(trouble.twin);
   }
 
   const Counts& counts() const { return counts_; }
 
  private:
+  // Of a host that has been set apart.
   struct Trouble {
     Address to;
-    std::optional<UdpSocket> twin;
+    UdpSocket twin;
     std::size_t mtu = 0;  // of a path that was found too small
     TrueTime failed_at;
   };
@@ -74,6 +73,8 @@ class Outlet {
   UdpSocket shared_;
   bool reports_drops_;
   boost::container::flat_map<std::uint32_t, Trouble> troubles_;  // by host
+  boost::container::flat_map<std::uint64_t, TrueTime>
+      failures_;  // by host and port, which a firewall tells apart
   Counts counts_;
 };
 

@@ -6,6 +6,7 @@
 #include <net/if.h>
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <cstring>
 #include <limits>
 #include <utility>
@@ -89,6 +90,16 @@ struct SendHeader {
                : prepare(to, bytes);
   }
 };
+
+sockaddr_storage stored(const Address& address) {
+  sockaddr_storage storage{};
+  std::memcpy(&storage, &address.raw(), sizeof(sockaddr_in));
+  return storage;
+}
+
+group_req group_request(const Membership& membership) {
+  return {membership.interface, stored(membership.group)};
+}
 
 // Of the sockets that share its port.
 bool give_all_to_oldest(int number) {
@@ -182,6 +193,9 @@ void UdpSocket::bind_to(int number, const Address& address) const {
     set_option(number, SOL_SOCKET, SO_REUSEPORT, 0);
   }
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (address.raw().sin_port == 0 && options_.preferred_port != 0 &&
+      bind(number, Address(address.host_text(), options_.preferred_port).generic(), sizeof(sockaddr_in)) == 0)
+    return;
   checked(bind(number, address.generic(), sizeof(sockaddr_in)),
           "cannot listen on UDP port " + address.text());
 }
@@ -234,18 +248,35 @@ void UdpSocket::ask_to_hold(int bytes) {
     set_option(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, bytes);
 }
 
-int UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
-  const int number = socket_.get();
-  const in_addr name = group.raw().sin_addr;
-  const in_addr own = interface.raw().sin_addr;
-  set_option(number, IPPROTO_IP, IP_MULTICAST_ALL, 0);  // or it hears what others join on any interface
-  const int result = source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
-                                         ip_mreq_source{name, own, source->raw().sin_addr})
-                            : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own});
+int UdpSocket::join(const Membership& membership) {
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_ALL,
+             0);                                 // or it hears what others join on any interface
+  if (membership.interface == 0) return ENODEV;  // the kernel would choose one
+  const std::optional<Address>& source = membership.source;
+  const group_req any = group_request(membership);
+  const int result = source ? set_option(socket_.get(), IPPROTO_IP, MCAST_JOIN_SOURCE_GROUP,
+                                         group_source_req{any.gr_interface, any.gr_group, stored(*source)})
+                            : set_option(socket_.get(), IPPROTO_IP, MCAST_JOIN_GROUP, any);
   // An inherited socket is in the group already.
   return result == 0 || errno == EADDRINUSE || (source && errno == EADDRNOTAVAIL && !tenure::on_air())
              ? 0
              : errno;
+}
+
+void join_in_passing(const Membership& membership) {
+  const Descriptor passing(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  set_option(passing.get(), IPPROTO_IP, MCAST_JOIN_GROUP, group_request(membership));
+}
+
+void UdpSocket::leave(const Membership& membership) {
+  set_option(socket_.get(), IPPROTO_IP, MCAST_LEAVE_GROUP, group_request(membership));
+}
+
+void UdpSocket::filter(const Membership& membership, std::span<const Address> senders) {
+  std::vector<sockaddr_storage> list(senders.size());
+  std::ranges::transform(senders, list.begin(), stored);
+  setsourcefilter(socket_.get(), membership.interface, membership.group.generic(), sizeof(sockaddr_in),
+                  senders.empty() ? MCAST_EXCLUDE : MCAST_INCLUDE, list.size(), list.data());
 }
 
 Address UdpSocket::address() const {

@@ -71,7 +71,17 @@ struct SocketOptions {
   bool reports_drops = false;  // a send fails if the interface's queue is full, or an ICMP error came lately
   bool receives_before_twins = false;  // or a datagram that comes as the first is made may be lost
   std::string membership;  // tells it from others at a group's address, which hear other senders or planes
+  std::uint16_t preferred_port = 0;  // in place of port 0, unless another socket has it
 };
+
+struct Membership {
+  Address group;
+  unsigned interface = 0;
+  std::optional<Address> source;  // its only sender
+};
+
+// Joins for every sender, and leaves at once.
+void join_in_passing(const Membership& membership);
 
 class UdpSocket {
  public:
@@ -102,8 +112,11 @@ class UdpSocket {
   Address address() const;
   std::uint16_t port() const { return ntohs(address().raw().sin_port); }
 
-  // Returns errno, or 0.
-  int join(const Address& group, const Address& interface, const std::optional<Address>& source);
+  int join(const Membership& membership);  // returns errno, or 0
+  void leave(const Membership& membership);
+
+  // In a group that it has joined, it hears only these senders from now on. With none, it hears all.
+  void filter(const Membership& membership, std::span<const Address> senders);
 
   // Asks for batches to be received whole (GRO).
   void receive_batches();

@@ -2,64 +2,98 @@
 
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <cstring>
+#include <fstream>
+#include <limits>
 
+#include "host/runtime/address.h"
 #include "host/runtime/system.h"
 
 namespace fabric::runtime {
 namespace {
 
 struct RouteQuestion {
-  struct Host {
+  struct Attribute {
     rtattr header;
-    std::uint32_t address;
+    std::uint32_t value;
   };
   nlmsghdr header;
   rtmsg route;
-  Host from;
-  Host to;
+  Attribute from;
+  Attribute to;
+  Attribute interface;  // 0 for any
 };
 
-// The interface's number, or 0. The kernel has answered by the time that `send` returns.
-int interface_of(const Descriptor& kernel, WayOut way) {
+struct NextHop {
+  unsigned interface = 0;
+  std::uint32_t host = 0;
+
+  auto operator<=>(const NextHop&) const = default;
+};
+
+// It has no interface if there is no route. The kernel has answered by the time that `send` returns.
+NextHop next_hop(const Descriptor& kernel, const WayOut& way) {
   const RouteQuestion question{
       .header = {.nlmsg_len = sizeof question, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
       .route = {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32},
       .from = {{sizeof question.from, RTA_SRC}, way.from},
-      .to = {{sizeof question.to, RTA_DST}, way.to}};
+      .to = {{sizeof question.to, RTA_DST}, way.to},
+      .interface = {{sizeof question.interface, RTA_OIF},
+                    way.interface.empty() ? 0 : if_nametoindex(way.interface.c_str())}};
   alignas(nlmsghdr) std::array<char, 1024> buffer{};
-  if (send(kernel.get(), &question, sizeof question, 0) < 0) return 0;
+  if (send(kernel.get(), &question, sizeof question, 0) < 0) return {};
   const ssize_t size = recv(kernel.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   auto* answer = reinterpret_cast<nlmsghdr*>(buffer.data());
-  if (!NLMSG_OK(answer, size) || answer->nlmsg_type != RTM_NEWROUTE) return 0;
+  if (!NLMSG_OK(answer, size) || answer->nlmsg_type != RTM_NEWROUTE) return {};
   int left = static_cast<int>(RTM_PAYLOAD(answer));
-  int number = 0;
+  NextHop hop{.host = way.to};
   for (rtattr* each = RTM_RTA(NLMSG_DATA(answer)); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
-    if (each->rta_type == RTA_OIF) std::memcpy(&number, RTA_DATA(each), sizeof number);
+    if (each->rta_type == RTA_OIF) std::memcpy(&hop.interface, RTA_DATA(each), sizeof hop.interface);
+    if (each->rta_type == RTA_GATEWAY) std::memcpy(&hop.host, RTA_DATA(each), sizeof hop.host);
   }
-  return number;
+  return hop;
 }
 
-bool lacks_carrier(const Descriptor& kernel, int number) {
+// A host may have been sought on an interface that it is not on, so an entry speaks only for its own.
+std::set<NextHop> unresolved_hops() {
+  std::set<NextHop> hops;
+  std::ifstream table("/proc/thread-self/net/arp");
+  std::string address;
+  std::string unused;
+  unsigned flags = 0;
+  std::string interface;
+  // The first line names the columns.
+  while (table.ignore(std::numeric_limits<std::streamsize>::max(), '\n') >> address >> unused >> std::hex >>
+         flags >> unused >> unused >> interface) {
+    if ((flags & ATF_COM) == 0) hops.insert({if_nametoindex(interface.c_str()), Address(address, 0).host()});
+  }
+  return hops;
+}
+
+bool lacks_carrier(const Descriptor& kernel, unsigned number) {
   ifreq interface {};
-  interface.ifr_ifindex = number;
+  interface.ifr_ifindex = static_cast<int>(number);
   return ioctl(kernel.get(), SIOCGIFNAME, &interface) == 0 &&
          ioctl(kernel.get(), SIOCGIFFLAGS, &interface) == 0 && (interface.ifr_flags & IFF_RUNNING) == 0;
 }
 
 }  // namespace
 
-std::set<WayOut> those_with_no_carrier(const std::set<WayOut>& ways) {
+BlockedWays find_blocked(const std::set<WayOut>& ways) {
   const Descriptor kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  std::set<WayOut> found;
-  for (const WayOut way : ways) {
-    if (lacks_carrier(kernel, interface_of(kernel, way))) found.insert(way);
+  const std::set<NextHop> unresolved = unresolved_hops();
+  BlockedWays blocked;
+  for (const WayOut& way : ways) {
+    const NextHop hop = next_hop(kernel, way);
+    if (lacks_carrier(kernel, hop.interface)) blocked.unplugged.insert(way);
+    if (unresolved.contains(hop)) blocked.unanswered.insert(way);
   }
-  return found;
+  return blocked;
 }
 
 }  // namespace fabric::runtime

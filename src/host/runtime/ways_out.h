@@ -1,20 +1,28 @@
-// Asks the kernel by which interface packets for a host would leave, and whether that has a carrier.
+// Asks the kernel how packets for a host would leave, and whether they can.
 #pragma once
 
 #include <cstdint>
 #include <set>
+#include <string>
 
 namespace fabric::runtime {
 
-// Both are as Address::host gives them. The host's rules may route by either.
+// The hosts are as Address::host gives them. The host's rules may route by either.
 struct WayOut {
   std::uint32_t from = 0;
   std::uint32_t to = 0;
+  std::string interface;  // that the socket is bound to, if any
 
   auto operator<=>(const WayOut&) const = default;
 };
 
-// One that has no route is left out, since sending by it fails.
-std::set<WayOut> those_with_no_carrier(const std::set<WayOut>& ways);
+// The kernel takes packets for both kinds without a word. A way with no route is in neither, since sending by
+// it fails.
+struct BlockedWays {
+  std::set<WayOut> unplugged;   // the interface has no carrier
+  std::set<WayOut> unanswered;  // the next hop, which may be the receiver, has not answered ARP there
+};
+
+BlockedWays find_blocked(const std::set<WayOut>& ways);
 
 }  // namespace fabric::runtime

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <net/ethernet.h>
+#include <net/if.h>
+#include <netpacket/packet.h>
 
 #include "tests/host/runtime/bench.h"
 
@@ -65,7 +68,9 @@ TEST_F(TwoCables, ReceiversThatAreSwitchedOffCostAnotherNothing) {
   }
   EXPECT_GT(outlet.counts().set_apart, 0);
   EXPECT_FALSE(outlet.failing(healthy.address()));
-  EXPECT_EQ(unresolved_hosts().size(), 100);
+  std::set<WayOut> ways;
+  for (const Outgoing& batch : batches) ways.insert({outlet.socket().address().host(), batch.to.host()});
+  EXPECT_EQ(find_blocked(ways).unanswered.size(), 100);
 }
 
 TEST_F(TwoCables, ASlowInterfaceCostsAnotherNothing) {
@@ -161,8 +166,8 @@ TEST_F(TwoCables, AGroupIsSentAndJoinedInOnePlaneEvenIfItsAddressComesLate) {
   };
   EXPECT_THAT(heard_by(Plane::red), testing::ElementsAre(red));
   EXPECT_THAT(heard_by(Plane::blue), testing::IsEmpty());
-  EXPECT_TRUE(edges.unsent({.address = "239.1.1.1", .plane = Plane::blue}));
-  EXPECT_FALSE(edges.unsent({.address = "239.1.1.1", .plane = Plane::red}));
+  EXPECT_TRUE(edges.unsent({.address = "239.1.1.1", .port = 5000, .plane = Plane::blue}));
+  EXPECT_FALSE(edges.unsent({.address = "239.1.1.1", .port = 5000, .plane = Plane::red}));
 
   shell("ip address add 203.0.113.1/24 dev blue");
   edges.tend(true_now());
@@ -176,6 +181,7 @@ TEST_F(TwoCables, NothingCountsAsSentByAnInterfaceWithNoCarrier) {
   const auto comes_to = [&](const std::string& address, Plane plane, bool unsent) {
     for (int look = 0; look < 2000; ++look, std::this_thread::sleep_for(10ms)) {
       edges.note_unplugged(unplugged_planes(process));
+      edges.note_blocked(find_blocked(edges.ways_in_use()));
       if (edges.unsent({.address = address, .plane = plane}) == unsent) return true;
     }
     return false;
@@ -199,7 +205,7 @@ TEST_F(TwoCables, WhatGoesThroughAGatewayIsJudgedByTheCableThatItLeavesBy) {
     const EdgeAddress to{.address = address, .plane = plane};
     edges.unsent(to);
     for (int look = 0; look < 2000; ++look, std::this_thread::sleep_for(10ms)) {
-      edges.note_unplugged_ways(those_with_no_carrier(edges.ways_in_use()));
+      edges.note_blocked(find_blocked(edges.ways_in_use()));
       if (edges.unsent(to) == unsent) return true;
     }
     return false;
@@ -211,6 +217,140 @@ TEST_F(TwoCables, WhatGoesThroughAGatewayIsJudgedByTheCableThatItLeavesBy) {
   EXPECT_TRUE(comes_to("192.0.2.1", Plane::red, false));
   shell("ip link set red-end up");
   EXPECT_TRUE(comes_to("198.51.100.1", Plane::red, false));
+}
+
+// Whether it counts as unsent after a packet, and two looks.
+bool is_unsent(Edges& edges, EdgeSocket sender, const EdgeAddress& to, Datagrams datagram) {
+  edges.send(sender, to, datagram);
+  for (int look = 0; look < 2; ++look) {
+    edges.unsent(to);
+    edges.note_blocked(find_blocked(edges.ways_in_use()));
+  }
+  return edges.unsent(to);
+}
+
+TEST_F(TwoCables, WhatGoesThroughAGatewayIsUnsentWhileThatDoesNotAnswer) {
+  shell("ip route add 198.51.100.0/24 via 192.0.2.2");
+  for (const char* name : {"", "red"}) {
+    shell("ip neighbour flush dev red nud all");
+    Edges edges({.interfaces = {Interface{"192.0.2.1", name}, Interface{"203.0.113.1"}}}, {});
+    const EdgeSocket sender = edges.open({"127.0.0.1", 0});
+    const EdgeAddress to{.address = "198.51.100.1", .port = 5000};
+    EXPECT_TRUE(is_unsent(edges, sender, to, datagram)) << name;
+    shell("ip neighbour replace 192.0.2.2 lladdr 02:00:00:00:00:02 dev red");
+    EXPECT_FALSE(is_unsent(edges, sender, to, datagram)) << name;
+  }
+}
+
+TEST_F(TwoCables, AReceiverThatWasSoughtOnAnotherInterfaceIsNotBlamed) {
+  shell("ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev red");
+  Edges edges({.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1", "blue"}}}, {});
+  const EdgeSocket sender = edges.open({"127.0.0.1", 0});
+  EXPECT_TRUE(
+      is_unsent(edges, sender, {.address = "192.0.2.2", .port = 5000, .plane = Plane::blue}, datagram));
+  EXPECT_FALSE(is_unsent(edges, sender, {.address = "192.0.2.2", .port = 5000}, datagram));
+}
+
+TEST_F(TwoCables, APortThatIsRefusedSaysNothingOfItsHostsOthers) {
+  shell(
+      "ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev red && ip rule add ipproto udp dport 5001 "
+      "prohibit");
+  Edges edges({.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}}, {});
+  const EdgeSocket sender = edges.open({"127.0.0.1", 0});
+  EXPECT_TRUE(is_unsent(edges, sender, {.address = "192.0.2.2", .port = 5001}, datagram));
+  EXPECT_FALSE(is_unsent(edges, sender, {.address = "192.0.2.2", .port = 5000}, datagram));
+}
+
+TEST_F(TwoCables, APlaneWhoseAddressIsOnLoopbackUsesTheInterfaceThatItNames) {
+  shell("ip address add 198.51.100.1/32 dev lo");
+  const Process process{.interfaces = {Interface{"198.51.100.1", "red"}, Interface{"203.0.113.1"}}};
+  Edges edges(process, {});
+  edges.listen({"239.1.1.1", 5000});
+  edges.listen({"239.1.1.2", 5000, "192.0.2.2"});
+  shell("ip maddress show dev red | grep -q 239.1.1.1 && ip maddress show dev red | grep -q 239.1.1.2");
+  shell("ip link set red down");
+  EXPECT_TRUE(unplugged_planes(process)[0]);
+}
+
+TEST_F(TwoCables, ASenderHasItsPortAtEveryStartUnlessThatIsTaken) {
+  const Process process{.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}};
+  const auto port = [&] {
+    Edges edges(process, {}, 40'000);
+    return edges.port(edges.open({"127.0.0.1", 0}));
+  };
+  EXPECT_EQ(port(), 40'000);
+  EXPECT_EQ(port(), 40'000);
+  for (const char* address : {"192.0.2.1", "203.0.113.1"}) {
+    const UdpSocket other({address, 40'000});
+    EXPECT_NE(port(), 40'000);
+  }
+}
+
+// IGMP as the switch at the far end of red hears it.
+class Switch {
+ public:
+  Switch() {
+    const sockaddr_ll end{AF_PACKET, htons(ETH_P_IP), static_cast<int>(if_nametoindex("red-end"))};
+    checked(bind(wire_.get(), reinterpret_cast<const sockaddr*>(&end), sizeof end), "cannot watch the cable");
+  }
+
+  bool hears_a_report() {
+    std::array<std::uint8_t, 2000> packet;
+    for (pollfd readable{wire_.get(), POLLIN, 0}; ::poll(&readable, 1, 20'000) == 1;) {
+      if (recv(wire_.get(), packet.data(), packet.size(), 0) > 9 && packet[9] == IPPROTO_IGMP) return true;
+    }
+    return false;
+  }
+
+ private:
+  Descriptor wire_{socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+};
+
+TEST_F(TwoCables, AGroupIsReportedAgainAndNoPacketIsLost) {
+  constexpr int kPackets = 100;
+  // So that each change is reported once. An interface reads that as it comes up.
+  shell("echo 1 > /proc/sys/net/ipv4/igmp_qrv && ip link set red down && ip link set red up");
+  shell("timeout 20 sh -c 'until ip link show red | grep -q \"state UP\"; do sleep 0.01; done'");
+  Edges edges({.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1"}}}, {});
+  for (const EdgePort& group : {EdgePort{"239.1.1.1", 5000}, EdgePort{"239.1.1.2", 5000, "192.0.2.1"}}) {
+    const auto is_reported = [](const auto& change) {
+      Switch beyond;
+      change();
+      return beyond.hears_a_report();
+    };
+    const auto rejoin = [&] { edges.rejoin(group); };
+    EdgeSocket rtp = 0;
+    ASSERT_TRUE(is_reported([&] { rtp = edges.listen(group); }));
+    edges.listen({group.address, 5001, group.source});
+    EXPECT_TRUE(is_reported(rejoin)) << "while nothing comes";
+
+    UdpSocket sender({"192.0.2.1", 0});
+    const auto send = [&] { sender.send({group.address, group.port}, {bytes_of("packet")}); };
+    const auto take_in = [&](int count) {
+      Recorder recorder;
+      for (pollfd readable{edges.listener(rtp).descriptor(), POLLIN, 0};
+           count > 0 && ::poll(&readable, 1, 20'000) == 1;) {
+        edges.deliver(Oscillator({}, true_now(), 0), recorder);
+        while (recorder.next(0ns)) --count;
+      }
+      return count == 0;
+    };
+    send();
+    ASSERT_TRUE(take_in(1));
+    EXPECT_TRUE(is_reported(rejoin)) << "while packets come";
+    send();
+    ASSERT_TRUE(take_in(1));
+    const TrueTime heard = true_now();
+    std::jthread sending([&] {
+      for (int sent = 0; sent < kPackets; ++sent) send();
+    });
+    for (int turn = 0; turn < 20; ++turn) rejoin();
+    sending.join();
+    if (true_now() - heard < 250ms) {  // or else the stream had stopped, and might rightly be left
+      EXPECT_TRUE(take_in(kPackets));
+    }
+    edges.close(rtp);
+  }
 }
 
 struct Marking {
