@@ -177,6 +177,7 @@ bool Packetizer::inherit(const pb::StreamHandOver& old) {
   std::array<std::uint8_t, wire::kMaxRtpBytes> already_sent;
   while (epoch_ns(due_) < old.due()) pack(already_sent.data());
   header_.ssrc = old.ssrc();
+  numbered_ = old.sequence() != 0;  // or it has yet to send
   sequence_ = old.sequence();
   return epoch_ns(due_) == old.due() && frames_.size() == old.frames();
 }

@@ -45,8 +45,10 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
     for (std::uint32_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
       const std::string cname = destination.name + "@" + node.name;
+      const std::uint32_t ssrc =
+          edge::ssrc_of(plant, self, "output " + destination.name + '\n' + destination.levels[level].name);
       if (std::unique_ptr<edge::Paced> paced = pace(destination.levels[level].format)) {
-        edge::RtpOutput output(destination, destination.levels[level], cname, paced->outbox(), io_,
+        edge::RtpOutput output(destination, destination.levels[level], cname, paced->outbox(), ssrc,
                                paced->counts());
         output.pacer().watch_departures();
         output.take_turns(0, 1);
@@ -57,7 +59,7 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
         continue;
       }
       levels_.push_back({id, level, destination.levels[level].format.essence == Essence::audio});
-      outputs_.emplace_back(destination, destination.levels[level], cname, outbox(), io_, counts_);
+      outputs_.emplace_back(destination, destination.levels[level], cname, outbox(), ssrc, counts_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());

@@ -21,6 +21,8 @@ FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& 
     : format_(plant.flows[flow].format),
       second_line_(
           second_line_of(plant.source_of(flow).flows, [&](FlowId id) { return plant.flows[id].format; })),
+      ssrc_(ssrc_of(plant, plant.flows[flow].node,
+                    "sender " + plant.source_of(flow).name + '\n' + plant.flows[flow].level)),
       outbox_(paced ? paced->outbox() : outbox),
       counts_(paced ? paced->counts() : counts),
       paced_(std::move(paced)) {
@@ -39,12 +41,19 @@ void FlowOutput::set(Schedule<Legs> schedule) {
   schedule_ = std::move(schedule);
 }
 
+void FlowOutput::set_segmented(bool segmented) {
+  const auto held = hold();
+  segmented_ = segmented;
+  if (packets_) packets_->set_segmented(segmented);
+}
+
 void FlowOutput::take_edition(const Plant& plant, FlowId flow) {
+  if (!plant.flows[flow].spare) set_segmented(plant.flows[flow].colour.segmented);
   const auto held = hold();
   const Nanos delay = sender_delay(plant, plant.flows[flow]);
   if (format_.essence != Essence::video || (packets_ && packets_->delay() == delay)) return;
-  packets_.emplace(format_, delay,
-                   wire::RtpHeader{.payload_type = usual_payload_type(Essence::video), .ssrc = flow + 1});
+  packets_.emplace(format_, delay, RtpNumbering{usual_payload_type(Essence::video), ssrc_, true});
+  packets_->set_segmented(segmented_);
   if (paced_) packets_->pacer()->watch_departures();
 }
 
@@ -56,6 +65,7 @@ const FlowOutput::Legs* FlowOutput::legs_at(PlantTime captured) const {
 void FlowOutput::take(PlantTime captured, wire::RtpHeader header, Bytes payload) {
   const Legs* legs = legs_at(captured);
   if (legs == nullptr) return;
+  header.ssrc = ssrc_;
   header.payload_type = legs->front().payload_type;
   if (format_.essence != Essence::data || second_line_ == 0) return send_plain(*legs, header, payload);
   for (const bool second : {false, true}) {

@@ -28,6 +28,7 @@ class FlowOutput final : public Tap {
   std::optional<Packetizer>& pictures() { return packets_; }
 
   void take_edition(const Plant& plant, FlowId flow);  // its lag may have changed
+  void set_segmented(bool segmented);                  // as the SDP of a spare's stream says
   void set(Schedule<Legs> schedule);
   void take(PlantTime captured, wire::RtpHeader header, Bytes payload) override;
   void take_picture(FrameNumber frame, Bytes picture) override;
@@ -47,6 +48,8 @@ class FlowOutput final : public Tap {
 
   Format format_;
   std::uint32_t second_line_;
+  std::uint32_t ssrc_;
+  bool segmented_ = false;
   Outbox& outbox_;
   Counts& counts_;
   Schedule<Legs> schedule_;

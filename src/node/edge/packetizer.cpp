@@ -1,7 +1,10 @@
 #include "node/edge/packetizer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "control/digest.h"
 #include "plant/timing.h"
 
 namespace fabric::edge {
@@ -31,9 +34,14 @@ Nanos output_delay(const Destination& destination, const Format& format) {
 }
 
 Nanos read_offset(const Format& format, Nanos delay) {
-  const FrameNumber whole_frames = frame_at(PlantTime{delay}, format.rate);
-  const Pacer pacer(format.rate, static_cast<std::int64_t>(picture_packets(format)));
-  return PlantTime{delay} - frame_start(whole_frames, format.rate) + pacer.slack();
+  const PlantTime read{delay +
+                       Pacer(format.rate, static_cast<std::int64_t>(picture_packets(format))).slack()};
+  return read - frame_start(frame_at(read, format.rate), format.rate);
+}
+
+std::uint32_t ssrc_of(const Plant& plant, ProcessId node, std::string_view stream) {
+  return static_cast<std::uint32_t>(
+      digest(fmt::format("{}\n{}\n{}", plant.name, plant.processes[node].address, stream)));
 }
 
 // At this rate ST 2110-21's bucket empties in under a millisecond, which a busy turn of the machine can last.
@@ -51,9 +59,13 @@ std::size_t pack_data_field(Bytes frame, std::uint32_t second_line, bool second,
                                out);
 }
 
-Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first,
+Packetizer::Packetizer(const Format& format, Nanos delay, const RtpNumbering& numbering,
                        std::uint32_t second_line)
-    : format_(format), delay_(delay), header_(first), sequence_(first.sequence), second_line_(second_line) {
+    : format_(format),
+      delay_(delay),
+      header_{.payload_type = numbering.payload_type, .ssrc = numbering.ssrc},
+      counts_gaps_(numbering.counts_gaps),
+      second_line_(second_line) {
   if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
   if (packer_) pacer_.emplace(format.rate, packer_->packet_count());
   if (format.essence == Essence::audio) carried_.reserve(packet_bytes(format));
@@ -128,7 +140,14 @@ void Packetizer::prefetch_for(std::size_t packets) const {
   }
 }
 
+std::uint32_t Packetizer::number_by_time() const {
+  if (format_.essence == Essence::audio)
+    return static_cast<std::uint32_t>(next_sample_.value / format_.samples_per_packet);
+  return static_cast<std::uint32_t>(oldest().value * parts() + part_);
+}
+
 std::size_t Packetizer::pack(std::uint8_t* out) {
+  if (!std::exchange(numbered_, true) || counts_gaps_) sequence_ = number_by_time();
   std::uint8_t* payload = out + wire::kRtpHeaderBytes;
   const std::size_t size = packer_                             ? pack_picture(*packer_, payload)
                            : format_.essence == Essence::audio ? pack_samples(payload)
@@ -142,7 +161,7 @@ std::size_t Packetizer::pack(std::uint8_t* out) {
 
 std::size_t Packetizer::pack_picture(const wire::VideoPacker& packer, std::uint8_t* out) {
   const auto& [number, picture, hold] = frames_.front();
-  header_.timestamp = frame_ticks(number, format_.rate).value + packer.tick_offset(part_);
+  header_.timestamp = frame_ticks(number, format_.rate).value + (segmented_ ? 0 : packer.tick_offset(part_));
   header_.marker = packer.ends_field(part_);
   return packer.pack(part_, picture, sequence_, out);
 }

@@ -20,8 +20,8 @@ namespace fabric::edge {
 // From a timestamp's instant until its first packet is due.
 Nanos output_delay(const Destination& destination, const Format& format);
 
-// ST 2110-21's TROFF, for a picture with that delay: from the start of a frame period until a receiver may
-// read.
+// ST 2110-21's TROFF, for a picture with that delay: from the latest start of a frame period until a
+// receiver may read.
 Nanos read_offset(const Format& format, Nanos delay);
 
 // Whether a level's packets are too close together for the machine's thread to pace, and their rate if so.
@@ -41,16 +41,32 @@ std::uint32_t second_line_of(const auto& levels, const auto& format_of) {
 std::size_t pack_data_field(Bytes frame, std::uint32_t second_line, bool second, Rate rate,
                             wire::RtpHeader& header, std::uint8_t* out);
 
+// A stream keeps its SSRC for as long as its names and its node's address stay, so that receivers outlast a
+// restart. It is a digest of them, so that it is as unlikely to collide as RFC 3550's random one.
+std::uint32_t ssrc_of(const Plant& plant, ProcessId node, std::string_view stream);
+
+struct RtpNumbering {
+  std::uint8_t payload_type = 0;
+  std::uint32_t ssrc = 0;
+
+  // The first packet's number is the count of those that there would have been since the epoch, so a restart
+  // looks like loss. So does any frame that is left out, with this.
+  bool counts_gaps = false;
+};
+
 // Frames are not copied: they are read where playout wrote them. Timestamps stay those of capture, so a
 // receiver can tell the frame's number. Packets are spread over the period that starts when the frame is due.
 class Packetizer {
  public:
   // Data that goes with an interlaced picture is given that picture's wire::second_field_line.
-  Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first, std::uint32_t second_line = 0);
+  Packetizer(const Format& format, Nanos delay, const RtpNumbering& numbering, std::uint32_t second_line = 0);
 
   std::uint32_t ssrc() const { return header_.ssrc; }
   Nanos delay() const { return delay_; }
   Nanos spacing() const;  // of its packets
+  void set_segmented(bool segmented) {
+    segmented_ = segmented;
+  }  // both fields then have the frame's timestamp
 
   // While it is full, the oldest frame must be packed before another is added.
   bool full() const { return frames_.size() == frames_.capacity(); }
@@ -83,14 +99,18 @@ class Packetizer {
   std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);
   std::size_t pack_samples(std::uint8_t* out);
   std::size_t pack_data(std::uint8_t* out);
-  std::size_t parts() const;  // of a picture, or a frame of data
+  std::size_t parts() const;             // of a picture, or a frame of data
+  std::uint32_t number_by_time() const;  // of the next packet
   void begin_frame();
   void find_next();
 
   Format format_;
   Nanos delay_;
   wire::RtpHeader header_;
-  std::uint32_t sequence_;
+  std::uint32_t sequence_ = 0;
+  bool numbered_ = false;
+  bool counts_gaps_;
+  bool segmented_ = false;
   std::uint32_t second_line_;
   boost::container::static_vector<Frame, kOutputFramesKept - 1> frames_;
   PlantTime due_ = PlantTime::max();

@@ -21,19 +21,12 @@ constexpr std::int64_t kPacketsInAWakeUp = 400;
 // Packets closer together than this are not each worth a wake-up, even on a node with one output.
 constexpr Nanos kShortestTurn = 100us;
 
-wire::RtpHeader first_header(const EdgeAddress& to, Io& io) {
-  const auto ssrc = static_cast<std::uint32_t>(io.random());
-  return {.payload_type = to.payload_type,
-          .sequence = static_cast<std::uint16_t>(io.random() & 0x7FFF),
-          .ssrc = ssrc};
-}
-
 }  // namespace
 
 RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
-                     Io& io, Counts& counts)
+                     std::uint32_t ssrc, Counts& counts)
     : packets_(level.format, output_delay(destination, level.format),
-               first_header(level.output.value_or(EdgeAddress{}), io),
+               {level.output.value_or(EdgeAddress{}).payload_type, ssrc},
                second_line_of(destination.levels, &Level::format)),
       spacing_(packets_.spacing()),
       to_(level.output.value_or(EdgeAddress{})),

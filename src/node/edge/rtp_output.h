@@ -12,8 +12,8 @@ namespace fabric::edge {
 // Decides when packets leave, and reports on them. Cuts and marks change nothing but the content.
 class RtpOutput {
  public:
-  RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox, Io& io,
-            Counts& counts);
+  RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
+            std::uint32_t ssrc, Counts& counts);
 
   // Holds packets for a turn, so that several leave in one call. The more outputs, the longer the turn.
   void take_turns(std::int64_t place, std::int64_t outputs);

@@ -82,6 +82,58 @@ TEST_P(Output, NothingLeavesEarlyAndPacketsAreSpreadOverTheFrame) {
   EXPECT_EQ(io.sent[kVideo].size(), 4);
 }
 
+// As the next process would send it, with draws of its own.
+TEST_P(Output, ARestartLooksLikeLossOnOutputsAndSenders) {
+  constexpr std::uint16_t kSender = 40;
+  const auto play_by = [&](Edges& node, FrameNumber first, int frames) {
+    node.flow_output(plant, 0).set({{PlantTime{}, {{.port = kSender}}}});
+    for (FrameNumber frame = first; frame < first + frames; ++frame) {
+      auto& [video, sound] = slots[written++ % kOutputFramesKept];
+      video = picture(frame);
+      sound = content(4 * (first_sample(frame + 1, kRate) - first_sample(frame, kRate)), 0);
+      const OutputLevel levels[] = {
+          {0, Mark::none, video}, {1, Mark::none, sound}, {kNoFlow, Mark::unrouted}};
+      node.write({.frame = frame, .due = due(frame), .levels = levels});
+      node.flow_output(plant, 0).take_picture(frame, video);
+      poll(node, due(frame + 1) - 6ms);
+    }
+    poll(node, due(first + frames + 1));
+  };
+  play_by(edges, kFirst, 40);
+  std::map<std::uint16_t, std::vector<wire::RtpHeader>> unbroken;
+  std::set<std::uint32_t> ssrcs;
+  for (const std::uint16_t port : std::initializer_list<std::uint16_t>{kVideo, kAudio, kData, kSender}) {
+    for (const wire::RtpPacket& packet : stream(port)) unbroken[port].push_back(packet.header);
+    ssrcs.insert(unbroken[port].at(0).ssrc);
+  }
+  EXPECT_EQ(ssrcs.size(), 4);
+
+  io.sent.clear();
+  Edges restarted(plant, 1, io);
+  play_by(restarted, kFirst + 31, 2);
+  for (const auto& [port, headers] : unbroken) {
+    const wire::RtpHeader first = stream(port).at(0).header;
+    const auto same = std::ranges::find_if(headers, [&](const wire::RtpHeader& each) {
+      return wrapped_lead(each.timestamp, first.timestamp) >= 0;
+    });
+    ASSERT_NE(same, headers.end());
+    EXPECT_EQ(first.ssrc, same->ssrc) << port;
+    // Sound may be cut into packets at another sample.
+    EXPECT_LE(std::abs(wrapped_lead(first.sequence, same->sequence)), port == kAudio ? 1 : 0) << port;
+  }
+}
+
+TEST_P(Output, ASegmentedFramesSenderGivesItOneTimestamp) {
+  edge::FlowOutput& sender = edges.flow_output(plant, 0);
+  sender.set({{PlantTime{}, {{.port = 40}}}});
+  sender.set_segmented(true);
+  sender.take_picture(kFirst, picture(kFirst));
+  poll(edges, due(kFirst + 1));
+  ASSERT_EQ(stream(40).size(), 4);
+  for (const wire::RtpPacket& packet : stream(40))
+    EXPECT_EQ(packet.header.timestamp, static_cast<std::uint32_t>(frame_ticks(kFirst, kRate).value));
+}
+
 TEST_P(Output, EverySampleLeavesOnceInWholePackets) {
   play(20);
   const std::vector<wire::RtpPacket> packets = stream(kAudio);
@@ -341,7 +393,10 @@ class WideSender {
       : rate_(rate),
         packets_(packets),
         spacing_(frame_period(rate) / packets),
-        read_offset_(std::stoll(parse_sdp(sdp).at(0).parameters.at("troff")) * 1us) {}
+        read_offset_(std::stoll(parse_sdp(sdp).at(0).parameters.at("troff")) * 1us),
+        due_offset_(std::stoll(parse_sdp(sdp).at(0).parameters.at("tsdelay")) * 1us % frame_period(rate)) {
+    EXPECT_LT(read_offset_, frame_period(rate));
+  }
 
   void sent(PlantTime now, Bytes packet) {
     int headers = 0;
@@ -349,7 +404,7 @@ class WideSender {
     ASSERT_LE(headers, 3);
     bucket_ = std::max(0.0, bucket_ - 1.1 * ((now - std::exchange(last_, now)) * 1.0 / spacing_)) + 1;
     ASSERT_LE(bucket_, 16);
-    if (count_ == 0) first_ = frame_at(now, rate_);
+    if (count_ == 0) first_ = frame_at(now, rate_) + (read_offset_ < due_offset_ ? 1 : 0);
     const PlantTime read =
         frame_start(first_ + count_ / packets_, rate_) + read_offset_ + count_ % packets_ * spacing_;
     ASSERT_LE(now, read);
@@ -364,6 +419,7 @@ class WideSender {
   std::int64_t packets_;
   Nanos spacing_;
   Nanos read_offset_;
+  Nanos due_offset_;  // if it is the greater, a packet is read in the period after that in which it is due
   double bucket_ = 0;
   PlantTime last_;
   FrameNumber first_;
@@ -404,6 +460,17 @@ destination = [{ name = "d", node = "n", video = { format = "v", output = 10, bu
       }
     }
     for (const auto& [port, judge] : judges) EXPECT_EQ(judge.count(), 3 * packets);
+  }
+}
+
+TEST(Pacing, TheReadOffsetIsWithinAFrameAndAsLongAfterAPacketIsDueAtAnyDelay) {
+  const Format format{.rate = {60'000, 1001}, .width = 1280, .height = 720};
+  const Nanos period = frame_period(format.rate);
+  const Nanos slack = edge::read_offset(format, 0ns);
+  for (Nanos delay = 0ns; delay < 200ms; delay += 700us) {
+    const Nanos offset = edge::read_offset(format, delay);
+    ASSERT_TRUE(offset >= 0ns && offset <= period) << delay.count();
+    ASSERT_LT((delay + slack - offset + 1us) % period, 2us) << delay.count();
   }
 }
 
