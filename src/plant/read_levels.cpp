@@ -65,6 +65,7 @@ std::optional<EdgeAddress> second_leg(std::span<const SdpMedia> sections, const 
                                       const Plant* plant) {
   for (const SdpMedia& other : sections) {
     if (&other == &first || first.duplicates.empty() || other.duplicates != first.duplicates) continue;
+    if (other.address.port == 0) continue;  // it is turned off
     const std::string& address = other.address.address;
     const auto listens = [&](const Process& process) {
       return interface_in(process, Plane::blue).address == address;

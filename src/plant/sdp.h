@@ -13,6 +13,9 @@ struct SdpError : std::invalid_argument {
   using std::invalid_argument::invalid_argument;
 };
 
+// As a stream's sender or receiver, it names no host in particular.
+inline constexpr std::string_view kAnyHost = "0.0.0.0";
+
 // One media section as written, with what it inherits from the session. Names are in lower case.
 struct SdpMedia {
   std::string type;  // "video", "audio"

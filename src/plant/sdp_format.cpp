@@ -107,11 +107,14 @@ std::string encoding_lines(const SdpStream& stream) {
         "a=rtpmap:{0} smpte291/90000\r\na=fmtp:{0} exactframerate={1}; SSN=ST2110-40:2018; {2}\r\n", type,
         rate, timing);
   }
+  const std::string_view scan = !format.interlaced        ? ""
+                                : stream.colour.segmented ? "interlace; segmented; "
+                                                          : "interlace; ";
   return fmt::format(
       "a=rtpmap:{0} raw/90000\r\na=fmtp:{0} sampling=YCbCr-4:2:2; width={1}; height={2}; exactframerate={3}; "
       "depth={4}; {5}{8}PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; TROFF={7}; {6}\r\n",
-      type, format.width, format.height, rate, format.depth, format.interlaced ? "interlace; " : "", timing,
-      stream.read_offset / 1us, colour_parameters(stream.colour));
+      type, format.width, format.height, rate, format.depth, scan, timing, stream.read_offset / 1us,
+      colour_parameters(stream.colour));
 }
 
 }  // namespace
@@ -141,6 +144,7 @@ Colorimetry colorimetry_of(const SdpMedia& media) {
   read("colorimetry", colour.colorimetry);
   read("tcs", colour.transfer);
   read("range", colour.range);
+  colour.segmented = media.parameters.contains("interlace") && media.parameters.contains("segmented");
   if (colour.colorimetry == "BT709-2" || colour.colorimetry == "BT601-5")  // as RFC 4175 spells them
     colour.colorimetry.erase(colour.colorimetry.find('-'));
   return colour;
@@ -158,6 +162,7 @@ Colorimetry common_colour(const Plant& plant, const Format& level, const SpareCo
     if (common->transfer != colour.transfer) common->transfer = "UNSPECIFIED";
     if (common->range != colour.range) common->range = Colorimetry().range;
   }
+  if (common) common->segmented = false;  // an output gives each field its own timestamp
   return common.value_or(Colorimetry());
 }
 

@@ -106,6 +106,7 @@ void read_senders(Section& section, const Section& session) {
   const auto filter = std::ranges::find_if(filters, applies);
   if (filter != filters.end() && filter->front() == "incl")
     section.media.senders.assign(filter->begin() + kFirstSender, filter->end());
+  if (std::ranges::count(section.media.senders, kAnyHost) != 0) section.media.senders.clear();
   section.media.address.senders = hosts_of(section.media.senders);
 }
 

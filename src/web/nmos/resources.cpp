@@ -50,8 +50,8 @@ void add_asset_tags(json::object& resource, const Plant& plant, const Process& n
 }
 
 json::object rational(Rate rate) { return {{"numerator", rate.num}, {"denominator", rate.den}}; }
-std::string_view interlace_mode(const Format& format) {
-  return format.interlaced ? "interlaced_tff" : "progressive";
+std::string_view interlace_mode(const Format& format, bool segmented) {
+  return !format.interlaced ? "progressive" : segmented ? "interlaced_psf" : "interlaced_tff";
 }
 
 json::object subscription_json(std::string_view peer_key, const Subscription& subscription) {
@@ -63,7 +63,7 @@ json::object subscription_json(std::string_view peer_key, const Subscription& su
 void add_video(json::object& flow, const Format& format, const Colorimetry& colour) {
   flow["frame_width"] = format.width;
   flow["frame_height"] = format.height;
-  flow["interlace_mode"] = interlace_mode(format);
+  flow["interlace_mode"] = interlace_mode(format, colour.segmented);
   flow["colorspace"] = colour.colorimetry;
   flow["transfer_characteristic"] = colour.transfer;
   json::array& components = flow["components"].emplace_array();
@@ -92,7 +92,9 @@ json::object constraint_set(const Format& format) {
   if (format.essence == Essence::data) return set;
   only("frame_width", format.width);
   only("frame_height", format.height);
-  only("interlace_mode", json::value(interlace_mode(format)));
+  json::array modes{interlace_mode(format, false)};
+  if (format.interlaced) modes.emplace_back(interlace_mode(format, true));
+  set["urn:x-nmos:cap:format:interlace_mode"].emplace_object()["enum"] = std::move(modes);
   only("color_sampling", "YCbCr-4:2:2");
   only("component_depth", format.depth);
   return set;

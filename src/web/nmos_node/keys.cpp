@@ -5,6 +5,7 @@
 #include "plant/describe.h"
 #include "plant/networks.h"
 #include "plant/sdp.h"
+#include "plant/units.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -75,6 +76,13 @@ nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input) {
   return {colour_of(latest_connection(input)), input->revision()};
 }
 
+nmos::Subscription sender_subscription(const pb::Connection& connection) {
+  const bool multicast = std::ranges::any_of(connection.legs(), [](const pb::Connection::Leg& leg) {
+    return leg.enabled() && is_multicast(leg.address());
+  });
+  return {connection.enabled(), multicast ? "" : connection.peer()};
+}
+
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now) {
   for (int at = setting ? setting->values_size() : 0; at-- > 0;) {
     if (connection_of(setting->values(at)).enabled()) return true;
@@ -97,19 +105,25 @@ bool still_holds(const nmos::Resources& resources, const Process& node, const pb
          binding_of(connection, node) == binding_of(input, node);
 }
 
+Plane plane_of(const pb::Connection::Leg& leg, std::size_t index) {
+  return leg.blue() ? Plane::blue : plane_of_leg(index);
+}
+
 edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
   edge::Binding binding;
   for (int index = 0; index < connection.legs_size(); ++index) {
     const pb::Connection::Leg& leg = connection.legs(index);
     if (!connection.enabled() || !leg.enabled()) continue;
-    const Plane plane = plane_of_port(node, leg.address(), plane_of_leg(index));
+    const Plane plane = plane_of(leg, index);
+    const std::string source = leg.source() == kAnyHost ? "" : leg.source();
     const auto port = static_cast<std::uint16_t>(leg.port());
     binding.push_back(
-        {leg.address().empty() ? EdgePort{address_of_leg(node, index), port}
-                               : EdgePort{leg.address(), port, leg.source(), plane},
+        {leg.address().empty()
+             ? EdgePort{interface_in(node, plane).address, port}
+             : EdgePort{leg.address(), port, source, plane_of_port(node, leg.address(), plane)},
          static_cast<std::uint8_t>(leg.has_payload_type() ? leg.payload_type() : connection.payload_type()),
          leg.has_epoch_timestamp() ? leg.epoch_timestamp() : connection.epoch_timestamp()});
-    if (leg.address().empty()) binding.back().senders = hosts_of({&leg.source(), 1});
+    if (leg.address().empty()) binding.back().senders = hosts_of({&source, 1});
   }
   return binding;
 }

@@ -34,6 +34,9 @@ inline bool is_spare_picture(const Flow& flow) { return flow.spare && flow.forma
 // Any other flow keeps the plant file's colour, with no revision.
 nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input);
 
+// IS-04 lets a sender name its receiver only while it sends by unicast.
+nmos::Subscription sender_subscription(const pb::Connection& connection);
+
 bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now);
 
 // The flow that a receiver's activation plays, or kNoFlow.
@@ -43,6 +46,8 @@ FlowId flow_of(const Plant& plant, const pb::Connection& connection);
 // stream.
 bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
                  FlowId flow, const pb::Connection& input);
+
+Plane plane_of(const pb::Connection::Leg& leg, std::size_t index);
 
 // Where `node` listens for a receiver's stream.
 edge::Binding binding_of(const pb::Connection& connection, const Process& node);

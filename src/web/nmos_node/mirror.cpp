@@ -43,7 +43,7 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   senders_.clear();
   for (End& end : ends_) {
     if (end.removed) continue;
-    end.legs = count_legs(end);
+    end.planes = planes_of(end);
     fit_legs(end, end.active.connection);
     if (end.pending) fit_legs(end, end.pending->connection);
     for (Record& record : end.records) fit_legs(end, record.connection);
@@ -79,22 +79,24 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
 
 void Mirror::add(End end) {
   End& kept = ends_.emplace_back(std::move(end));
-  kept.legs = count_legs(kept);
+  kept.planes = planes_of(kept);
   kept.active = made_up(kept);
   by_id_[kept.id] = by_key_[kept.key] = &kept;
 }
 
-std::size_t Mirror::count_legs(const End& end) const {
-  return (end.is_sender() ? resources_.sender_legs(end.flow)
-                          : resources_.receiver_legs(end.receiver.destination))
-      .size();
+std::vector<Plane> Mirror::planes_of(const End& end) const {
+  std::vector<Plane> planes;
+  for (const std::string_view name : end.is_sender() ? resources_.sender_legs(end.flow)
+                                                     : resources_.receiver_legs(end.receiver.destination))
+    planes.push_back(name == "red" ? Plane::red : Plane::blue);
+  return planes;
 }
 
 // The plant file may have given it other legs since the activation.
 void Mirror::fit_legs(const End& end, pb::Connection& connection) const {
   auto& legs = *connection.mutable_legs();
-  while (std::cmp_greater(legs.size(), end.legs)) legs.RemoveLast();
-  while (std::cmp_less(legs.size(), end.legs)) {
+  while (std::cmp_greater(legs.size(), end.planes.size())) legs.RemoveLast();
+  while (std::cmp_less(legs.size(), end.planes.size())) {
     pb::Connection::Leg added = usual_leg(end, legs.size());
     added.set_enabled(connection.mode().empty());  // one that IS-05 did not ask for has all its legs
     legs.Add(std::move(added));
@@ -236,7 +238,8 @@ bool Mirror::judge(End& end, PlantTime now) {
 
 Record Mirror::made_up(const End& end) {
   Record record;
-  for (std::size_t leg = 0; leg < end.legs; ++leg) *record.connection.add_legs() = usual_leg(end, leg);
+  for (std::size_t leg = 0; leg < end.planes.size(); ++leg)
+    *record.connection.add_legs() = usual_leg(end, leg);
   if (end.is_sender() || end.flow == kNoFlow) return record;
   record.connection.set_enabled(true);
   record.connection.set_peer(resources_.sender_id(end.flow));
@@ -246,13 +249,14 @@ Record Mirror::made_up(const End& end) {
 pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   pb::Connection::Leg usual;
   usual.set_enabled(true);
+  usual.set_blue(end.planes[leg] != plane_of_leg(leg));
   usual.set_port(kUsualPort + 2 * leg);
   if (!end.is_sender()) return usual;
   const auto& legs = end.active.connection.legs();
   const bool holds = end.active.salvo != 0 && std::cmp_less(leg, legs.size());
   const std::string group =
       kept_groups_.choose(plant(), end.flow, leg, holds ? legs[static_cast<int>(leg)].address() : "");
-  usual.set_address(group.empty() ? leg_address(leg) : group);
+  usual.set_address(group.empty() ? address_in(end.planes[leg]) : group);
   while (feeds_an_input(usual)) usual.set_port(usual.port() + 4);
   return usual;
 }
@@ -277,7 +281,7 @@ bool Mirror::feeds_an_input(const pb::Connection::Leg& leg) const {
       return each.address().empty() && is_near(each.port());
     });
   };
-  const bool is_own = leg.address() == leg_address(0) || leg.address() == leg_address(1);
+  const bool is_own = leg.address() == address_in(Plane::red) || leg.address() == address_in(Plane::blue);
   return is_listened_on(leg.address()) ||
          (is_own && (is_listened_on("0.0.0.0") || std::ranges::any_of(inputs_, has_it)));
 }
@@ -341,9 +345,10 @@ bool Mirror::awaits(FlowId flow) const {
 }
 
 boost::json::object Mirror::resource(const End& end) const {
-  const nmos::Subscription subscription{end.active.connection.enabled(), end.active.connection.peer()};
-  return end.is_sender() ? resources_.sender(end.flow, end.version, subscription)
-                         : resources_.receiver(end.receiver, end.version, subscription);
+  const pb::Connection& connection = end.active.connection;
+  return end.is_sender()
+             ? resources_.sender(end.flow, end.version, sender_subscription(connection))
+             : resources_.receiver(end.receiver, end.version, {connection.enabled(), connection.peer()});
 }
 
 void Mirror::each_resource(Kind kind, const std::function<void(boost::json::object)>& use) const {

@@ -29,8 +29,8 @@ struct End {
   FlowId flow = kNoFlow;  // a sender's own, or the one that a receiver plays
   Format format;
   nmos::SparePicture picture = {};  // of a sender's flow
-  std::size_t legs = 1;
-  bool removed = false;  // it stays, for whatever is still on its way
+  std::vector<Plane> planes = {};   // of its legs
+  bool removed = false;             // it stays, for whatever is still on its way
 
   std::vector<Record> records;
   Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
@@ -64,7 +64,7 @@ class Mirror {
   const nmos::Resources& resources() const { return resources_; }
   ProcessId self() const { return self_; }
   const Process& node() const { return plant().processes[self_]; }
-  std::string leg_address(std::size_t leg) const { return address_of_leg(node(), leg); }
+  std::string address_in(Plane plane) const { return interface_in(node(), plane).address; }
   bool current() const { return current_; }
   std::uint16_t source_port() const { return source_port_; }
 
@@ -95,7 +95,7 @@ class Mirror {
   bool feeds_an_input(const pb::Connection::Leg& leg) const;
   void add_ends(std::size_t known_flows, std::size_t known_destinations);
   void add(End end);
-  std::size_t count_legs(const End& end) const;
+  std::vector<Plane> planes_of(const End& end) const;
   void fit_legs(const End& end, pb::Connection& connection) const;
   void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);

@@ -63,7 +63,8 @@ void put_target(Service& service, const Call& call, const web::Reply& reply) {
                });
   };
   if (id == nullptr || service.mirror().flow_of(std::string(id->get_string())) != kNoFlow)
-    return connect({{"transport_params", json::array(receiver.legs, json::object{{"rtp_enabled", true}})}});
+    return connect(
+        {{"transport_params", json::array(receiver.planes.size(), json::object{{"rtp_enabled", true}})}});
   const json::value* manifest = sender->if_contains("manifest_href");
   if (manifest == nullptr || !manifest->is_string()) throw BadRequest("the sender has no manifest_href");
   service.call_device(

@@ -127,6 +127,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use == Use::sender) set_sender(flow, values, now);
     if (use == Use::delay) set_delay(flow, values);
     if (use != Use::input) continue;
+    if (const SettingPtr sender = setting(sender_key(*plant_, flow))) set_sender(flow, *sender, now);
     spares_[flow] = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow], [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -151,10 +152,12 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
       if (!connection.enabled() || !leg.enabled() || !may_reach(*plant_, leg.address())) continue;
       legs.push_back({leg.address(), static_cast<std::uint16_t>(leg.port()),
                       usual_payload_type(plant_->flows[flow].format.essence)});
-      legs.back().plane = plane_of_leg(index);
+      legs.back().plane = plane_of(leg, index);
     }
   }
   edge::FlowOutput& output = edges_.flow_output(*plant_, flow);
+  output.set_segmented(
+      picture_of(plant_->flows[flow], this->setting(input_key(*plant_, flow))).colour.segmented);
   output.set(std::move(schedule));
   capture_.set_tap(flow, output);
 }
@@ -301,6 +304,7 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
       request.routes[probe.route].refusal = error.what();
     }
   }
+  for (const EdgePort& group : order.rejoins) io_.rejoin_edge(group);
   if (order.after) {
     const FrameNumber frame = frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate);
     order.at = std::max(order.at.value_or(PlantTime{}), frame_start(frame, plant_->house_rate));

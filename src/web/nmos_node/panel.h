@@ -53,9 +53,10 @@ struct Order {
   };
 
   SalvoRequest request;
-  std::optional<PlantTime> at;  // the first frame that starts then or later, and that can be made
-  std::optional<Nanos> after;   // the frame in which this time runs out, if that is later
-  std::vector<Probe> probes;    // a route is refused if its ports cannot be had
+  std::optional<PlantTime> at;    // the first frame that starts then or later, and that can be made
+  std::optional<Nanos> after;     // the frame in which this time runs out, if that is later
+  std::vector<Probe> probes;      // a route is refused if its ports cannot be had
+  std::vector<EdgePort> rejoins;  // groups that run already: a switch may have lost them
 };
 
 class Panel final : private AgentWatcher {

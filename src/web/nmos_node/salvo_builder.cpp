@@ -29,7 +29,10 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
   if (!choice.stored)  // the age of an input tells an undo, or a saved salvo, that its stream is the same
     request.settings.push_back(
         {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
-  if (choice.running) return route->second;
+  if (choice.running) {
+    for (const edge::LegAddress& leg : *choice.binding) order.rejoins.push_back(leg.port);
+    return route->second;
+  }
   order.probes.push_back({route->second, *choice.binding});
   lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer + mirror_.delay(choice.flow) +
                               3 * frame_period(destination.rate) + destination.link_offset);

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "plant/networks.h"
+#include "web/nmos/calls.h"
 #include "web/nmos_node/staged_copy.h"
 
 namespace fabric::nmos_node {
@@ -131,14 +132,12 @@ void Service::call_device(const std::string& url, web::Request request,
     return done({.error = "it is not an http or https address"});
   if (!may_reach(plant(), parts->host_address()))
     return done({.error = "it is outside the plant file's allowed_networks"});
-  request.target = parts->encoded_path().empty() ? "/" : std::string(parts->encoded_target());
-  const std::string origin =
-      fmt::format("{}://{}", std::string(parts->scheme()), std::string(parts->encoded_host_and_port()));
-  try {
-    http::Client(with_.context, origin, http::kStranger).send(std::move(request), done, 2s);
-  } catch (const std::invalid_argument& error) {
-    done({.error = error.what()});
-  }
+  nmos::send_call(with_.context,
+                  {.href = url,
+                   .request = std::move(request),
+                   .deadline = std::chrono::steady_clock::now() + 2s,
+                   .may_follow = nmos::within_networks(plant())},
+                  done);
 }
 
 std::string failure_of(const http::Result& result) {

@@ -42,7 +42,8 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   connection.set_format(format_tag(format));
   connection.set_payload_type(usual_payload_type(format.essence));
   if (!connection.sdp().empty()) {
-    const pb::Connection offered = read_transport_file(connection.sdp(), format);
+    const pb::Connection offered =
+        read_offer(connection.sdp(), format, service.mirror().node(), receiver.planes).connection;
     connection.set_payload_type(offered.payload_type());
     connection.set_epoch_timestamp(offered.epoch_timestamp());
     for (int i = 0; i < std::min(offered.legs_size(), connection.legs_size()); ++i) {

@@ -10,14 +10,14 @@ namespace fabric::nmos_node {
 namespace {
 
 // The node's own addresses and port, and the number of legs, may be others in this run.
-boost::json::value as_patch(const End& end, boost::json::value staged) {
+boost::json::value as_patch(const Mirror& mirror, const End& end, boost::json::value staged) {
   boost::json::array& legs = staged.at("transport_params").as_array();
-  legs.resize(end.legs, boost::json::object());
-  for (boost::json::value& leg : legs) {
-    for (const char* own : {"source_port", end.is_sender() ? "source_ip" : "interface_ip"}) {
-      const boost::json::value* value = leg.as_object().if_contains(own);
-      if (value != nullptr && *value != "auto") leg.as_object().erase(own);
-    }
+  legs.resize(end.planes.size(), boost::json::object());
+  for (std::size_t index = 0; index < legs.size(); ++index) {
+    boost::json::object& leg = legs[index].as_object();
+    boost::json::value& own = leg[end.is_sender() ? "source_ip" : "interface_ip"];
+    if (own != "auto") own = mirror.address_in(end.planes[index]);
+    if (leg.contains("source_port") && leg["source_port"] != "auto") leg.erase("source_port");
   }
   return staged;
 }
@@ -50,7 +50,7 @@ void restore_staged(Mirror& mirror, std::string_view text) {
     const boost::json::value* kept = all.as_object().if_contains(end.id);
     if (kept == nullptr || kept->at("after").as_string() != end.last_activation()) continue;
     try {
-      end.staged = apply_patch(mirror, end, as_patch(end, kept->at("staged"))).staged;
+      end.staged = apply_patch(mirror, end, as_patch(mirror, end, kept->at("staged"))).staged;
       end.staged_after = end.last_activation();
     } catch (const std::exception& error) {
       spdlog::warn("what was staged for {} is dropped: {}", end.key, error.what());

@@ -39,13 +39,15 @@ void check_param(const Mirror& mirror, const End& end, std::size_t leg, std::str
   } else if (name == "source_port") {
     field.require(automatic || value == mirror.source_port(), "the one in the constraints, or \"auto\"");
   } else if (name == (end.is_sender() ? "source_ip" : "interface_ip")) {
-    field.require(automatic || text == mirror.leg_address(leg), "the one in the constraints, or \"auto\"");
+    field.require(automatic || text == mirror.address_in(end.planes[leg]),
+                  "the one in the constraints, or \"auto\"");
   } else if (name == "destination_ip") {
     field.require(automatic || is_ipv4(text), "an IPv4 address, or \"auto\"");
   } else if (name == "multicast_ip") {
     field.require(value.is_null() || is_multicast(text), "an IPv4 multicast address, or null");
   } else {
-    field.require(value.is_null() || is_ipv4(text), "an IPv4 address, or null");
+    field.require(value.is_null() || (is_ipv4(text) && !is_multicast(text) && text != "255.255.255.255"),
+                  "the IPv4 address of a host, or null");
   }
 }
 
@@ -60,14 +62,16 @@ void merge_leg(const Mirror& mirror, const End& end, std::size_t index, const js
 }
 
 void merge_legs(const Mirror& mirror, const End& end, const json::value& changes, json::array& legs) {
-  if (!changes.is_array() || changes.get_array().size() != end.legs)
-    throw BadRequest(fmt::format("transport_params must list {} legs; use {{}} to leave one", end.legs));
-  for (std::size_t i = 0; i < end.legs; ++i)
+  if (!changes.is_array() || changes.get_array().size() != end.planes.size())
+    throw BadRequest(
+        fmt::format("transport_params must list {} legs; use {{}} to leave one", end.planes.size()));
+  for (std::size_t i = 0; i < end.planes.size(); ++i)
     merge_leg(mirror, end, i, Field(changes.get_array()[i], "a leg").object(), legs[i].get_object());
 }
 
-// Legs that the file lacks are turned off, and legs that the receiver lacks are left out.
-void merge_file(const Mirror& mirror, const End& end, const Field& given, json::object& staged) {
+// Legs that the file lacks, or sends to another host, are turned off. Those that the receiver lacks are left
+// out.
+Offer merge_file(const Mirror& mirror, const End& end, const Field& given, json::object& staged) {
   const json::object& file = given.object();
   const json::value* data = file.if_contains("data");
   const json::value* type = file.if_contains("type");
@@ -75,19 +79,21 @@ void merge_file(const Mirror& mirror, const End& end, const Field& given, json::
   given.require((data->is_null() && type->is_null()) || (data->is_string() && *type == "application/sdp"),
                 "two nulls, or text of the type application/sdp");
   staged["transport_file"] = file;
-  if (data->is_null()) return;
-  const pb::Connection offered = read_transport_file(data->get_string(), end.format);
-  int index = 0;
-  for (json::value& params : staged["transport_params"].get_array()) {
-    params.get_object()["rtp_enabled"] = index < offered.legs_size();
-    if (index == offered.legs_size()) break;
-    const pb::Connection::Leg& leg = offered.legs(index);
-    merge_leg(mirror, end, index++,
-              {{"source_ip", leg.source().empty() ? json::value() : json::value(leg.source())},
-               {"multicast_ip", leg.address().empty() ? json::value() : json::value(leg.address())},
-               {"destination_port", static_cast<std::int64_t>(leg.port())}},
-              params.get_object());
+  if (data->is_null()) return {};
+  Offer offer = read_offer(data->get_string(), end.format, mirror.node(), end.planes);
+  for (std::size_t index = 0; const pb::Connection::Leg& leg : offer.connection.legs()) {
+    json::object& params = staged["transport_params"].at(index).get_object();
+    params["rtp_enabled"] = leg.enabled();
+    if (leg.port() != 0) {
+      merge_leg(mirror, end, index,
+                {{"source_ip", or_null(leg.source())},
+                 {"multicast_ip", or_null(leg.address())},
+                 {"destination_port", static_cast<std::int64_t>(leg.port())}},
+                params);
+    }
+    ++index;
   }
+  return offer;
 }
 
 Activation read_activation(const Field& asked) {
@@ -124,11 +130,55 @@ void drop_leftover(Mirror& mirror, const json::object& patch, json::object& stag
   if (patch.contains("transport_file") && !patch.contains("sender_id")) staged["sender_id"] = nullptr;
 }
 
+bool is_routed_by_id(Mirror& mirror, const json::object& staged) {
+  return mirror.flow_of(text_of(staged.at("sender_id"))) != kNoFlow;
+}
+
+// The file that came with a sender of the fabric was never checked, and counts once that sender's id has
+// gone. To disconnect must not fail, so a file for another host then goes too.
+Offer review_file(Mirror& mirror, const End& end, json::object& staged) {
+  const std::string file = text_of(staged["transport_file"].at("data"));
+  if (file.empty() || is_routed_by_id(mirror, staged)) return {};
+  Offer offer = read_offer(file, end.format, mirror.node(), end.planes);
+  if (staged["master_enable"].get_bool()) return offer;
+  if (std::ranges::none_of(offer.connection.legs(), &pb::Connection::Leg::enabled))
+    staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
+  return {};
+}
+
+// IS-05 makes a unicast file's address the leg's `interface_ip`, which the constraints allow only if it is
+// the node's. A patch may state its own in place of that, as behind a NAT. "auto" states nothing. A sender of
+// the fabric is routed by its id, so its file may name any host.
+void check_hosts(Mirror& mirror, const End& end, const Offer& offer, const json::object& patch,
+                 json::object& staged) {
+  json::array& legs = staged["transport_params"].get_array();
+  const bool by_id = is_routed_by_id(mirror, staged);
+  const auto is_on = [](const json::value& leg) { return leg.at("rtp_enabled").get_bool(); };
+  std::string refusal;
+  for (std::size_t index = 0; index < offer.sent_to.size(); ++index) {
+    if (offer.sent_to[index].empty() || offer.connection.legs(static_cast<int>(index)).enabled()) continue;
+    json::object stated;
+    if (patch.contains("transport_params")) stated = patch.at("transport_params").at(index).get_object();
+    if (by_id || is_ipv4(text_of(stated["interface_ip"])) || stated["multicast_ip"].is_string()) {
+      legs[index].at("rtp_enabled") = stated["rtp_enabled"] != false;
+    } else if (stated["rtp_enabled"] != false) {
+      refusal = fmt::format(
+          "the transport file is for a stream that is sent to {}, not to {}; behind a NAT, state this "
+          "receiver's interface_ip too",
+          offer.sent_to[index], mirror.address_in(end.planes[index]));
+      if (is_on(legs[index])) throw BadRequest(refusal);
+    }
+  }
+  if (!refusal.empty() && std::ranges::none_of(legs, is_on)) throw BadRequest(refusal);
+}
+
 }  // namespace
 
 Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
   const json::object& changes = Field(patch, "a patch").object();
   Patched patched{staged_json(mirror, end)};
+  const bool was_by_id = !end.is_sender() && is_routed_by_id(mirror, patched.staged);
+  Offer offer;
   for (const auto& change : changes) {
     const std::string_view key = change.key();
     const json::value& value = change.value();
@@ -136,7 +186,7 @@ Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
     if (key == "activation") {
       patched.activation = read_activation(Field(value, key));
     } else if (key == "transport_file") {
-      merge_file(mirror, end, Field(value, key), patched.staged);
+      offer = merge_file(mirror, end, Field(value, key), patched.staged);
     } else if (key == "master_enable") {
       patched.staged[key] = Field(value, key).flag();
     } else if (key != "transport_params") {
@@ -147,7 +197,11 @@ Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
   }
   if (const json::value* legs = changes.if_contains("transport_params"))  // last, since they beat the file
     merge_legs(mirror, end, *legs, patched.staged["transport_params"].get_array());
-  if (!end.is_sender()) drop_leftover(mirror, changes, patched.staged);
+  if (!end.is_sender()) {
+    drop_leftover(mirror, changes, patched.staged);
+    if (was_by_id && !changes.contains("transport_file")) offer = review_file(mirror, end, patched.staged);
+    check_hosts(mirror, end, offer, changes, patched.staged);
+  }
   patched.staged.erase("activation");
   return patched;
 }

@@ -14,55 +14,86 @@ namespace {
 
 constexpr std::size_t kMaxSdpBytes = 4096;  // it is stored in the log
 
-// Two senders under ssrc-group:DUP are two legs.
-void add_legs(const SdpMedia& media, const Process* listener, pb::Connection& connection) {
+// One copy of the stream, as the file has it.
+struct Copy {
+  EdgeAddress to;
+  std::string source;
+  Plane plane = Plane::red;  // by its place in the file
+};
+
+// Two senders under ssrc-group:DUP are two copies.
+void add_copies(const SdpMedia& media, Plane plane, std::vector<Copy>& copies) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
-  if (media.address.port == 0) throw SdpError("its port is 0");
-  if (listener != nullptr && !is_multicast(media.address.address) &&
-      media.address.address != address_of_leg(*listener, connection.legs_size()))
-    return;
+  copies.push_back({media.address, media.senders.empty() ? "" : media.senders.front(), plane});
   const auto group = media.attributes.find("ssrc-group");
-  const bool two =
-      media.senders.size() > 1 && group != media.attributes.end() && group->second.starts_with("DUP ");
-  for (std::size_t i = 0; i < (two ? 2 : 1); ++i) {
-    pb::Connection::Leg& leg = *connection.add_legs();
-    leg.set_enabled(true);
-    leg.set_port(media.address.port);
-    if (media.address.payload_type != connection.payload_type())
-      leg.set_payload_type(media.address.payload_type);
-    if (media.address.epoch_timestamp != connection.epoch_timestamp())
-      leg.set_epoch_timestamp(media.address.epoch_timestamp);
-    if (is_multicast(media.address.address)) leg.set_address(media.address.address);
-    if (!media.senders.empty()) leg.set_source(media.senders[i]);
-  }
+  if (media.senders.size() > 1 && group != media.attributes.end() && group->second.starts_with("DUP "))
+    copies.push_back({media.address, media.senders[1], Plane::blue});
 }
 
-pb::Connection read(std::string_view text, const Format& format, const Process* listener) {
+// A section with port 0 is turned off (RFC 3264, 5.1), and need not describe anything.
+std::vector<Copy> read_copies(std::string_view text, const Format& format) {
   if (text.size() > kMaxSdpBytes) throw SdpError(fmt::format("it is longer than {} bytes", kMaxSdpBytes));
   const std::vector<SdpMedia> sections = parse_sdp(text);
-  auto first = std::ranges::find(sections, format.essence, essence_of);
+  auto first = std::ranges::find_if(sections, [&](const SdpMedia& media) {
+    return essence_of(media) == format.essence && media.address.port != 0;
+  });
+  if (first == sections.end()) first = std::ranges::find(sections, format.essence, essence_of);
   if (first == sections.end()) first = sections.begin();
-  const auto check_format = [&](const SdpMedia& media, std::string_view which) {
-    if (const Format offered = format_of(media, format.rate); !can_feed(offered, format))
-      throw SdpError(
-          fmt::format("{} offers {}, but this takes {}", which, describe(offered), describe(format)));
-  };
-  check_format(*first, "it");
 
-  pb::Connection connection;
-  connection.set_payload_type(first->address.payload_type);
-  connection.set_epoch_timestamp(first->address.epoch_timestamp);
-  add_legs(*first, listener, connection);
-  const auto second = std::ranges::find(first + 1, sections.end(), first->duplicates, &SdpMedia::duplicates);
-  if (!first->duplicates.empty() && second != sections.end()) {
-    check_format(*second, "its second leg");
-    add_legs(*second, listener, connection);
+  std::vector<Copy> copies;
+  std::size_t place = 0;
+  for (const SdpMedia& media : sections) {
+    if (&media != &*first && (first->duplicates.empty() || media.duplicates != first->duplicates)) continue;
+    const Plane plane = plane_of_leg(place++);
+    if (media.address.port == 0 || copies.size() >= std::size(kPlanes)) continue;
+    if (const Format offered = format_of(media, format.rate); !can_feed(offered, format)) {
+      throw SdpError(fmt::format("{} offers {}, but this takes {}", copies.empty() ? "it" : "its second leg",
+                                 describe(offered), describe(format)));
+    }
+    add_copies(media, plane, copies);
   }
-  if (connection.legs().empty())
-    throw SdpError(
-        fmt::format("it is sent to {}, not to {}", first->address.address, address_of_leg(*listener, 0)));
-  return connection;
+  if (copies.empty()) throw SdpError("its port is 0");
+  return copies;
+}
+
+bool names_a_host(const Copy& copy) { return !is_multicast(copy.to.address) && copy.to.address != kAnyHost; }
+
+// By leg, or null. A copy that is sent to a leg's own address goes to that leg. The rest go by their plane,
+// or else in order. On a node with one network the planes are alike, so a receiver with one leg takes the
+// first.
+std::vector<const Copy*> place(const std::vector<Copy>& copies, const Process& node,
+                               std::span<const Plane> planes) {
+  const auto by_address = [&](const Copy& copy, Plane plane) {
+    return copy.to.address == interface_in(node, plane).address;
+  };
+  const auto by_plane = [&](const Copy& copy, Plane plane) {
+    return !names_a_host(copy) && interface_in(node, copy.plane) == interface_in(node, plane);
+  };
+  const auto by_order = [](const Copy& copy, Plane /*plane*/) { return !names_a_host(copy); };
+  const auto anyhow = [](const Copy& /*copy*/, Plane /*plane*/) { return true; };
+
+  std::vector<const Copy*> placed(planes.size());
+  const auto fill = [&](const auto& fits) {
+    for (const Copy& copy : copies) {
+      for (std::size_t leg = 0; leg < planes.size() && std::ranges::count(placed, &copy) == 0; ++leg) {
+        if (placed[leg] == nullptr && fits(copy, planes[leg])) placed[leg] = &copy;
+      }
+    }
+  };
+  const auto belongs = [&](const Copy& copy, Plane plane) {
+    return by_address(copy, plane) || by_plane(copy, plane);
+  };
+  if (planes.size() > 1)
+    fill([&](const Copy& copy, Plane plane) { return copy.plane == plane && belongs(copy, plane); });
+  fill(belongs);
+  fill(by_order);
+  fill(anyhow);
+  return placed;
+}
+
+[[noreturn]] void refuse_file(std::string_view cause) {
+  throw api::BadRequest(fmt::format("the transport file cannot be used: {}", cause));
 }
 
 }  // namespace
@@ -76,7 +107,7 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
                          usual_payload_type(flow.format.essence)};
     streams.push_back(
         sdp_stream(flow.format, to, std::string(name), edge::sender_delay(mirror.plant(), flow)));
-    streams.back().sender = mirror.leg_address(streams.size() - 1);
+    streams.back().sender = mirror.address_in(plane_of(leg, streams.size() - 1));
     streams.back().colour = sender.picture.colour;
     if (streams.size() > 1) streams.back().duplicates = streams.front().mid;
   }
@@ -89,12 +120,41 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
                    streams);
 }
 
-pb::Connection read_transport_file(std::string_view text, const Format& format, const Process* listener) {
-  try {
-    return read(text, format, listener);
-  } catch (const SdpError& error) {
-    throw api::BadRequest(fmt::format("the transport file cannot be used: {}", error.what()));
+Offer read_offer(std::string_view text, const Format& format, const Process& node,
+                 std::span<const Plane> planes) try {
+  const std::vector<Copy> copies = read_copies(text, format);
+  Offer offer;
+  offer.connection.set_payload_type(copies.front().to.payload_type);
+  offer.connection.set_epoch_timestamp(copies.front().to.epoch_timestamp);
+  for (const Copy* copy : place(copies, node, planes)) {
+    const std::string own = interface_in(node, planes[offer.sent_to.size()]).address;
+    offer.sent_to.push_back(copy != nullptr ? copy->to.address : "");
+    pb::Connection::Leg& leg = *offer.connection.add_legs();
+    if (copy == nullptr) continue;
+    leg.set_enabled(!names_a_host(*copy) || copy->to.address == own);
+    leg.set_port(copy->to.port);
+    leg.set_source(copy->source);
+    if (is_multicast(copy->to.address)) leg.set_address(copy->to.address);
+    if (copy->to.payload_type != offer.connection.payload_type()) leg.set_payload_type(copy->to.payload_type);
+    if (copy->to.epoch_timestamp != offer.connection.epoch_timestamp())
+      leg.set_epoch_timestamp(copy->to.epoch_timestamp);
   }
+  return offer;
+} catch (const SdpError& error) {
+  refuse_file(error.what());
+}
+
+// A registered sender that names no host is not yet sending to any.
+pb::Connection read_transport_file(std::string_view text, const Format& format, const Process* node) {
+  Offer offer = read_offer(text, format, *node, kPlanes);
+  auto& legs = *offer.connection.mutable_legs();
+  for (int index = 0; index < legs.size(); ++index) {
+    if (!legs[index].enabled() || offer.sent_to[index] == kAnyHost) legs[index].Clear();
+  }
+  while (!legs.empty() && !legs.rbegin()->enabled()) legs.RemoveLast();
+  if (legs.empty())
+    refuse_file(fmt::format("it is sent to {}, not to {}", offer.sent_to.front(), address_of_leg(*node, 0)));
+  return offer.connection;
 }
 
 }  // namespace fabric::nmos_node

@@ -8,10 +8,21 @@ namespace fabric::nmos_node {
 // Describes a sender's active state, and names the sender's id.
 std::string write_transport_file(const Mirror& mirror, const End& sender);
 
-// The legs and payload type of the first stream of that essence. Throws BadRequest unless it has that format.
-// With `listener`, unicast legs to any address but its own in that plane are left out, and it throws if none
-// remains.
-pb::Connection read_transport_file(std::string_view text, const Format& format,
-                                   const Process* listener = nullptr);
+// The first stream of a format's essence in an SDP, as `node` could take it in.
+struct Offer {
+  // It has a leg for each plane that was asked about. One that the file does not fill has no port.
+  pb::Connection connection;
+
+  // By leg, or empty. One that is sent to another host is disabled, since whatever the node heard on that
+  // port would be some other stream.
+  std::vector<std::string> sent_to;
+};
+
+// These throw BadRequest unless the stream has that format.
+Offer read_offer(std::string_view text, const Format& format, const Process& node,
+                 std::span<const Plane> planes);
+
+// For a source that takes a registered sender, on both planes. It also throws if no leg is sent to `node`.
+pb::Connection read_transport_file(std::string_view text, const Format& format, const Process* node);
 
 }  // namespace fabric::nmos_node

@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
-#include <boost/url/parse.hpp>
 
 #include "plant/sdp.h"
 #include "web/api/json_text.h"
@@ -19,6 +18,7 @@ namespace json = boost::json;
 constexpr std::size_t kMaxSdpBytes = 64 << 10;
 constexpr std::size_t kMaxQuotedBytes = 200;
 constexpr int kLocked = 423;
+constexpr Nanos kLongestQuestion = 1s;  // so that a network that is down does not pile up connections
 
 bool succeeded(const http::Result& result) { return result.response && result.response->status / 100 == 2; }
 
@@ -97,24 +97,46 @@ web::Request cancellation() { return patch({{"activation", json::object{{"mode",
 
 }  // namespace
 
-void Caller::call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
+void Caller::call(const Device& device, const stored::Order& order, const Earlier& earlier, Nanos patience,
                   Done done, Halt halt) {
-  boost::asio::post(worker_.context(),
-                    [this, forwarded = ForwardedRequest{api, order, earlier, Steady::now() + patience,
-                                                        std::move(done), std::move(halt)}] {
-                      if (forwarded.order.withdrawn()) return take_back(forwarded);
-                      forwarded.order.recalls() > 0 ? look_first(forwarded) : hand_over(forwarded);
-                    });
+  boost::asio::post(
+      worker_.context(),
+      [this, forwarded = ForwardedRequest{device, order, earlier, Steady::now() + patience, std::move(done),
+                                          std::move(halt)}] { find_api(forwarded); });
+}
+
+// A network that is down may say nothing, and a take has no time to wait for that. So every address is asked
+// a harmless question at once, and the first that answers gets the take. Only one ever does.
+void Caller::find_api(const ForwardedRequest& forwarded) {
+  const std::vector<std::string>& apis = forwarded.device.apis;
+  if (apis.size() == 1) return begin(forwarded, apis.front());
+  const auto unanswered = std::make_shared<std::size_t>(apis.size());
+  for (const std::string& api : apis) {
+    WebCall question{.href = api,
+                     .request = {.method = "GET"},
+                     .deadline = std::min(forwarded.deadline, Steady::now() + kLongestQuestion)};
+    send_call(worker_.context(), std::move(question),
+              [this, forwarded, api, unanswered](const http::Result& result) {
+                const bool works = result.response && result.response->status < 500;
+                if (*unanswered == 0 || (--*unanswered > 0 && !works)) return;
+                *unanswered = 0;
+                begin(forwarded, works ? api : forwarded.device.apis.front());
+              });
+  }
+}
+
+void Caller::begin(ForwardedRequest forwarded, const std::string& api) {
+  forwarded.receiver = fmt::format("{}single/receivers/{}/", api, forwarded.order.receiver());
+  if (forwarded.order.withdrawn()) return take_back(forwarded);
+  forwarded.order.recalls() > 0 ? look_first(forwarded) : hand_over(forwarded);
 }
 
 // Most devices that register again have not restarted, and still hold the take or have cut to it.
 void Caller::look_first(const ForwardedRequest& forwarded) {
-  const std::string receiver =
-      fmt::format("{}single/receivers/{}/", forwarded.api, forwarded.order.receiver());
-  send(forwarded, receiver + "staged", {.method = "GET"}, false,
-       [this, forwarded, receiver](const http::Result& staged) {
+  send(forwarded, forwarded.receiver + "staged", {.method = "GET"}, false,
+       [this, forwarded](const http::Result& staged) {
          if (is_pending(staged, forwarded.order)) return forwarded.done({});
-         send(forwarded, receiver + "active", {.method = "GET"}, false,
+         send(forwarded, forwarded.receiver + "active", {.method = "GET"}, false,
               [this, forwarded](const http::Result& active) {
                 has_cut(active, forwarded.order) ? forwarded.done({}) : hand_over(forwarded);
               });
@@ -123,8 +145,6 @@ void Caller::look_first(const ForwardedRequest& forwarded) {
 
 // What is pending for another time is not this take, and is left alone.
 void Caller::take_back(const ForwardedRequest& forwarded) {
-  const std::string receiver =
-      fmt::format("{}single/receivers/{}/", forwarded.api, forwarded.order.receiver());
   const auto then = [forwarded](auto next) {
     return [forwarded, next](const http::Result& result) {
       succeeded(result) ? next(result) : forwarded.done(failure_of("the receiver", result));
@@ -133,14 +153,14 @@ void Caller::take_back(const ForwardedRequest& forwarded) {
   const auto judge = then([forwarded](const http::Result& active) {
     forwarded.done({.taken_back = !has_cut(active, forwarded.order)});
   });
-  const auto look = then([this, forwarded, receiver, judge](const http::Result&) {
-    send(forwarded, receiver + "active", {.method = "GET"}, false, judge);
+  const auto look = then([this, forwarded, judge](const http::Result&) {
+    send(forwarded, forwarded.receiver + "active", {.method = "GET"}, false, judge);
   });
-  send(forwarded, receiver + "staged", {.method = "GET"}, false,
-       then([this, forwarded, receiver, look](const http::Result& staged) {
+  send(forwarded, forwarded.receiver + "staged", {.method = "GET"}, false,
+       then([this, forwarded, look](const http::Result& staged) {
          const PlantTime due{Nanos{forwarded.order.time()}};
          if (pending_time(staged).value_or(due) != due) return look(staged);
-         send(forwarded, receiver + "staged", cancellation(), false, look);
+         send(forwarded, forwarded.receiver + "staged", cancellation(), false, look);
        }));
 }
 
@@ -194,7 +214,7 @@ void Caller::activate(const ForwardedRequest& forwarded, const std::string& sdp)
     body["sender_id"] = order.sender();
     body["transport_file"] = {{"data", sdp}, {"type", "application/sdp"}};
   }
-  const std::string staged = fmt::format("{}single/receivers/{}/staged", forwarded.api, order.receiver());
+  const std::string staged = forwarded.receiver + "staged";
   send(forwarded, staged, patch(body), false, [this, forwarded, staged](const http::Result& result) {
     if (succeeded(result)) return forwarded.done({});
     Called failed = failure_of("the receiver", result);
@@ -231,16 +251,10 @@ void Caller::send(const ForwardedRequest& forwarded, const std::string& href, we
       return !(halt && *halt) && Steady::now() < std::min(allowed_until_.load(), deadline);
     };
   }
-  std::optional<http::Client> client;
-  try {
-    const boost::urls::url_view url = boost::urls::parse_absolute_uri(href).value();
-    request.target = url.encoded_path().empty() ? "/" : std::string(url.encoded_target());
-    client.emplace(worker_.context(), std::string(url.encoded_origin()), access);
-  } catch (const std::exception& error) {
-    return done({.error = error.what()});
-  }
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(forwarded.deadline - Steady::now());
-  client->send(std::move(request), std::move(done), std::max(left, 1ms));
+  send_call(worker_.context(),
+            {href, std::move(request), std::move(access), forwarded.deadline,
+             own ? nullptr : forwarded.device.may_follow},
+            std::move(done));
 }
 
 }  // namespace fabric::nmos

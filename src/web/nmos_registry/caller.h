@@ -5,7 +5,7 @@
 
 #include "base/time/instant.h"
 #include "host/runtime/worker.h"
-#include "web/http/client.h"
+#include "web/nmos/calls.h"
 #include "web/nmos_registry/ledger.pb.h"
 
 namespace fabric::nmos {
@@ -25,7 +25,12 @@ struct Earlier {
   bool may_yet_cut = false;  // a device can activate a little after the time that it was given
 };
 
-// It calls whatever it is given, and follows no redirect. Its user checks the addresses.
+struct Device {
+  std::vector<std::string> apis;  // its Connection API, on each of its networks; each ends in a slash
+  std::function<bool(std::string_view)> may_follow;  // as in WebCall
+};
+
+// It calls whatever it is given. Its user checks the addresses.
 class Caller {
  public:
   using Done = std::function<void(Called)>;
@@ -37,23 +42,26 @@ class Caller {
   // No PATCH leaves after this, so a leader that was paused cannot undo what its successor has done.
   void allow_for(Nanos time) { allowed_until_ = Steady::now() + time; }
 
-  // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`. `api` ends in a slash.
+  // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`.
   // A withdrawn order is taken back instead, unless the receiver has cut to it.
-  void call(const std::string& api, const stored::Order& order, const Earlier& earlier, Nanos patience,
+  void call(const Device& device, const stored::Order& order, const Earlier& earlier, Nanos patience,
             Done done, Halt halt = nullptr);
 
  private:
   using Steady = std::chrono::steady_clock;
 
   struct ForwardedRequest {
-    std::string api;
+    Device device;
     stored::Order order;
     Earlier earlier;
     Steady::time_point deadline;
     Done done;
     Halt halt;
+    std::string receiver = {};  // its address, at the API that is used
   };
 
+  void find_api(const ForwardedRequest& forwarded);
+  void begin(ForwardedRequest forwarded, const std::string& api);
   void look_first(const ForwardedRequest& forwarded);
   void take_back(const ForwardedRequest& forwarded);
   void hand_over(const ForwardedRequest& forwarded);

@@ -1,7 +1,5 @@
 #include "web/nmos_registry/dispatcher.h"
 
-#include <boost/url/parse.hpp>
-
 #include "control/timing.h"
 #include "web/nmos_registry/third_parties.h"
 
@@ -29,11 +27,6 @@ constexpr std::size_t kOwnCalls = 8;
 constexpr std::size_t kCallsEach = 128;
 constexpr std::size_t kSharedCalls = 384;
 constexpr std::size_t kMaxCalls = 768;
-
-std::string server_of(const std::string& href) {
-  const auto url = boost::urls::parse_absolute_uri(href);
-  return url ? std::string(url->encoded_origin()) : "";
-}
 
 // The next take that shares the first one's frame and has not been withdrawn, or null.
 const stored::Order* next_on_its_frame(const stored::Routing& routing) {
@@ -140,7 +133,7 @@ void Dispatcher::take_back(const stored::Resource& receiver, const stored::Order
     return conclude(order, attempt, kSalvoStopped, true);
   if (context_.time() > time_of(order) + kGiveUp)
     return conclude(order, attempt, std::string(kSalvoStopped) + kMayHaveCut);
-  if (ledger_.find(receiver.id()) && !connection_api(context_.plant, finder(ledger_), receiver).empty())
+  if (ledger_.find(receiver.id()) && !connection_apis(context_.plant, finder(ledger_), receiver).empty())
     call(receiver, order, attempt);
 }
 
@@ -156,8 +149,9 @@ void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const
 }
 
 void Dispatcher::call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
-  const std::string api = connection_api(context_.plant, finder(ledger_), receiver);
-  const std::string servers = server_of(api) + ' ' + server_of(order.manifest());
+  const Device device{connection_apis(context_.plant, finder(ledger_), receiver),
+                      within_networks(context_.plant)};
+  const std::string servers = server_of(device.apis.front()) + ' ' + server_of(order.manifest());
   const auto known = calls_to_.find(servers);
   const std::size_t open = known == calls_to_.end() ? 0 : known->second;
   if (open >= kCallsEach || calls_ >= (open < kOwnCalls ? kMaxCalls : kSharedCalls)) return;
@@ -180,7 +174,7 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
       on_called(order, called);
     });
   };
-  caller_->call(api, order, earlier, patience, done, attempt.halt);
+  caller_->call(device, order, earlier, patience, done, attempt.halt);
 }
 
 void Dispatcher::on_called(const stored::Order& order, const Called& called) {

@@ -61,14 +61,15 @@ stored::OwnSender sender_at(const Plant& plant, FlowId flow, const SettingsByKey
     sender.mutable_picture()->set_revision(picture.revision);
     sender.mutable_picture()->set_colorimetry(picture.colour.colorimetry);
     sender.mutable_picture()->set_transfer(picture.colour.transfer);
+    sender.mutable_picture()->set_segmented(picture.colour.segmented);
   }
   const SettingPtr setting = find_setting(settings, nmos_node::sender_key(plant, flow));
   if (!setting) return sender;
   for (const pb::Setting::Value& value : setting->values()) {
     if (version(value.time()) > time) break;
-    const pb::Connection connection = nmos_node::connection_of(value);
-    sender.set_active(connection.enabled());
-    sender.set_peer(connection.peer());
+    const Subscription shown = nmos_node::sender_subscription(nmos_node::connection_of(value));
+    sender.set_active(shown.active);
+    sender.set_peer(shown.peer);
     sender.set_version(version_of(value));
   }
   return sender;
@@ -144,7 +145,10 @@ void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink
   if (!first) return;
   const Stamp created = *first + sender.flow();
   const stored::OwnSender::Picture& picture = sender.picture();
-  const SparePicture spare{{picture.colorimetry(), picture.transfer()}, picture.revision()};
+  const SparePicture spare{{.colorimetry = picture.colorimetry(),
+                            .transfer = picture.transfer(),
+                            .segmented = picture.segmented()},
+                           picture.revision()};
   sink(make_record(Kind::flow, resources_.flow(sender.flow(), spare), created,
                    std::max(created, picture.updated())));
   sink(make_record(

@@ -4,11 +4,10 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/json.hpp>
-#include <boost/url/parse.hpp>
 
 #include "control/timing.h"
-#include "plant/networks.h"
 #include "registry/planning/sources.h"
+#include "web/nmos/calls.h"
 
 namespace fabric::nmos {
 namespace {
@@ -16,6 +15,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kMaxOrders = 16;
+constexpr std::size_t kMostServers = 6;  // of one device, since all are asked at once
 
 struct Refused : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -89,7 +89,7 @@ void choose_sender(const Ledger& ledger, const OwnNames& names, const stored::Re
 
 void check_receiver(const Plant& plant, const FindRecord& find, const stored::Resource& receiver) {
   if (!receiver.rtp()) throw Refused("the receiver does not take RTP");
-  if (connection_api(plant, find, receiver).empty())
+  if (connection_apis(plant, find, receiver).empty())
     throw Refused("its device has no IS-05 Connection API at an address within allowed_networks");
 }
 
@@ -123,19 +123,16 @@ stored::Order make_order(const Ledger& ledger, const OwnNames& names, const stor
 
 }  // namespace
 
-bool may_call(const Plant& plant, std::string_view href) {
-  const auto url = boost::urls::parse_absolute_uri(href);
-  return url && (url->scheme() == "http" || url->scheme() == "https") && !url->has_userinfo() &&
-         url->host_type() == boost::urls::host_type::ipv4 && may_reach(plant, url->host_address());
-}
-
-std::string connection_api(const Plant& plant, const FindRecord& find, const stored::Resource& receiver) {
+std::vector<std::string> connection_apis(const Plant& plant, const FindRecord& find,
+                                         const stored::Resource& receiver) {
   const Record device = find(receiver.parent());
+  std::vector<std::string> apis;
   for (const std::string& href : device->hrefs()) {
-    if (may_call(plant, href) && href.find('?') == std::string::npos)
-      return href.ends_with('/') ? href : href + '/';
+    if (apis.size() < kMostServers && may_call(plant, href) && href.find('?') == std::string::npos &&
+        std::ranges::count(apis, server_of(href), server_of) == 0)
+      apis.push_back(href.ends_with('/') ? href : href + '/');
   }
-  return "";
+  return apis;
 }
 
 FlowId flow_of(const OwnNames& names, const stored::Order& order, const std::string& essence) {

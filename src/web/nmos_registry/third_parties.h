@@ -43,10 +43,9 @@ std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey sal
 // The flow of the plant that an order needs, or kNoFlow.
 FlowId flow_of(const OwnNames& names, const stored::Order& order, const std::string& essence);
 
-// The first Connection API of the receiver's device that the plant may call, or nothing.
-std::string connection_api(const Plant& plant, const FindRecord& find, const stored::Resource& receiver);
-
-// Whether `href` is a plain web address whose host is within the plant's allowed networks.
-bool may_call(const Plant& plant, std::string_view href);
+// The Connection APIs of the receiver's device that the plant may call: the first on each of its servers.
+// Each ends in a slash.
+std::vector<std::string> connection_apis(const Plant& plant, const FindRecord& find,
+                                         const stored::Resource& receiver);
 
 }  // namespace fabric::nmos

@@ -6,6 +6,8 @@ function(nmos_node_test file suite)
                        ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_registry")
 endfunction()
 
+nmos_node_test(addresses.py Addresses)
+nmos_node_test(addresses.py StatedFacts ${CMAKE_CURRENT_SOURCE_DIR}/alone.sh)
 nmos_node_test(connections.py Receivers)
 nmos_node_test(connections.py CutOff)
 nmos_node_test(connections.py OutsideRegistry)

@@ -140,6 +140,8 @@ class Device(ThreadingHTTPServer):
                 status, text = answer(self.command, self.path)
                 heard.append((self.command, self.path, json.loads(body or "null")))
                 self.send_response(status)
+                if status // 100 == 3:
+                    self.send_header("location", text)
                 self.send_header("content-length", str(len(text)))
                 self.end_headers()
                 with contextlib.suppress(ConnectionError):  # the plant is being stopped

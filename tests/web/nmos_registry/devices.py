@@ -113,6 +113,8 @@ class BoxHandler(BaseHTTPRequestHandler):
         self.server.authorizations.update(self.headers.get_all("Authorization", []))
         self.server.times.append(time.time())
         self.send_response(status)
+        if status == 307:
+            self.send_header("Location", text)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()
         self.wfile.write(text.encode())
@@ -120,6 +122,8 @@ class BoxHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.server.requests.append((self.path, None))
         self.server.may_answer.wait()
+        if self.path == "/moved":
+            return self.answer(307, "/sdp")
         self.answer(self.server.status_of_get, SDP if self.path == "/sdp" else "not for devices")
 
     def do_PATCH(self) -> None:

@@ -1,6 +1,7 @@
 // Takes that wait for third-party receivers, and the calls that hand them over.
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <future>
 
@@ -420,8 +421,9 @@ class Calls : public testing::Test {
 
   Called call(const Earlier& earlier = {}, const stored::Order& order = at(kDue)) {
     std::promise<Called> called;
-    caller.call(fmt::format("http://127.0.0.1:{}/", server_.port()), order, earlier, 60s,
-                [&](Called result) { called.set_value(std::move(result)); });
+    Device device{other_apis};
+    device.apis.push_back(fmt::format("http://127.0.0.1:{}/", server_.port()));
+    caller.call(device, order, earlier, 60s, [&](Called result) { called.set_value(std::move(result)); });
     return called.get_future().get();
   }
 
@@ -438,6 +440,7 @@ class Calls : public testing::Test {
   std::atomic<bool> shows_staged = true;
   std::atomic<Nanos> delay;
   std::atomic<int> patches = 0;
+  std::vector<std::string> other_apis;  // listed before the one that works
   Caller caller{{}};
 
  private:
@@ -467,6 +470,19 @@ class Calls : public testing::Test {
 
 TEST_F(Calls, WaitForASlowDevice) {
   delay = 800ms;
+  caller.allow_for(60s);
+  EXPECT_EQ(call().failure, "");
+  EXPECT_EQ(patches, 1);
+}
+
+TEST_F(Calls, GoByTheAddressThatAnswersIfOthersRefuseOrSayNothing) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context idle;
+  const tcp::endpoint any_port(boost::asio::ip::address_v4::loopback(), 0);
+  const tcp::socket refuses(idle, any_port);
+  const tcp::acceptor says_nothing(idle, any_port);
+  for (const int port : {refuses.local_endpoint().port(), says_nothing.local_endpoint().port()})
+    other_apis.push_back(fmt::format("http://127.0.0.1:{}/", port));
   caller.allow_for(60s);
   EXPECT_EQ(call().failure, "");
   EXPECT_EQ(patches, 1);
@@ -534,6 +550,44 @@ TEST_F(Calls, DoNotLeaveOnceTheLeadIsInDoubt) {
   EXPECT_EQ(patches, 0);
 }
 
+TEST(Redirects, AreFollowedByAGetAloneWithinTheAllowedNetworksAndNotForEver) {
+  const Plant plant = parse_plant("allowed_networks = ['127.0.0.1']\nregistry = [{ name = 'r' }]");
+  runtime::Worker device("device");
+  std::atomic<int> port = 0;
+  const auto answer = [&](const web::Request& request, const web::Reply& reply) {
+    const auto to = [](int status, const std::string& where) {
+      return web::Response{.status = status, .headers = {{"location", where}}};
+    };
+    const std::map<std::string, web::Response> pages{
+        {"/a/sdp", {.body = "v=0"}},
+        {"/a/relative", to(301, "sdp")},
+        {"/twice", to(307, fmt::format("http://127.0.0.1:{}/a/relative", port.load()))},
+        {"/outside", to(307, fmt::format("http://127.0.0.2:{}/a/sdp", port.load()))},
+        {"/name", to(307, fmt::format("http://localhost:{}/a/sdp", port.load()))},
+        {"/loop", to(302, "/loop")}};
+    reply(web::Ready{pages.at(request.target)});
+  };
+  const http::Server server(device.context(), {}, answer);
+  port = server.port();
+  const auto status_of = [&](const std::string& method, std::string_view path) {
+    std::promise<int> status;
+    send_call(
+        device.context(),
+        {.href = fmt::format("http://127.0.0.1:{}{}", server.port(), path),
+         .request = {.method = method},
+         .deadline = std::chrono::steady_clock::now() + 60s,
+         .may_follow = within_networks(plant)},
+        [&](const http::Result& result) { status.set_value(result.response ? result.response->status : 0); });
+    return status.get_future().get();
+  };
+  EXPECT_EQ(status_of("GET", "/twice"), 200);
+  EXPECT_EQ(status_of("PATCH", "/twice"), 307);
+  EXPECT_EQ(status_of("GET", "/outside"), 307);
+  EXPECT_EQ(status_of("GET", "/name"), 307);
+  EXPECT_EQ(status_of("GET", "/loop"), 302);
+  device.stop();
+}
+
 TEST(OwnSender, RefusesATakeWithA423UnlessItIsOnlyBusy) {
   for (const std::string_view error : {nmos_node::kChangeOnItsWay, {"an activation is scheduled"}}) {
     const auto answer = [error](const web::Request& request, const web::Reply& reply) {
@@ -550,7 +604,7 @@ TEST(OwnSender, RefusesATakeWithA423UnlessItIsOnlyBusy) {
     std::promise<Called> promise;
     Caller caller({});
     caller.allow_for(60s);
-    caller.call("", order, {}, 60s, [&](Called result) { promise.set_value(std::move(result)); });
+    caller.call({{""}}, order, {}, 60s, [&](Called result) { promise.set_value(std::move(result)); });
     const Called called = promise.get_future().get();
     node.stop();
     EXPECT_TRUE(called.worth_repeating);

@@ -3,6 +3,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
 import unittest
@@ -301,6 +302,16 @@ class WithBox(WithRegistry):
 
 
 class Receivers(WithBox):
+    def test_a_take_goes_by_a_second_address_and_follows_a_redirect(self) -> None:
+        refuses = self.enterContext(socket.socket())
+        refuses.bind(("127.0.0.1", 0))
+        dead = {**self.device["controls"][0], "href": f"http://127.0.0.1:{refuses.getsockname()[1]}/"}
+        self.add("device", {**self.device, "controls": [dead, *self.device["controls"]]})
+        self.add("sender", {**self.mic, "manifest_href": f"{self.box.url}/moved"})
+        self.take("mic")
+        wait_until(lambda: bool(self.box.patches(self.speaker)), "the device is given the take")
+        self.assertEqual(self.box.patches(self.speaker)[0]["transport_file"]["data"], devices.SDP)
+
     def test_a_salvo_schedules_it_and_it_is_never_live(self) -> None:
         self.box.refusals = [423]
         salvo = self.take("mic")
