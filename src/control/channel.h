@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/io/io.h"
+#include "base/wire/protocol.h"
 #include "control/control.pb.h"
 #include "plant/pedigree.h"
 
@@ -36,6 +37,7 @@ class Channel {
   void take_edition(const Plant& plant);
 
   void send(ProcessId to, pb::Control& message) {
+    message.set_protocol(wire::kProtocol);
     message.set_plant(pedigree_.latest());
     if (pedigree_.number() > 0) {
       message.set_plant_before(pedigree_.of(pedigree_.number() - 1));
@@ -44,9 +46,11 @@ class Channel {
     io_.send_control(to, message.SerializeAsString());
   }
 
-  // Whether the sender was started from the same file. That is enough for what holds no ids but processes'.
+  // Whether the sender speaks this protocol, and was started from the same file. Check it before all else. It
+  // is enough for what holds no ids but processes'.
   bool same_origin(const pb::Control& message) const {
-    return (message.first_plant() != 0 ? message.first_plant() : message.plant()) == pedigree_.of(0);
+    return message.protocol() == wire::kProtocol &&
+           (message.first_plant() != 0 ? message.first_plant() : message.plant()) == pedigree_.of(0);
   }
 
   // Ids mean the same in every edition of a plant, so takes go on while one spreads. A message from the next

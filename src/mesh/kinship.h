@@ -1,7 +1,8 @@
-// Which neighbours run this plant. Streams, links and clocks go by number, so nothing is taken from the
-// others.
+// Which neighbours run this plant, by this protocol. Streams, links and clocks go by number, so nothing is
+// taken from the others.
 #pragma once
 
+#include "base/wire/protocol.h"
 #include "base/wire/trunk.pb.h"
 #include "mesh/streams.h"
 #include "plant/pedigree.h"
@@ -10,12 +11,13 @@ namespace fabric {
 
 class Kinship {
  public:
-  static constexpr std::size_t kBytes = 28;  // the most that `sign` adds
+  static constexpr std::size_t kBytes = 30;  // the most that `sign` adds
 
   explicit Kinship(const Edition& edition) : pedigree_(edition) {}
   void take_edition(const Edition& edition) { pedigree_.take_edition(edition); }
 
   void sign(PortId port, wire::TrunkMessage& message) const {
+    message.set_protocol(wire::kProtocol);
     message.set_first_edition(pedigree_.of(0));
     message.set_shunned((shunned_ & port_bit(port)) != 0);
     message.set_edition(pedigree_.number());
@@ -27,7 +29,8 @@ class Kinship {
   bool hear(PortId port, const wire::TrunkMessage& message) {
     const bool parted = message.edition() > 0 && message.edition() <= pedigree_.number() &&
                         message.latest_edition() != pedigree_.of(message.edition());
-    const bool foreign = parted || message.first_edition() != pedigree_.of(0);
+    const bool foreign =
+        parted || message.protocol() != wire::kProtocol || message.first_edition() != pedigree_.of(0);
     const bool kin = !foreign && !(message.shunned() && message.edition() > pedigree_.number());
     const auto set = [port](PortMask& mask, bool on) {
       mask = on ? mask | port_bit(port) : mask & ~port_bit(port);

@@ -23,6 +23,7 @@ class Subject {
     pb::Control head_start;
     head_start.mutable_head_start()->set_captured_from(rig_.sim.now().time_since_epoch().count());
     head_start.mutable_head_start()->add_red(0);
+    head_start.set_protocol(wire::kProtocol);
     head_start.set_plant(Pedigree(rig_.plant.edition, first_catalog_digest(rig_.plant)).latest());
     head_start_ = head_start.SerializeAsString();
     rig_.submit(node_, {.id = "a", .routes = {rig_.route("mon1", "cam2")}});

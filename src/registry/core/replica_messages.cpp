@@ -83,7 +83,8 @@ bool Replica::is_understood(ProcessId from, const pb::Control& message) const {
 
 void Replica::ignore(ProcessId from) {
   if (context.counts.other_plant++ == 0)
-    spdlog::warn("\"{}\" runs from another plant file, and is ignored", context.plant.processes[from].name);
+    spdlog::warn("\"{}\" runs from another plant file or another release of fabric, and is ignored",
+                 context.plant.processes[from].name);
 }
 
 void Replica::on_report(ProcessId from, const pb::Report& report) {

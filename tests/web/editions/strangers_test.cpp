@@ -38,6 +38,41 @@ TEST_F(Strangers, ASourceNodeThatNumbersItsFlowsDifferentlyFeedsNobody) {
   EXPECT_EQ(shown("mon1"), "live \"cam1\"");
 }
 
+TEST_F(Strangers, AReplicaThatStatesAnotherProtocolIsNotHeard) {
+  const ProcessId other = process("reg3");
+  bool rewriting = false;
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    if (rewriting || bytes.empty() || (from != other && to != other)) return true;
+    pb::Control message;
+    EXPECT_TRUE(message.ParseFromString(std::string(bytes)));
+    message.set_protocol(wire::kProtocol + 1);
+    rewriting = true;
+    deliver(from, to, message.SerializeAsString());
+    rewriting = false;
+    return false;
+  };
+  run(3s);
+  const log::Index applied = registry(other).log().applied();
+  EXPECT_EQ(await(take(process("reg1"), "mon1", "cam2")).at("outcome"), "accepted");
+  run(1s);
+  EXPECT_EQ(registry(other).log().applied(), applied);
+  EXPECT_GT(counter(process("reg1"), "control_from_other_plant"), 0);
+  EXPECT_GT(counter(process("out1"), "control_from_other_plant") + counter(other, "control_from_other_plant"),
+            0);
+  tap = {};
+}
+
+TEST_F(Strangers, NorIsANeighbour) {
+  Kinship kinship(plant.edition);
+  wire::TrunkMessage hello;
+  kinship.sign(0, hello);
+  EXPECT_TRUE(kinship.hear(0, hello));
+  for (const std::uint32_t protocol : {0U, wire::kProtocol + 1}) {
+    hello.set_protocol(protocol);
+    EXPECT_FALSE(kinship.hear(0, hello));
+  }
+}
+
 TEST_F(Strangers, ARouterFromAnotherFileCarriesNothing) {
   restart_with("hub", "cam{1..4}", "cam{4,3,2,1}");
   run(5s);
