@@ -2,6 +2,7 @@
 #include "host/store/store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <bit>
 #include <boost/crc.hpp>
@@ -18,7 +19,8 @@ using log::StorageError;
 
 constexpr std::uint64_t kFormat = 1;
 constexpr std::string_view kFile = "log.sqlite";
-constexpr std::string_view kSetAside = "corrupt.sqlite";
+constexpr std::string_view kCorrupt = "corrupt.sqlite";
+constexpr std::string_view kSetAside = "set-aside";
 
 // The file's `application_id`, from the first write after a corrupt log until the replica has caught up.
 constexpr std::uint64_t kDamaged = 1819243380;
@@ -88,7 +90,7 @@ class Store final : public log::Storage {
       load();
     } catch (const Corrupt& corrupt) {
       cause_ = fmt::format(" ({})", corrupt.what());
-      set_aside();
+      move_corrupt_log();
       connect();
     }
     database_->reserve_wal(kWalBytes);
@@ -96,10 +98,10 @@ class Store final : public log::Storage {
 
   log::Stored load() override {
     log::Stored stored;
-    unmarked_damage_ = !read_head() && fs::exists(folder_ / kSetAside);
+    unmarked_damage_ = !read_head() && fs::exists(folder_ / kCorrupt);
     if (unmarked_damage_ || database_->number("PRAGMA application_id") == kDamaged) {
       stored.damage =
-          fmt::format("the log was corrupt{} and is set aside as {}", cause_, (folder_ / kSetAside).string());
+          fmt::format("the log was corrupt{} and is set aside as {}", cause_, (folder_ / kCorrupt).string());
     }
     stored.ballot = head_.ballot;
     stored.snapshot = {head_.snapshot.index, head_.snapshot.term, read_pieces()};
@@ -109,6 +111,7 @@ class Store final : public log::Storage {
 
   void write(const log::Batch& batch) override {
     try {
+      if (batch.set_aside && !copied_) copy_aside();
       if (bytes_written_ >= kCheckpointBytes) {
         bytes_written_ = 0;
         database_->run("PRAGMA wal_checkpoint");
@@ -120,7 +123,7 @@ class Store final : public log::Storage {
       if (unmarked_damage_) database_->run(kMarkDamaged);
       if (batch.mended) database_->run("PRAGMA application_id = 0");
       database_->run("COMMIT");
-      unmarked_damage_ = false;
+      unmarked_damage_ = copied_ = false;
       head_ = head;
     } catch (const StorageError&) {
       database_->roll_back();
@@ -145,14 +148,47 @@ class Store final : public log::Storage {
     for (const std::string_view step : kSchema) database_->run(step);
   }
 
-  void set_aside() {
-    database_.reset();
-    for (const std::string_view suffix : {"-journal", "-wal", ""}) {
-      const fs::path file = folder_ / fmt::format("{}{}", kFile, suffix);
-      const fs::path aside = folder_ / fmt::format("{}{}", kSetAside, suffix);
-      fs::remove(aside);
-      if (fs::exists(file)) fs::rename(file, aside);
+  fs::path next_aside() const {
+    for (int number = 1;; ++number) {
+      if (fs::path path = folder_ / kSetAside / std::to_string(number); !fs::exists(path)) return path;
     }
+  }
+
+  // A copy, and not a move, so that a power cut leaves either history in place and never an empty disk. It
+  // gets a log's name only once it is whole.
+  void copy_aside() try {
+    const fs::path path = next_aside();
+    const Folder aside(path);
+    const fs::path part = aside / "unfinished";
+    try {
+      database_->run("VACUUM INTO CAST(? AS TEXT)", {fs::absolute(part).native()});
+      aside.sync();
+    } catch (const StorageError&) {
+      fs::remove_all(path);  // or each try would take more of a full disk
+      throw;
+    }
+    fs::rename(part, aside / kFile);
+    aside.sync();
+    copied_ = true;
+    spdlog::warn("this replica's log gives way to another history, and is set aside in {}", path.string());
+  } catch (const fs::filesystem_error& error) {
+    throw StorageError(error.what());
+  }
+
+  static void move_log(const fs::path& from, const fs::path& to) {
+    for (const char* suffix : {"-journal", "-wal", ""}) {
+      if (fs::exists(from.native() + suffix)) fs::rename(from.native() + suffix, to.native() + suffix);
+    }
+  }
+
+  void move_corrupt_log() {
+    database_.reset();
+    if (fs::exists(folder_ / kCorrupt)) {
+      const Folder aside(next_aside());
+      move_log(folder_ / kCorrupt, aside / kCorrupt);
+      aside.sync();
+    }
+    move_log(folder_ / kFile, folder_ / kCorrupt);
   }
 
   bool read_head() {
@@ -246,6 +282,7 @@ class Store final : public log::Storage {
   std::size_t bytes_written_ = 0;  // since the last checkpoint made here
   std::string cause_;
   bool unmarked_damage_ = false;
+  bool copied_ = false;  // for a batch that then failed, and is tried again
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ bool Raft::deliver_one(LocalTime now) {
   } else if (std::exchange(restore_due_, false)) {
     const auto snapshot = local_.snapshot();
     applied_ = snapshot->index;
+    applied_term_ = snapshot->term;
     applied_epoch_ = local_.ballot().epoch;
     parts_ = {};
     waiters_.unconfirm_reads();
@@ -44,6 +45,7 @@ bool Raft::deliver_one(LocalTime now) {
   } else if (applied_ < commit_) {
     assert(commit_ <= local_.last());
     const Entry entry = local_.at(++applied_);
+    applied_term_ = entry.term;
     if (const auto data = parts_.add(*entry.data)) application_.apply(now, {applied_, *data});
     waiters_.on_applied(now, entry.term, applied_);
   } else if (!told_serving_ && may_serve()) {

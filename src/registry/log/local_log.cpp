@@ -70,6 +70,11 @@ void LocalLog::replace_all(Snapshot snapshot) {
   synced_ = syncing_ = 0;
 }
 
+void LocalLog::start_over(Snapshot snapshot) {
+  set_aside_ = set_aside_ || last() != 0;
+  replace_all(std::move(snapshot));
+}
+
 void LocalLog::build_snapshot(Index index, SnapshotPieces pieces) {
   assert(!build_ && index >= snapshot_->index && index <= last());
   build_ = std::make_shared<Build>(Build{{index, term_at(index), {}}});
@@ -109,7 +114,7 @@ void LocalLog::trim() {
 }
 
 Batch LocalLog::gather() {
-  Batch batch{.mended = std::exchange(mended_, false)};
+  Batch batch{.set_aside = std::exchange(set_aside_, false), .mended = std::exchange(mended_, false)};
   if (!ballot_synced()) batch.ballot = ballot_;
   if (std::exchange(replaced_, false)) {
     for (const std::string& piece : snapshot_->pieces) batch.staged.push_back({batch.staged.size(), piece});

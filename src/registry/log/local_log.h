@@ -38,7 +38,8 @@ class LocalLog {
   void spare_after(std::optional<Index> index) { spared_after_ = index; }  // though a snapshot covers them
 
   const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
-  void replace_all(Snapshot snapshot);
+  void replace_all(Snapshot snapshot);  // by a later state of the same history
+  void start_over(Snapshot snapshot);   // on another history: the disk sets this one aside
   void build_snapshot(Index index, SnapshotPieces pieces);
   void abandon_snapshot() { build_.reset(); }
   bool building_snapshot() const { return build_ != nullptr; }
@@ -102,6 +103,7 @@ class LocalLog {
   Index syncing_ = 0;                // what `synced_` becomes when the running job ends
   std::optional<Index> dirty_from_;  // the first entry changed since the last batch was gathered
   bool replaced_ = false;            // the whole snapshot must be written
+  bool set_aside_ = false;           // after a copy of what it replaces
   std::shared_ptr<Build> build_;
   bool pieces_turn_ = false;
 

@@ -125,7 +125,8 @@ class Log {
   virtual std::optional<Replica> swifter() const = 0;
 
   // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
-  // drop their history when they hear of it. It keeps its log, as for an election, or starts from `state`.
+  // set their history aside when they hear of it. It keeps its log, as for an election, or starts from
+  // `state`.
   virtual Epoch start_epoch(LocalTime now, Epoch at_least,
                             std::optional<std::vector<std::string>> state = {}) = 0;
 
@@ -137,6 +138,7 @@ class Log {
   virtual std::optional<Replica> leader() const = 0;
   virtual Epoch epoch() const = 0;  // (epoch, index) orders all entries ever applied
   virtual Index applied() const = 0;
+  virtual Term applied_term() const = 0;
   virtual Index synced() const = 0;
   virtual Status status() const = 0;
   virtual void report(const CounterSink& sink) const = 0;

@@ -9,6 +9,10 @@ Stored MemoryStorage::load() {
     disk_ = {.damage = "a checksum does not match"};
     corrupt_ = false;
   }
+  return contents();
+}
+
+Stored MemoryStorage::contents() const {
   Stored stored{.ballot = disk_.ballot, .snapshot = disk_.snapshot, .damage = disk_.damage};
   for (const auto& [index, entry] : disk_.entries) {
     assert(index == stored.snapshot.index + stored.entries.size() + 1);
@@ -19,6 +23,7 @@ Stored MemoryStorage::load() {
 
 void MemoryStorage::write(const Batch& batch) {
   if (full_) throw StorageError("the disk is full");
+  if (batch.set_aside) set_aside_.push_back(contents());
   if (batch.mended) disk_.damage.clear();
   if (batch.ballot) disk_.ballot = *batch.ballot;
   for (const auto& piece : batch.staged) {

@@ -19,6 +19,7 @@ class MemoryStorage final : public Storage {
   void set_full(bool full) { full_ = full; }
 
   std::size_t entry_count() const { return disk_.entries.size(); }
+  const std::vector<Stored>& set_aside() const { return set_aside_; }
 
  private:
   struct Disk {
@@ -29,7 +30,10 @@ class MemoryStorage final : public Storage {
     std::string damage;
   };
 
+  Stored contents() const;
+
   Disk disk_;
+  std::vector<Stored> set_aside_;
   bool corrupt_ = false;
   bool full_ = false;
 };

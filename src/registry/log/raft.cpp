@@ -151,13 +151,13 @@ bool Raft::is_kin(const pb::Message& message) {
 }
 
 void Raft::start_empty() {
-  local_.replace_all({});
+  local_.start_over({});
   commit_ = 0;
   restore_due_ = true;
   unproven_ = true;
 }
 
-// Histories of different epochs cannot be compared, so ours goes.
+// Histories of different epochs cannot be compared, so ours is set aside.
 void Raft::join_epoch(const pb::Message& message) {
   enter_term({message.epoch(), message.term()});
   start_empty();
@@ -175,7 +175,7 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   std::erase_if(unearned_,
                 [&](Replica id) { return seats().has(id) && std::ranges::count(seats().unearned, id) == 0; });
   enter_term({epoch, term() + 1});
-  if (state) local_.replace_all({local_.last() + 1, term(), std::move(*state)});
+  if (state) local_.start_over({local_.last() + 1, term(), std::move(*state)});
   // The application starts over from the snapshot, which must not move ahead of it meanwhile.
   local_.abandon_snapshot();
   commit_ = local_.snapshot()->index;
@@ -284,7 +284,7 @@ LocalTime Raft::poll(LocalTime now) {
   }
   deliver(now);
   LocalTime wake = now_ + timing_.absent;
-  // News of an epoch makes the others drop their history, so the epoch must first be safe here.
+  // News of an epoch makes the others give up their history, so the epoch must first be safe here.
   if (local_.error().empty() && local_.epoch_synced()) {
     if (role_ != Role::leader) wake = poll_election();
     if (role_ == Role::leader) wake = poll_leader();

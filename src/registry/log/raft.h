@@ -35,6 +35,7 @@ class Raft final : public Log {
   std::optional<Replica> leader() const override { return leader_; }
   Epoch epoch() const override { return applied_epoch_; }
   Index applied() const override { return applied_; }
+  Term applied_term() const override { return applied_term_; }
   Index synced() const override { return local_.synced(); }
   Status status() const override;
   void report(const CounterSink& sink) const override;
@@ -241,6 +242,7 @@ class Raft final : public Log {
 
   bool reading_ = false;
   Index commit_ = 0;
+  Term applied_term_ = 0;
   Index applied_ = 0;
   LocalTime paused_until_;  // for snapshots
   Parts parts_;             // applied so far

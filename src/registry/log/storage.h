@@ -54,6 +54,7 @@ struct Batch {
     std::size_t pieces = 0;
   };
 
+  bool set_aside = false;  // what is stored is about to be replaced by another history, so a copy is kept
   std::optional<Ballot> ballot;
   std::vector<Piece> staged;
   std::optional<Seal> seal;

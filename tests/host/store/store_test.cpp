@@ -121,6 +121,41 @@ TEST_F(Store, ReportsDamageUntilItIsMended) {
   EXPECT_EQ(open(folder)->load().damage, "");
 }
 
+TEST_F(Store, KeepsEveryCorruptLog) {
+  fs::create_directories(folder);
+  for (const std::size_t size : {5000, 6000, 7000}) {
+    std::ofstream(file) << std::string(size, 'x');
+    open(folder);
+  }
+  EXPECT_EQ(fs::file_size(folder / "set-aside/1/corrupt.sqlite"), 5000);
+  EXPECT_EQ(fs::file_size(folder / "set-aside/2/corrupt.sqlite"), 6000);
+  EXPECT_EQ(fs::file_size(folder / "corrupt.sqlite"), 7000);
+}
+
+TEST_F(Store, SetsEachReplacedHistoryAsideAsAFolderThatOpens) {
+  const auto store = open(folder);
+  store->write(sample());
+  for (const log::Epoch epoch : {4, 5}) {
+    const auto before = contents(store->load());
+    store->write({.set_aside = true,
+                  .ballot = log::Ballot{epoch, 8},
+                  .seal = Batch::Seal{},
+                  .first = 1,
+                  .entries = {entry(8, std::to_string(epoch))}});
+    EXPECT_EQ(store->load().entries.size(), 1);
+    EXPECT_EQ(contents(open(folder / "set-aside" / std::to_string(epoch - 3))->load()), before);
+  }
+}
+
+TEST_F(Store, ReplacesNoHistoryThatItCannotSetAside) {
+  const auto store = open(folder);
+  store->write(sample());
+  const auto before = contents(store->load());
+  std::ofstream(folder / "set-aside") << "in the way";
+  EXPECT_THROW(store->write({.set_aside = true, .seal = Batch::Seal{}, .first = 1}), log::StorageError);
+  EXPECT_EQ(contents(store->load()), before);
+}
+
 TEST_F(Store, SetsAsideAFileWhoseHeaderHasAFlippedBit) {
   for (const int offset : {18, 60, 61, 62, 63}) {
     for (int bit = offset == 18 ? 2 : 0; bit < 8; ++bit) {

@@ -212,6 +212,22 @@ TEST_F(BadDisk, ARestoreReplacesTheStateOnRunningReplicas) {
   EXPECT_THAT(cluster.state(c), ElementsAre("one", "two", "three"));
 }
 
+TEST_F(BadDisk, EveryReplicaSetsAsideTheLogThatANewEpochReplaces) {
+  cluster.commit(a, 10);
+  ASSERT_TRUE(cluster.settle());
+  const Index last = cluster.log(a).status().last;
+  cluster.acknowledged.clear();
+  cluster.start_epoch(b, {{"one\n"}});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.log(a).epoch() != 0 && cluster.log(c).epoch() != 0; }));
+  ASSERT_TRUE(cluster.settle());
+  for (const Replica id : {a, b, c}) {
+    ASSERT_EQ(cluster.disk(id).set_aside().size(), 1);
+    const Stored& kept = cluster.disk(id).set_aside().front();
+    EXPECT_EQ(kept.ballot.epoch, 0);
+    EXPECT_EQ(kept.snapshot.index + kept.entries.size(), last);
+  }
+}
+
 TEST_F(BadDisk, AnEpochThatCannotBeWrittenHarmsNobody) {
   cluster.commit(a, 10);
   cluster.disk(b).set_full(true);
