@@ -767,6 +767,7 @@ components:
                     state: {enum: [accepted, cancelled], description: "`accepted` if the take still cut"}
               unconfirmed: {const: true, description: "A node has not said that it stopped the cancelled take"}
               fired: {const: true, description: "The cancelled take cut first, and is put back"}
+              unchanged: {const: true, description: "A saved salvo made no cut here: it was locked, with those sources"}
               locked: {const: true, description: "A lock rejected it, or was overridden"}
     LockRequest:
       type: object

@@ -91,8 +91,11 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
   const PlantTime named{Nanos{value_to<std::int64_t>(first.json.at("time_ns"))}};
   const TrueTime due{named.time_since_epoch()};
   const bool immediate = field(salvo.request, "frame").is_null();
-  const auto ended = std::ranges::find_if(
-      salvo.accepted, [&](const Answer& answer) { return withdrawn(state_of(answer.json, route)); });
+  const auto ended = std::ranges::find_if(salvo.accepted, [&](const Answer& answer) {
+    // A scheduled take that a lock left unchanged has set nothing, like one that the lock withdrew.
+    return withdrawn(state_of(answer.json, route)) ||
+           (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
+  });
 
   for (std::size_t level = 0; level < destination.levels.size(); ++level) {
     const auto& own = field(asked, destination.levels[level].name);
@@ -111,7 +114,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
       steps.push_back(
           {Step::Kind::come_due, due - kClockSlack, std::max(due + kClockSlack, first.until), take});
     if (ended != salvo.accepted.end()) {
-      const bool cancelled = state_of(ended->json, route) == "cancelled";
+      const bool cancelled = state_of(ended->json, route) != "failed";
       const TrueTime asked_to_stop = std::min(salvo.cancel_sent, std::max(first_lock_, salvo.sent));
       steps.push_back({Step::Kind::withdraw, cancelled ? asked_to_stop : salvo.sent, ended->until, take});
     }

@@ -38,6 +38,57 @@ void read_history(Pen& pen, int from, int until) {
   }
 }
 
+// The lock's node goes silent, or the registry loses its quorum, from about `from` until about the salvo's
+// frame.
+void cut_control(Pen& pen, int monitor, int from, int due) {
+  const int start = from + pen.roll(-60, 200);
+  const Nanos length = std::max(due - start + pen.roll(-300, 1500), 100) * 1ms;
+  const bool silent = pen.dice.chance(0.6);
+  if (silent) {
+    pen.begin("partition", at_ms(start));
+    pen.add(R"(target = "{}", peer = "role:registry", control_only = true)", node_of(monitor));
+    if (pen.dice.chance(0.5)) pen.add("one_way = true");
+    pen.end_after(length, 2s);
+  }
+  if (silent && pen.dice.chance(0.5)) return;
+  pen.begin("kill", at_ms(start + pen.roll(0, 300)));
+  pen.add(R"(target = "{}")", silent ? "registry:follower" : "role:registry");
+  pen.end_after(length, 2s);
+}
+
+// A saved salvo waits while its destination is switched and locked, overridden, and perhaps unlocked.
+void write_long_wait(Pen& pen, int monitor, int playing) {
+  const int locked = pen.roll(2700, 3000);
+  const int due = locked + pen.roll(300, 2500);
+  const auto camera = [&] { return pen.dice.chance(0.6) ? playing : pen.roll(1, 4); };
+  const int named = camera();
+  add_cue(pen, 2000, 0, route_to(monitor, "source", playing));
+  begin_cue(
+      pen, locked + (pen.dice.chance(0.7) ? -400 : pen.roll(0, 100)), due,
+      route_to(monitor, "source", named) + ", " + route_to((monitor + 1) % 4 + 1, "source", pen.roll(1, 4)));
+  pen.add(R"(saved = true, require = "all")");
+  pen.end();
+  if (pen.dice.chance(0.5))
+    add_cue(pen, locked - pen.roll(0, 60), 0,
+            route_to(monitor, "source", pen.dice.chance(0.5) ? named : camera()));
+  add_lock(pen, at_ms(locked), "lock", monitor);
+  for (int count = pen.roll(0, 2); count > 0; --count) {
+    const int sent = pen.roll(locked + 20, due);
+    const int source = pen.roll(1, 4);
+    const int own = pen.dice.chance(0.5) ? sent : pen.roll(sent + 100, due + 200);
+    begin_cue(pen, sent, own, route_to(monitor, pen.one_of({"source", "source", "video"}), source));
+    pen.add("override = true");
+    pen.end();
+    if (pen.dice.chance(0.2)) add_cancel(pen, pen.during(pen.salvos, 600'000), pen.salvos);
+    if (pen.dice.chance(0.3)) lose(pen, own - pen.roll(60, 120), source);
+  }
+  if (pen.dice.chance(0.3))
+    post(pen, at_ms(due + pen.roll(-200, 200)), "unlock",
+         fmt::format(R"(id = "unlock", destinations = ["mon{}"])", monitor));
+  if (pen.dice.chance(0.7))
+    cut_control(pen, monitor, pen.dice.chance(0.6) ? locked : pen.roll(locked, due), due);
+}
+
 }  // namespace
 
 // Cues for an hour ahead, and a few that fall due a house frame or so apart, which are sent in any order.
@@ -73,6 +124,7 @@ void write_running_order(Pen& pen) {
 void write_saved(Pen& pen) {
   const int monitor = pen.roll(1, 4);
   const int playing = pen.roll(1, 4);
+  if (pen.dice.chance(0.5)) return write_long_wait(pen, monitor, playing);
   const int camera = pen.dice.chance(0.5) ? playing : pen.roll(1, 4);
   const int sent = pen.roll(2600, 3000);
   const int due = pen.dice.chance(0.6) ? sent + pen.roll(300, 1200) : sent;

@@ -79,6 +79,7 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
   write_reason(json, route, stopped);
   if (!stopped.empty()) write_withdrew(json, stopped);
   if (route.state == TakeState::replaced) json.key("replaced").flag(true);
+  if (route.state == TakeState::kept) json.key("unchanged").flag(true);
   if (!route.levels.empty()) write_level_runs(json.key("levels"), level_runs(names, salvo, route));
   if (route.locked) json.key("locked").flag(true);
   return json;
