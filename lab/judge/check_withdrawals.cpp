@@ -6,24 +6,33 @@
 namespace fabric::lab {
 namespace {
 
-// Whether a take that stands fired on a frame so long after `stopped` that there was time to tell its node.
-bool outlived(const Hearing& hearing, const Take& take, TrueTime stopped) {
-  if (!take.fired || take.withdrawn() || take.salvo->may_be_cancelled()) return false;
-  const TrueTime due = hearing.tapes[*take.destination].due(take.named.back());
+// Whether there was time to tell a node, between `stopped` and a frame.
+bool is_long_after(const Hearing& hearing, TrueTime due, TrueTime stopped) {
   return due > stopped + 100ms + 2 * hearing.reach + hearing.faults.clock_error({stopped - 10s, due});
 }
 
+// Whether a take that stands fired that long after `stopped`.
+bool outlived(const Hearing& hearing, const Take& take, TrueTime stopped) {
+  if (!take.fired || take.withdrawn() || take.salvo->may_be_cancelled()) return false;
+  return is_long_after(hearing, hearing.tapes[*take.destination].due(take.named.back()), stopped);
+}
+
 // Whether each of its flows was playing when it was stopped, or another take had been asked to put it there
-// first.
+// first. An override that was scheduled for later does not count.
 bool may_restate(const Hearing& hearing, const Take& take, TrueTime stopped) {
   if (stopped == TrueTime::max()) return true;
   const Tape& tape = hearing.tapes[*take.destination];
   const FrameSpan* run = tape.known_from(std::min(tape.first_due_at(stopped), take.planned - 1));
+  const auto is_later_override = [&](const Take& other) {
+    return other.salvo->overrides && other.salvo->asked_frame &&
+           is_long_after(hearing, tape.due(other.planned), stopped);
+  };
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     const FlowId flow = take.flows[level];
     const auto sets_it = [&](const Take* other) {
       return other != &take && other->flows[level] == flow && !other->named.empty() &&
-             !take.precedes(*other) && tape.due(other->named.back()) > stopped - kCalm;
+             !take.precedes(*other) && !is_later_override(*other) &&
+             tape.due(other->named.back()) > stopped - kCalm;
     };
     if (flow != kLeftAlone && run != nullptr && tape.route(*run)[level] != flow &&
         std::ranges::none_of(hearing.ledger.takes_for(*take.destination), sets_it))
@@ -51,6 +60,11 @@ void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
                             lock.surely_on({change.done, std::max(change.done, salvo.acknowledged)});
     if (passes && change.sent < salvo.acknowledged) continue;
     if (!came_first || !outlived(hearing, take, change.done)) continue;
+    // A saved one also passes a lock that comes after it, and cuts if that is lifted before its frame.
+    const TrueTime due = hearing.tapes[*take.destination].due(take.planned);
+    if (salvo.saved && may_restate(hearing, take, change.done) &&
+        !lock.surely_on({change.done, due + hearing.faults.clock_error({change.done, due})}))
+      continue;
     return hearing.accuse("P2", "cut_through_lock", where, change.done,
                           fmt::format("salvo {} cut on frame {}, long after lock {}, and was not withdrawn",
                                       salvo.id, *take.fired, change.id));

@@ -439,7 +439,9 @@ void Crosspoint::miss(std::size_t take) {
 // One that aired before the lock was heard of, or may have, keeps its state for the record.
 void Crosspoint::skip(std::size_t take) {
   TakeProgress& run = runs_[take];
-  if (may_become(Holder::node, run.state, TakeState::skipped)) run.become(TakeState::skipped);
+  if (!may_become(Holder::node, run.state, TakeState::skipped)) return;
+  run.become(TakeState::skipped);
+  run.from.assign(active_.begin(), active_.end());
 }
 
 // One that yields waits until its frame, since the lock may go at the last moment.

@@ -80,7 +80,7 @@ class Crosspoint {
     FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
-    Flows from;  // also kKeepFlow where nobody can say what played
+    Flows from;  // also kKeepFlow where nobody can say what played; if it was skipped, all that did
     Flows to;
     FrameNumber frame;
 

@@ -90,6 +90,7 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   reported.set_destination(id_);
   reported.set_key(key);
   reported.set_state(static_cast<std::uint32_t>(run.state));
+  if (run.state == TakeState::skipped) append_flows(*reported.mutable_from(), run.from);
   if (!has_aired(run.state)) return reported;
   append_flows(*reported.mutable_from(), run.from);
   append_flows(*reported.mutable_to(), run.to);

@@ -176,6 +176,7 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   Flows playing = timeline.base;
   PlantTime next_cut = PlantTime::max();
   for (const Take& take : timeline.takes) {
+    if (take.yields) continue;
     const PlantTime due = due_at(plant_.destinations[destination], take.frame);
     // A scheduled take that is this near may drop a flow before the next take's hint or entry can join it.
     if (const PlantTime near = due - timing::kHintLife; near > now && !take.immediate) {

@@ -138,7 +138,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     }
     const bool skipped = reported.state == TakeState::skipped;
     if (take.yields && (skipped || !changes_nothing(timeline.base, take.flows))) {
-      end_yielding(destination);
+      end_yielding(destination, skipped ? decode_flows(reported.report->from()) : Flows());
       continue;
     }
     if (skipped) continue;  // the lock has since gone, so its node will report a miss

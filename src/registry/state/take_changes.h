@@ -49,7 +49,7 @@ class TakeChanges {
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
   void abandon(DestinationId destination, const Withdrawal& withdrawal);
-  void end_yielding(DestinationId destination);
+  void end_yielding(DestinationId destination, const Flows& played);
   Changed commit();
 
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);

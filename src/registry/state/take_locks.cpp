@@ -267,20 +267,20 @@ Changed TakeChanges::release(Changed unlocked, PlantTime since) {
   return commit();
 }
 
-// The first take of a timeline, whose frame came under a lock. If it names other sources than the takes
-// before it have left, it is withdrawn like any other, since a node that had not heard of the lock may have
-// fired it.
-void TakeChanges::end_yielding(DestinationId destination) {
+// The first take of a timeline, whose frame came under a lock. It was needless if it names both what its node
+// `played` then, and what the takes before it have left. Otherwise it is withdrawn like any other, since a
+// node that had not heard of the lock may have fired it.
+void TakeChanges::end_yielding(DestinationId destination, const Flows& played) {
   const Timeline& timeline = schedule_[destination];
   const Take& take = timeline.takes.front();
   assert(take.yields);
   const std::string lock = timeline.lock ? describe(*timeline.lock) : "locked on its frame";
   RouteResult* route = drafts_.take(take.key, destination, take.route);
-  if (route != nullptr && changes_nothing(timeline.base, take.flows)) {
+  if (route != nullptr && changes_nothing(played, take.flows) && changes_nothing(timeline.base, take.flows)) {
     advance(Holder::log, route->state, TakeState::kept);
     route->reason = "unchanged: it had these sources already, and was " + lock;
   } else if (route != nullptr) {
-    withdraw(*drafts_.record(take.key), *route, lock + ", and it had other sources");
+    withdraw(*drafts_.record(take.key), *route, lock + ", and the take would have put other sources there");
   }
   schedule_.edit(destination, [&](Timeline& ended) {
     ended.takes.erase(ended.takes.begin());

@@ -155,6 +155,17 @@ TEST_F(RestatedOverride, ThatMissesStillCutsAfterTheSalvosFrame) {
   EXPECT_EQ(state(salvo), cancelled);
 }
 
+TEST_F(RestatedOverride, ThatCutsOnlyAfterTheSalvosFrameDoesNotMakeItsTakeNeedless) {
+  SalvoRequest salvo = fire("cam4");
+  lose("cam4", 800ms);
+  salvo.frame = frame_in(400ms);
+  post(overriding(by("bob", {route("mon1", "cam4")})));
+  ASSERT_EQ(submit(leader(), salvo)->outcome, Outcome::accepted);
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(state(salvo.id), cancelled);
+}
+
 TEST_F(RestatedOverride, ThatGoesBackLeavesTheSalvoWholeHoweverCloseBehind) {
   for (const Nanos gap : {0ms, 20ms, 100ms, 1000ms}) {
     override_in(500ms, "cam4");
