@@ -130,20 +130,32 @@ void drop_leftover(Mirror& mirror, const json::object& patch, json::object& stag
   if (patch.contains("transport_file") && !patch.contains("sender_id")) staged["sender_id"] = nullptr;
 }
 
+bool is_on(const json::value& leg) { return leg.at("rtp_enabled").get_bool(); }
+
 bool is_routed_by_id(Mirror& mirror, const json::object& staged) {
   return mirror.flow_of(text_of(staged.at("sender_id"))) != kNoFlow;
 }
 
-// The file that came with a sender of the fabric was never checked, and counts once that sender's id has
-// gone. To disconnect must not fail, so a file for another host then goes too.
-Offer review_file(Mirror& mirror, const End& end, json::object& staged) {
+// A file that stays is checked again for each leg that is to listen now, and did not before. To disconnect
+// must not fail, so the file of a sender of the fabric that is for another host then goes with that sender's
+// id.
+Offer review_file(Mirror& mirror, const End& end, const json::object& before, json::object& staged) try {
   const std::string file = text_of(staged["transport_file"].at("data"));
   if (file.empty() || is_routed_by_id(mirror, staged)) return {};
   Offer offer = read_offer(file, end.format, mirror.node(), end.planes);
-  if (staged["master_enable"].get_bool()) return offer;
-  if (std::ranges::none_of(offer.connection.legs(), &pb::Connection::Leg::enabled))
-    staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
-  return {};
+  const bool was_by_id = is_routed_by_id(mirror, before);
+  if (was_by_id && !staged["master_enable"].get_bool()) {
+    if (std::ranges::none_of(offer.connection.legs(), &pb::Connection::Leg::enabled))
+      staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
+    return {};
+  }
+  for (std::size_t index = 0; index < offer.sent_to.size(); ++index) {
+    const bool listened = !was_by_id && is_on(before.at("transport_params").at(index));
+    if (listened || !is_on(staged["transport_params"].at(index))) offer.sent_to[index].clear();
+  }
+  return offer;
+} catch (const BadRequest&) {
+  return {};  // a restore can bring any text, and only its activation is refused
 }
 
 // IS-05 makes a unicast file's address the leg's `interface_ip`, which the constraints allow only if it is
@@ -153,7 +165,6 @@ void check_hosts(Mirror& mirror, const End& end, const Offer& offer, const json:
                  json::object& staged) {
   json::array& legs = staged["transport_params"].get_array();
   const bool by_id = is_routed_by_id(mirror, staged);
-  const auto is_on = [](const json::value& leg) { return leg.at("rtp_enabled").get_bool(); };
   std::string refusal;
   for (std::size_t index = 0; index < offer.sent_to.size(); ++index) {
     if (offer.sent_to[index].empty() || offer.connection.legs(static_cast<int>(index)).enabled()) continue;
@@ -177,7 +188,6 @@ void check_hosts(Mirror& mirror, const End& end, const Offer& offer, const json:
 Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
   const json::object& changes = Field(patch, "a patch").object();
   Patched patched{staged_json(mirror, end)};
-  const bool was_by_id = !end.is_sender() && is_routed_by_id(mirror, patched.staged);
   Offer offer;
   for (const auto& change : changes) {
     const std::string_view key = change.key();
@@ -199,7 +209,8 @@ Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
     merge_legs(mirror, end, *legs, patched.staged["transport_params"].get_array());
   if (!end.is_sender()) {
     drop_leftover(mirror, changes, patched.staged);
-    if (was_by_id && !changes.contains("transport_file")) offer = review_file(mirror, end, patched.staged);
+    if (!changes.contains("transport_file"))
+      offer = review_file(mirror, end, staged_json(mirror, end), patched.staged);
     check_hosts(mirror, end, offer, changes, patched.staged);
   }
   patched.staged.erase("activation");

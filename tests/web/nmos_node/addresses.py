@@ -47,7 +47,9 @@ class Addresses(PlantTest):
     def test_a_leg_for_another_host_is_left_off(self) -> None:
         sdp = audio_sdp((RED, free_port()), (ELSEWHERE, free_port()))
         self.assertEqual(self.legs_on(self.connect(sdp)), [True, False])
-        self.connect(sdp, 400, transport_params=[{}, {"rtp_enabled": True}])
+        both = [{}, {"rtp_enabled": True}]
+        self.connect(sdp, 400, transport_params=both)
+        self.patch(self.receiver("speaker audio"), {"transport_params": both}, 400)
 
     def test_a_file_that_came_with_a_sender_of_the_plant_is_checked_once_that_has_gone(self) -> None:
         speaker = self.receiver("speaker audio")
@@ -60,6 +62,7 @@ class Addresses(PlantTest):
         port = free_port()
         with tone(0x11, (RED, port)):
             self.connect(audio_sdp((ELSEWHERE, port)), transport_params=[{"interface_ip": RED}, {}])
+            self.patch(self.receiver("speaker audio"), {"activation": NOW})
             self.hear(0x11)
 
     def test_a_stream_for_the_blue_address_plays_on_the_blue_leg(self) -> None:
