@@ -121,7 +121,11 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
     digest = add_to_digest(digest, with_plain_lines(content));
     verbatim = add_to_digest(verbatim, as_saved.at(name));
   }
-  plant.edition = {.text = std::move(text), .seed = seed, .digests = {digest}, .verbatim_digest = verbatim};
+  plant.edition = {.text = std::move(text),
+                   .seed = seed,
+                   .digests = {digest},
+                   .verbatim_digest = verbatim,
+                   .objections = std::move(plant.edition.objections)};
   for (const auto& [key, value] : table) {
     if (std::ranges::count(kSections, key.str()) == 0)
       plant.edition.settings[std::string(key.str())] = add_to_digest(0, value);

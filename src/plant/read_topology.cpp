@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plant/describe.h"
+#include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/seeded.h"
 #include "plant/units.h"
@@ -147,6 +148,29 @@ void connect(const Fields& entry, Link link, Plant& plant) {
   add_ports(plant, plant.links.size() - 1);
 }
 
+bool is_loopback(const std::string& address) { return address.starts_with("127."); }
+
+// Earlier releases accepted both of these, so they are no error in a file that is stored.
+void object_if_unfit_for_hosts(const Fields& entry, const Link& link, Plant& plant) {
+  constexpr std::size_t kMostObjections = 20;
+  const Process& a = plant.processes[link.a];
+  const Process& b = plant.processes[link.b];
+  const std::string a_address = interface_on(a, link).address;
+  const std::string b_address = interface_on(b, link).address;
+  const bool over_a_network = a_address != b_address && !(is_loopback(a_address) && is_loopback(b_address));
+  const auto object = [&](std::string_view what) {
+    if (plant.edition.objections.size() == kMostObjections) return;
+    plant.edition.objections.push_back(
+        fmt::format(R"(the link from "{}" to "{}" is between hosts, and {})", a.name, b.name, what));
+  };
+  if ((over_a_network || a.host != b.host) && !plant.allow_faults && link.injected != Link::Injected{}) {
+    object(
+        "has delay, jitter, loss or the like injected: state its real delay as `latency`, or set "
+        "`allow_faults = true`");
+  }
+  if (over_a_network && link.media && !entry.has("capacity")) object("states no `capacity`");
+}
+
 void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
   entry.allow_only({"each",   "a",        "b",           "mesh",          "count",     "plane",
                     "media",  "capacity", "mtu",         "max_asymmetry", "asymmetry", "ptp_aware",
@@ -165,6 +189,7 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
         link.a = as[i];
         link.b = bs[j];
         connect(entry, link, plant);
+        object_if_unfit_for_hosts(entry, plant.links.back(), plant);
       }
     }
   }

@@ -127,6 +127,23 @@ void forget_former_edition(const fs::path& dir) {
   fs::remove(former_path(dir), ignored);
 }
 
+namespace {
+
+// What has run from this folder plays on, whatever this release would say of it as a new file.
+void refuse_if_new_and_unfit(const Plant& file, const std::string& kept, const PlantOptions& options) {
+  const std::array own{file.edition.digests.front(), file.edition.verbatim_digest};
+  const std::vector<std::uint64_t> digests = digests_in(kept);
+  const auto has_data = [&](const Process& process) {
+    return fs::exists(runtime::data_path(options.dir, process.name));
+  };
+  const bool has_run = kept.empty() ? std::ranges::any_of(file.processes, has_data)
+                                    : std::ranges::find_first_of(digests, own) != digests.end();
+  if (!has_run && !file.edition.objections.empty())
+    throw PlantError(fmt::format("{}: {}", options.plant_file.string(), file.edition.objections.front()));
+}
+
+}  // namespace
+
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   const std::string kept = read_kept_edition(options.dir);
   if (!kept.empty() && digests_in(kept).empty()) {
@@ -149,6 +166,7 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   };
   const bool resumes = includes_file(kept);
   if (resumes) file = resume(kept);
+  if (!resumes && options.join.empty()) refuse_if_new_and_unfit(*file, kept, options);
   if (!ask && (resumes || options.join.empty())) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);

@@ -43,6 +43,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
     if (!cause.empty()) proposal.objections.push_back(cause);
   };
 
+  for (const std::string& cause : next->edition.objections) object(cause);
   const pb::Catalog after = make_catalog(*next);
   const registry::InUse use =
       registry::removals_in_use(before, after, now.status->contents().timelines, force);
