@@ -18,7 +18,7 @@ struct Listing {
 
 const Listing kDestinations{"destinations",
                             {"name", "status", "wanted", "active", "alignment", "protection", "lost_frames",
-                             "lock", "reason", "alarm"},
+                             "lock", "reason", "alarm", "overbooked"},
                             {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
 const Listing kNodes{

@@ -141,6 +141,7 @@ LocalTime Replica::poll() {
   follow_service();
   if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
   if (in_service_) context.standby.poll(context);
+  if (in_service_) overbooking_.poll(context);
   if (context.knows_time()) {
     const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
     chronicle.poll(dated_, context.evidence, context.state, informed);
@@ -190,7 +191,9 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .library = context.state.library(),
           .drains = context.state.drains(),
           .takes = context.evidence.takes(),
-          .strains = paths_.strains()});
+          .strains = paths_.strains(),
+          .measured = paths_.measurements(),
+          .overbooked = overbooking_.links()});
   return status_;
 }
 

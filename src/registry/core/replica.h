@@ -12,6 +12,7 @@
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
 #include "registry/planning/loans.h"
+#include "registry/planning/overbooking.h"
 
 namespace fabric::registry {
 
@@ -108,6 +109,7 @@ class Replica final : public log::Application {
   Earshot earshot_;
   SteadyTime next_warning_;
   DrainWatch drain_watch_;
+  OverbookingWatch overbooking_;
   const Stalls* stalls_ = nullptr;
   SteadyTime next_stalls_;
   std::optional<SteadyTime> tidy_at_;

@@ -120,6 +120,9 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     return status;
   }
 
+  for (const OverbookedLink& link : *contents_.overbooked) {
+    if (std::ranges::binary_search(link.destinations, destination)) status.overbooked = link.alarm;
+  }
   status.alignment = seen.alignment;
   status.protection = protection_of(seen);
   status.lost_frames = seen.losses.frames;

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/media/mark.h"
-#include "plant/strain.h"
+#include "plant/paths.h"
 #include "registry/evidence/evidence.h"
 #include "registry/state/state.h"
 
@@ -37,11 +37,20 @@ struct DestinationStatus {
   Liveness status = Liveness::stale;
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
-  std::string_view reason;  // unless live or idle
-  std::string_view alarm;   // why its last take failed, until another is taken or it is acknowledged
+  std::string_view reason;      // unless live or idle
+  std::string_view alarm;       // why its last take failed, until another is taken or it is acknowledged
+  std::string_view overbooked;  // the alarm of such a link that its route crosses
   const pb::Lock* lock = nullptr;
   std::uint32_t lost_frames = 0;  // within timing::kLossWindow, if it keeps losing them
 };
+
+// One direction of a link whose routes need more than its capacity.
+struct OverbookedLink {
+  LinkId link = 0;
+  std::string alarm;
+  std::vector<DestinationId> destinations;  // sorted
+};
+using OverbookedLinks = std::vector<OverbookedLink>;
 
 enum class Presence : std::uint8_t { present, absent, unknown };
 
@@ -106,7 +115,9 @@ class StatusSnapshot {
     std::shared_ptr<const registry::Drains> drains;
     registry::TakeReports takes;
     std::vector<Strain> strains;  // by process, or none
-    bool overtaken = false;       // by a later edition of the plant
+    Measurements measured;
+    std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
+    bool overtaken = false;  // by a later edition of the plant
   };
 
   StatusSnapshot(const Plant& plant, Contents contents);

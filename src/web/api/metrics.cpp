@@ -65,6 +65,7 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.gauge("status_lost_frames", lost_frames);
   out.gauge("status_failed_third_parties",
             std::ranges::count_if(status.third_parties(), &ThirdParty::failed));
+  out.gauge("status_overbooked_links", status.contents().overbooked->size());
   out.gauge("status_stale_processes", stale);
   out.gauge("status_leader", status.process(self).leader ? 1 : 0);
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);

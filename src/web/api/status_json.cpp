@@ -83,6 +83,7 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   if (!status.reason.empty()) json.key("reason").text(status.reason);
   if (status.lost_frames > 0) json.key("lost_frames").number(status.lost_frames);
   if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
+  if (!status.overbooked.empty()) json.key("overbooked").text(status.overbooked);
   if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
   json.close('}');
 }

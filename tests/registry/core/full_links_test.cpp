@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "registry/diagnosis/change.h"
-#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -174,26 +173,46 @@ std::uint64_t narrow_load(Rig& rig) {
   return rig.counter(rig.process("narrow2"), "packets_received") - before;
 }
 
-std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside = "last2") {
-  Rig rig("", three_ways(beside));
+std::string alarm_of(Rig& rig, const std::string& destination) {
+  return std::string(
+      rig.status(rig.leader())->destination(rig.plant.destination_ids.at(destination)).overbooked);
+}
+
+constexpr std::string_view kNarrowAlarm =
+    R"(the link from "narrow1" to "narrow2" is overbooked: it has 2.80 Mbit/s, and the routes of "mon1", )"
+    R"("mon2", "mon3", "mon4" need 4.)";
+
+void take_while_down_and_mend_the_narrow_way(Rig& rig, int idle_routers_dead) {
   rig.start(4s);
   for (const char* dead : {"best", "narrow1"}) rig.sim.kill(rig.process(dead), true);
   for (int i = 1; i <= idle_routers_dead; ++i) rig.sim.kill(rig.process(fmt::format("idle{}", i)), true);
   rig.run(3s);
   take_four(rig);
   rig.sim.start(rig.process("narrow1"));
-  return narrow_load(rig);
 }
 
-// The last way has room for them all.
-TEST(FullLinks, KnownIssueFlowsThatLeaveADeadRouterFitTheirDetour) {
-  const test::KnownIssue issue("narrow_load(rig)");
+std::uint64_t on_the_narrow_way(int idle_routers_dead, std::string_view beside = "last2") {
+  Rig rig("", three_ways(beside));
+  take_while_down_and_mend_the_narrow_way(rig, idle_routers_dead);
+  const std::uint64_t load = narrow_load(rig);
+  EXPECT_EQ(alarm_of(rig, "mon1"), "");
+  return load;
+}
+
+TEST(FullLinks, ADetourThatIsOverbookedHasAnAlarmUntilTheRouterIsBack) {
   Rig rig("", three_ways("last2"));
   rig.start(4s);
   take_four(rig);
   rig.run(1s);
+  EXPECT_EQ(alarm_of(rig, "mon1"), "");
   rig.sim.kill(rig.process("best"), true);
-  EXPECT_LE(narrow_load(rig), 250);
+  rig.run(2s);
+  for (const char* destination : {"mon1", "mon2", "mon3", "mon4"})
+    EXPECT_THAT(alarm_of(rig, destination), testing::StartsWith(kNarrowAlarm));
+  EXPECT_GT(narrow_load(rig), 250);
+  rig.sim.start(rig.process("best"));
+  rig.run(3s);
+  EXPECT_EQ(alarm_of(rig, "mon1"), "");
 }
 
 TEST(FullLinks, RoutesFitWhicheverDeadRouterComesBackFirst) { EXPECT_LE(on_the_narrow_way(0), 250); }
@@ -204,9 +223,11 @@ TEST(FullLinks, RoutesFitWhicheverOfManyDeadRoutersComesBackFirst) {
 }
 
 // Each of the idle routers is as good a way as the best.
-TEST(FullLinks, KnownIssueRoutesFitThoughManyDeadRoutersWouldEachDrawThem) {
-  const test::KnownIssue issue(R"(on_the_narrow_way(16, "{in,out}"))");
-  EXPECT_LE(on_the_narrow_way(16, "{in,out}"), 250);
+TEST(FullLinks, TheFirstOfManyDeadRoutersToComeBackHasAnAlarmIfItIsOverbooked) {
+  Rig rig("", three_ways("{in,out}"));
+  take_while_down_and_mend_the_narrow_way(rig, 16);
+  EXPECT_GT(narrow_load(rig), 250);
+  EXPECT_THAT(alarm_of(rig, "mon1"), testing::StartsWith(kNarrowAlarm));
 }
 
 // The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "plant/timing.h"
-#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -263,8 +262,7 @@ TEST(FullLinks, NoMixOfSwapsCancelsAndDeafNodesOverbooksALink) {
 }
 
 // Two outputs leave one dead source together. One's node hears nothing, and the salvo is cancelled.
-TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksNothing) {
-  const test::KnownIssue issue(R"(rig.packets_to("red2", 1s))");
+TEST(FullLinks, ARescueThatCutsInPartHasAnAlarmIfItOverbooksALink) {
   Narrow rig(kRoomForTwo);
   rig.submit({.id = "fill", .routes = {rig.route("mon2", "first"), rig.route("mon1", "cam1")}});
   rig.run(1s);
@@ -277,7 +275,12 @@ TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksNothing) {
   rig.tap = {};
   rig.sim.start(rig.process("in1"));
   rig.run(5s);
-  EXPECT_LE(rig.packets_to("red2", 1s), 250);
+  EXPECT_GT(rig.packets_to("red2", 1s), 250);
+  const auto status = rig.status(rig.leader());
+  for (const char* name : {"pgm", "mon1", "mon2"}) {
+    EXPECT_THAT(status->destination(rig.plant.destination_ids.at(name)).overbooked,
+                testing::AllOf(testing::HasSubstr("is overbooked"), testing::HasSubstr(name)));
+  }
 }
 
 }  // namespace
