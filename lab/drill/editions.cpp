@@ -5,6 +5,7 @@
 #include "control/catalog.h"
 #include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
+#include "lab/workload/as_built.h"
 #include "plant/change.h"
 #include "web/api/plant_text.h"
 
@@ -27,9 +28,11 @@ void note(std::map<std::uint32_t, Stay>& stays, const Table& before, const Table
 
 }  // namespace
 
-Editions::Editions(const Plant& first, const Drill& drill) : first_(first) {
+Editions::Editions(const Plant& first, const Drill& drill) : first_(first), whole_(first), lasting_(first) {
   for (const EventLine& line : drill.events) placed(line.where, [&] { read(drill, line.json); });
   if (!steps_.empty()) gather();
+  whole_ = as_built(std::move(whole_));
+  lasting_ = as_built(std::move(lasting_));
 }
 
 void Editions::read(const Drill& drill, const boost::json::value& event) {
@@ -57,7 +60,7 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
 
 void Editions::gather() {
   const Plant& last = *steps_.back().plant;
-  Plant& whole = whole_.emplace(last);
+  Plant& whole = whole_ = last;
   const auto add = [&](const Plant& earlier) {
     revive(whole.processes, earlier.processes);
     revive(whole.links, earlier.links);
@@ -91,7 +94,7 @@ void Editions::gather() {
   for (const DestinationId id : present(first_.destinations))
     whole.destinations.edit()[id].first_route = first_.destinations[id].first_route;
 
-  Plant& lasting = lasting_.emplace(first_);
+  Plant& lasting = lasting_;
   const auto leaves = [&](ProcessId id) { return last.processes[id].removed; };
   if (!std::ranges::all_of(lasting.replicas, leaves)) std::erase_if(lasting.replicas, leaves);
   std::erase_if(lasting.destinations.edit(),

@@ -11,10 +11,10 @@ class Editions {
   Editions(const Plant& first, const Drill& drill);
 
   // Everything that the plant ever has, all at once, which is what events name and the judge knows.
-  const Plant& whole() const { return whole_ ? *whole_ : first_; }
+  const Plant& whole() const { return whole_; }
 
   // The first edition, with only those sources and destinations for traffic that stay to the end.
-  const Plant& lasting() const { return lasting_ ? *lasting_ : first_; }
+  const Plant& lasting() const { return lasting_; }
 
   const Plant* made_by(const std::string& id) const;  // null if that event makes none
   const std::string& body_of(const std::string& id) const { return bodies_.at(id); }
@@ -35,8 +35,8 @@ class Editions {
   const Plant& first_;
   std::vector<Step> steps_;
   std::map<std::string, std::string> bodies_;
-  std::optional<Plant> whole_;
-  std::optional<Plant> lasting_;
+  Plant whole_;  // as built, like the next
+  Plant lasting_;
 };
 
 }  // namespace fabric::lab

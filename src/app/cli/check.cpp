@@ -8,8 +8,8 @@
 namespace fabric::cli {
 namespace {
 
-constexpr std::string_view kKinds[] = {"cut_off",     "first_route",  "no_path",
-                                       "link_offset", "single_point", "reach"};
+constexpr std::string_view kKinds[] = {"cut_off",   "first_route",  "no_path", "link_offset",
+                                       "real_link", "single_point", "reach"};
 
 enum class Severity : std::uint8_t { note, warning, error };
 constexpr std::string_view kSeverities[] = {"note", "warning", "error"};

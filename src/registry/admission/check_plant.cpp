@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "clock/expected_leans.h"
 #include "plant/describe.h"
 #include "registry/admission/admission.h"
 #include "registry/admission/reach.h"
@@ -18,9 +19,11 @@ constexpr std::size_t kMaxFindingsOfAKind = 100;
 
 class Checker {
  public:
-  explicit Checker(const Plant& plant) : plant_(plant), paths_(plant) {}
+  explicit Checker(const Plant& plant) : plant_(plant), paths_(clock::paths_with_expected_leans(plant)) {}
 
   std::vector<Finding> run() && {
+    for (const std::string& objection : plant_.edition.objections)
+      findings_.push_back({Kind::real_link, objection});
     check_replicas();
     check_first_routes();
     const std::vector<FlowId> flows = sample_flows();

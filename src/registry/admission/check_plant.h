@@ -14,6 +14,7 @@ struct Finding {
     first_route,   // admission would refuse a destination's first route
     no_path,       // between a node with flows and a node with destinations
     link_offset,   // a destination can play none of the sources that fit it
+    real_link,     // one between hosts has faults injected, or states no capacity
     single_point,  // one router, link or replica whose loss interrupts something
     reach,         // a destination is too tight for some sources, which is no mistake
   };

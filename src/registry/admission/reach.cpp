@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "clock/expected_leans.h"
 #include "plant/describe.h"
 #include "plant/readiness.h"
 #include "plant/timing.h"
@@ -56,7 +57,9 @@ bool take_alike(const Destination& a, const Destination& b) {
 class ReachSurvey {
  public:
   explicit ReachSurvey(const Plant& plant)
-      : plant_(plant), paths_(plant), hop_times_(4 * plant.processes.size()) {
+      : plant_(plant),
+        paths_(clock::paths_with_expected_leans(plant)),
+        hop_times_(4 * plant.processes.size()) {
     kinds_ = group_alike(plant.sources, [&](const Source& a, const Source& b) {
       return std::ranges::equal(a.flows, b.flows,
                                 [&](FlowId x, FlowId y) { return plant.flows[x] == plant.flows[y]; });
@@ -106,7 +109,9 @@ class ReachSurvey {
         if (hops && destination.planes.has(plane))
           ways.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + abs(*hops);
       }
-      if (!ways.fastest() || !plant_.flows[flow].via.empty()) return std::nullopt;
+      const bool leans_at_home =
+          paths_.origin(flow) == destination.node && paths_.lean(destination.node) != Lean{};
+      if (!ways.fastest() || !plant_.flows[flow].via.empty() || leans_at_home) return std::nullopt;
     }
     return readiness(plant_, destination, flows_);
   }
@@ -202,7 +207,7 @@ std::vector<std::string> describe_reaches(const Plant& plant, const std::vector<
     if (added) sets.emplace_back(&reach, 0);
     sets[line->second].second += reach.destinations.size();
   }
-  const Paths paths(plant);
+  const Paths paths = clock::paths_with_expected_leans(plant);
   std::vector<std::string> described;
   described.reserve(sets.size());
   for (const auto& [reach, alike] : sets) described.push_back(describe_reach(plant, paths, *reach, alike));
@@ -238,7 +243,7 @@ std::vector<std::string> warn_of_reach(const Plant& running, const Plant& next) 
     }
   }
 
-  const Paths paths(next);
+  const Paths paths = clock::paths_with_expected_leans(next);
   const auto plural = [](const auto& set) { return set.size() == 1 ? "" : "s"; };
   std::vector<std::string> warnings;
   for (const auto& [places, gap] : gaps) {

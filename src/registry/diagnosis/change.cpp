@@ -11,7 +11,7 @@ namespace {
 std::string who_is_cut_off(const Plant& next, std::size_t known, const Remainder& before,
                            const Remainder& meanwhile) {
   if (!meanwhile.has_quorum()) return "the registry would lose its quorum";
-  const Remainder whole(next, {});
+  const Remainder whole(next, {}, {});
   for (const ProcessId id : present(next.processes)) {
     const std::string& name = next.processes[id].name;
     if (id >= known && !whole.is_in_touch(id))
@@ -56,10 +56,10 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
   const Apart deaf = apart(status);
-  const Remainder before(running, off, links_up, deaf);
-  const auto meanwhile =
-      std::make_shared<Remainder>(next, off, without_added, deaf, running.processes.size());
-  const auto after = std::make_shared<Remainder>(next, off, links_up, deaf);
+  const Remainder before(running, status.contents().measured, off, links_up, deaf);
+  const auto meanwhile = std::make_shared<Remainder>(next, status.contents().measured, off, without_added,
+                                                     deaf, running.processes.size());
+  const auto after = std::make_shared<Remainder>(next, status.contents().measured, off, links_up, deaf);
   // After a forced recovery the registry works without a majority, and the dead ones can be replaced.
   const auto is_lost = [&](ProcessId id) { return next.processes[id].removed && !off[id]; };
   const bool rebuilds = !before.has_quorum() && running.replicas != next.replicas &&
@@ -76,7 +76,7 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     const std::string sooner = cause.empty() && adds_links ? meanwhile->admit(id, route) : "";
     return std::optional(sooner.empty() ? cause : sooner + ", until the added links are up; add those first");
   };
-  const auto mended = std::make_shared<Remainder>(next, drained(running, status));
+  const auto mended = std::make_shared<Remainder>(next, status.contents().measured, drained(running, status));
   const auto admit_mended = [&next, mended](DestinationId id, const Route& route) {
     return is_removed(next, id, route) ? std::nullopt : std::optional(mended->admit(id, route));
   };

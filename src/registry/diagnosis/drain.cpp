@@ -35,9 +35,11 @@ Admit minding_editions(const Plant& plant, const StatusSnapshot& status,
   for (const auto& [known, more] : behind) {
     routers.insert(routers.end(), more.begin(), more.end());
     std::vector<bool> off = out_of_service(plant, status);
-    const auto before = std::make_shared<Remainder>(plant, off, links_up, apart(status));
+    const auto before =
+        std::make_shared<Remainder>(plant, status.contents().measured, off, links_up, apart(status));
     off[process] = true;
-    const auto after = std::make_shared<Remainder>(plant, off, links_up, apart(status));
+    const auto after =
+        std::make_shared<Remainder>(plant, status.contents().measured, off, links_up, apart(status));
     for (const ProcessId router : routers) {
       before->carry_no_media_through(router);
       after->carry_no_media_through(router);
@@ -59,13 +61,15 @@ Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<cons
                 ProcessId process) {
   std::vector<bool> off = out_of_service(plant, status);
   off[process] = true;
-  const auto after = std::make_shared<Remainder>(plant, off, links_up, apart(status));
+  const auto after =
+      std::make_shared<Remainder>(plant, status.contents().measured, off, links_up, apart(status));
   if (!after->has_quorum()) return {"the registry would lose its quorum"};
   off = drained(plant, status);
   off[process] = true;
-  const auto mended = std::make_shared<Remainder>(plant, off);
-  const Remainder before(plant, out_of_service(plant, status), links_up, apart(status));
-  const Remainder mended_before(plant, drained(plant, status));
+  const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, off);
+  const Remainder before(plant, status.contents().measured, out_of_service(plant, status), links_up,
+                         apart(status));
+  const Remainder mended_before(plant, status.contents().measured, drained(plant, status));
   std::vector<bool> lost(plant.processes.size());
   for (ProcessId node = 0; node < lost.size(); ++node) {
     lost[node] = before.is_in_touch(node) ? !after->is_in_touch(node)

@@ -53,6 +53,8 @@ struct Teller {
                  ? fmt::format("the link {} {}", describe_link(plant, event.id), on ? "came up" : "went down")
                  : "";
     }
+    if (topic == Topic::length)
+      return links.contains(event.id) ? describe_length(plant, event.id, Nanos{event.after}) : "";
     if (topic == Topic::input) {
       const InputTrouble trouble = InputTrouble::unpack(event.after);
       const bool news =
@@ -71,6 +73,10 @@ struct Teller {
       if (std::max(event.before, event.after) < kWideBoundNs) return {};
       return fmt::format("the clock of \"{}\" was {}", name, describe_bound(event.after));
     }
+    if (topic == Topic::late_capture)
+      return fmt::format("\"{}\" began to capture {} late", name, describe_ms(Nanos{event.after}));
+    if (topic == Topic::early_output)
+      return fmt::format("\"{}\" began to output {} early", name, describe_ms(Nanos{event.after}));
     if (topic == Topic::drain) return fmt::format("\"{}\" was {}", name, on ? "drained" : "undrained");
     return fmt::format("\"{}\" {}", name, on ? "was heard from" : "had fallen silent");
   }

@@ -73,14 +73,15 @@ Apart apart(const StatusSnapshot& status) {
   return pairs;
 }
 
-Remainder::Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
-                     const Apart& apart, std::size_t first_newcomer)
+Remainder::Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off,
+                     std::span<const std::int64_t> links_up, const Apart& apart, std::size_t first_newcomer)
     : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
     paths_.set_link_up(id, up && !off_[plant.links[id].a] && !off_[plant.links[id].b]);
   }
+  paths_.set_measurements(measured);
   find_quorum(apart, first_newcomer);
 }
 
@@ -152,11 +153,11 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Admit& admit_mended) {
-  const auto mended = std::make_shared<Remainder>(plant, drained(plant, status));
+  const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
   const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
   };
-  Remainder before(plant, out_of_service(plant, status), links_up, apart(status));
+  Remainder before(plant, status.contents().measured, out_of_service(plant, status), links_up, apart(status));
   Harm harm;
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
@@ -186,8 +187,8 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   if (lost > 1) harm.objection += fmt::format("; so would {} more", lost - 1);
 
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
-  const auto empty =
-      std::make_shared<Remainder>(plant, out_of_service(plant, status), links_up, apart(status));
+  const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
+                                                 out_of_service(plant, status), links_up, apart(status));
   harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
                                                                    const Timeline& timeline) {
     const std::vector<Route> judged = routes_of(*timelines[id]);

@@ -19,11 +19,12 @@ Apart apart(const StatusSnapshot& status);
 class Remainder {
  public:
   // With every link up.
-  Remainder(const Plant& plant, std::vector<bool> off) : Remainder(plant, std::move(off), {}, {}) {}
+  Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off)
+      : Remainder(plant, measured, std::move(off), {}, {}) {}
 
   // Whatever lies past the end of `off` or `links_up` works.
-  Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
-            const Apart& apart,
+  Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off,
+            std::span<const std::int64_t> links_up, const Apart& apart,
             std::size_t first_newcomer = kMaxProcesses);  // replicas from there on have no vote yet
 
   bool has_quorum() const { return !in_touch_.empty(); }

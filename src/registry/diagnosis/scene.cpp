@@ -24,6 +24,12 @@ std::string describe_bound(std::int64_t nanoseconds) {
                      static_cast<double>(std::max<std::int64_t>(nanoseconds, 2'000)) / 1e3);
 }
 
+std::string describe_length(const Plant& plant, LinkId link, Nanos deviation) {
+  const Nanos stated = (plant.links[link].a_to_b.steady + plant.links[link].b_to_a.steady) / 2;
+  return fmt::format("the link {} measures {} each way, and the plant file states {}",
+                     describe_link(plant, link), describe_ms(stated + deviation), describe_ms(stated));
+}
+
 Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destination& destination,
              PlantTime time)
     : plant_(plant),
@@ -38,6 +44,11 @@ Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destinati
   const std::vector<std::int64_t> up = annals.values_at(Topic::link, time);
   for (LinkId link = 0; link < up.size(); ++link) paths_.set_link_up(link, up[link] != 0);
   for (ProcessId id = 0; id < drained_.size(); ++id) paths_.set_drained(id, drained_[id] != 0);
+  const std::vector<std::int64_t> lengths = annals.values_at(Topic::length, time);
+  for (LinkId link = 0; link < lengths.size(); ++link) paths_.set_deviation(link, Nanos{lengths[link]});
+  const std::vector<std::int64_t> late = annals.values_at(Topic::late_capture, time);
+  const std::vector<std::int64_t> early = annals.values_at(Topic::early_output, time);
+  for (ProcessId id = 0; id < late.size(); ++id) paths_.set_lean(id, {Nanos{late[id]}, Nanos{early[id]}});
 }
 
 bool Scene::is_cut_off(ProcessId process) const {
@@ -104,9 +115,33 @@ std::vector<Finding> Scene::obstacles(FlowId flow) const {
   if (!ways.fastest()) return findings;
   const std::optional<Need> unmet = readiness(plant_, destination_, {&ways, 1}).unmet;
   if (!unmet) return {};
-  findings.push_back({.cause = describe_late(plant_, *unmet, destination_),
-                      .remedy = "mend the shorter path, or raise the destination's link_offset"});
+  findings.push_back(too_late(*unmet));
   return findings;
+}
+
+// The plant file shows none of what is measured, so the link that differs most from it is named.
+Finding Scene::too_late(const Need& need) const {
+  const Nanos enough = std::chrono::ceil<std::chrono::milliseconds>(need.link_offset);
+  Finding finding{
+      .cause = describe_late(plant_, need, destination_),
+      .remedy = fmt::format("mend the shorter path, or raise the destination's link_offset to {} or more",
+                            describe_ms(enough))};
+  const std::vector<Port> path = paths_.path(destination_.node, need.flow, need.plane);
+  const auto longest = std::ranges::max_element(path, {}, &Port::deviation);
+  if (longest != path.end() && longest->deviation > 0ns) {
+    finding.hop = describe_link(plant_, longest->link);
+    finding.cause += "; " + describe_length(plant_, longest->link, longest->deviation);
+  }
+  if (need.lean == 0ns) return finding;
+  const ProcessId source = plant_.flows[need.flow].node;
+  const bool at_source = paths_.lean(source).captures_late > paths_.lean(destination_.node).outputs_early;
+  finding.clock = name(at_source ? source : destination_.node);
+  finding.remedy = fmt::format(
+      "raise the destination's link_offset to {} or more; or make the clock of \"{}\" surer: state the "
+      "latency "
+      "and max_asymmetry of each long link, or use host clocks",
+      describe_ms(enough), finding.clock);
+  return finding;
 }
 
 InputTrouble Scene::input_trouble(FlowId flow) const {
@@ -177,6 +212,10 @@ std::vector<Finding> Scene::weaknesses(FlowId flow) const {
                           .cause = fmt::format("both planes pass through router \"{}\"", name(port.peer)),
                           .remedy = "give one plane a way around it; `fabric check` lists such points"});
     }
+    Transits alone = transits(plant_, paths_, destination_, flow);
+    alone.in_plane[1 - static_cast<int>(plane)].reset();
+    if (const auto unmet = readiness(plant_, destination_, {&alone, 1}).unmet)
+      findings.push_back(too_late(*unmet));
   }
   return findings;
 }

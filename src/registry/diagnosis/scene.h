@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/media/input_trouble.h"
+#include "plant/readiness.h"
 #include "registry/diagnosis/why.h"
 
 namespace fabric::diagnosis {
@@ -34,6 +35,7 @@ class Scene {
  private:
   const std::string& name(ProcessId process) const { return plant_.processes[process].name; }
   std::optional<Finding> break_in(FlowId flow, Plane plane) const;
+  Finding too_late(const Need& need) const;
   bool is_cut_off(ProcessId process) const;
 
   const Plant& plant_;
@@ -44,6 +46,7 @@ class Scene {
 };
 
 std::string describe_bound(std::int64_t nanoseconds);
+std::string describe_length(const Plant& plant, LinkId link, Nanos deviation);
 
 // The chronicle's events that concern the destination, its route or their paths, in the time around `time`.
 std::vector<Happening> happenings(const Plant& plant, const registry::Annals& annals, const Scene& scene,

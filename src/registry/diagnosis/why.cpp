@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "plant/describe.h"
 #include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
 
@@ -61,6 +62,12 @@ class Inquiry {
     }
     if (snapshot.confirmed()) find_input_troubles(status.active);
     if (status.protection == Protection::single) find_lost_legs(snapshot, status.active);
+    for (const OverbookedLink& link : *snapshot.contents().overbooked) {
+      if (!std::ranges::binary_search(link.destinations, id_)) continue;
+      add({.hop = describe_link(plant_, link.link),
+           .cause = link.alarm,
+           .remedy = "bring back the router or link that is down, or take some of those routes off it"});
+    }
     if (!status.alarm.empty())
       add({.cause = std::string(status.alarm),
            .remedy = "restore that source, and take it again; or run `fabric acknowledge`"});
@@ -241,8 +248,9 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
                     DestinationId destination, std::optional<PlantTime> at) {
   if (!at) return Inquiry(plant, annals, destination, status.time()).of_present(status);
   if (*at > status.time()) return {.summary = "that time has not come yet"};
-  for (const Topic topic : {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input,
-                            Topic::flow, Topic::unheard}) {
+  for (const Topic topic :
+       {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input, Topic::flow, Topic::length,
+        Topic::late_capture, Topic::early_output, Topic::unheard}) {
     if (annals.has_forgotten(topic, *at))
       return {.summary = "this replica's record does not go back that far"};
   }

@@ -64,9 +64,11 @@ void Chronicle::take_edition() {
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;
   }
+  begin(Topic::length, plant.links.size(), 0);
   begin(Topic::input, plant.flows.size(), 0);
   begin(Topic::flow, plant.flows.size(), 1);
-  for (const Topic topic : {Topic::process, Topic::drain, Topic::clock})
+  for (const Topic topic :
+       {Topic::process, Topic::drain, Topic::clock, Topic::late_capture, Topic::early_output})
     begin(topic, plant.processes.size(), 0);
 }
 
@@ -212,12 +214,16 @@ void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state
     annals_.complete_from = now;
     for (DestinationId id = 0; id < observed_.size(); ++id) observed_[id] = evidence.observation(id);
   }
-  for (const LinkId link : fabric::present(plant_.links))
+  for (const LinkId link : fabric::present(plant_.links)) {
     set(Topic::link, now, link, paths_.link_up(link) ? 1 : 0);
+    set(Topic::length, now, link, paths_.deviation(link).count());
+  }
   for (const ProcessId id : fabric::present(plant_.processes)) {
     const Process& process = plant_.processes[id];
     const Nanos patience = process.role == Role::node ? timing::kEvidenceAge : timing::kProcessAge;
     set(Topic::process, now, id, (id == self_ ? has_quorum : evidence.age(id) <= patience) ? 1 : 0);
+    set(Topic::late_capture, now, id, paths_.lean(id).captures_late.count());
+    set(Topic::early_output, now, id, paths_.lean(id).outputs_early.count());
     set(Topic::drain, now, id, state.drains()->names.contains(process.name) ? 1 : 0);
   }
 }

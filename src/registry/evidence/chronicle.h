@@ -22,6 +22,9 @@ enum class Topic : std::uint8_t {
   clock,    // a node's bound, in nanoseconds
   input,    // of a flow: its packed InputTrouble
   flow,     // sent or not
+  length,   // of a link: its deviation from the plant file, in nanoseconds
+  late_capture,  // of a node: its Lean, likewise
+  early_output,
   unheard,  // of a node: a time, from `before`, of which it gave no account
 };
 inline constexpr std::size_t kTopics = static_cast<std::size_t>(Topic::unheard) + 1;

@@ -17,10 +17,10 @@ constexpr Nanos kWorthwhile = 5ms;
 void Transit::list_hops() {
   hops_.clear();
   first_hops_.clear();
-  for (const Process& process : plant_.processes) {
+  for (ProcessId at = 0; at < plant_.processes.size(); ++at) {
     first_hops_.push_back(hops_.size());
-    for (const Port& stated : process.ports) {
-      const Port port = paths_.measured(stated);
+    for (const Port& stated : plant_.processes[at].ports) {
+      const Port port = paths_.inlet(at, stated);
       hops_.push_back({port.peer, port.peer_port, plant_.processes[port.peer].role == Role::router,
                        worst_delay(outbound(plant_, port)), worst_delay(inbound(plant_, port)),
                        least_inbound(plant_, port)});
@@ -44,8 +44,10 @@ const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
     return Delays{so_far.first + least_outbound(plant_, measured),
                   so_far.second + worst_delay(outbound(plant_, measured))};
   };
-  for (const auto& way : cheapest_ways<Delays>(plant_, replica, step))
-    times.push_back(way ? Times{way->cost.first, way->cost.second} : Times{});
+  for (const auto& way : cheapest_ways<Delays>(plant_, replica, step)) {
+    const Nanos early = paths_.lean(times.size()).outputs_early;  // so its deadlines come that much sooner
+    times.push_back(way ? Times{way->cost.first, way->cost.second + early} : Times{});
+  }
   return times;
 }
 

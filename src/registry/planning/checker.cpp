@@ -445,6 +445,7 @@ std::string Checker::check_network(const SalvoRequest& request, Plan& plan, Swap
   if (admitted.unreachable) {
     // Its flows wait for paths, and so there must be some that could be in time.
     if (!intact_) intact_.emplace(plant_);
+    intact_->set_measurements(context_.transit.paths().measurements());
     const Destination& destination = plant_.destinations[route.destination];
     if (const auto unmet = readiness(plant_, *intact_, destination, route_).unmet)
       too_late = describe_late(plant_, *unmet, destination);

@@ -1,0 +1,14 @@
+// How far each node's clock will lean, as far as the plant file can tell.
+#pragma once
+
+#include "plant/paths.h"
+
+namespace fabric::clock {
+
+// With every link up and as long as it is stated to be. A running plant measures this instead.
+Paths paths_with_expected_leans(const Plant& plant);
+
+// The lean of a clock that may be out by this much, beyond what is stated for any host's.
+Nanos lean_for(Nanos unsure);
+
+}  // namespace fabric::clock

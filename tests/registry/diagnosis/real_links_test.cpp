@@ -1,0 +1,139 @@
+// Links whose delay the plant file does not state, or whose asymmetry it does not.
+#include <gmock/gmock.h>
+
+#include "registry/admission/check_plant.h"
+#include "registry/diagnosis/drain.h"
+#include "registry/diagnosis/why.h"
+#include "tests/registry/diagnosis/small_plant.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+// `mon` has the link offset, and plays the venue's camera from the start. `spare` is as tight, and idle.
+std::string across(std::string_view red, std::string_view blue, int offset_ms) {
+  return fmt::format(R"(
+    lists.plane = "{{red,blue}}"
+    defaults.destination = {{ node = "out", video = "small", audio = "mono", link_offset = "{}ms" }}
+    router = [{{ name = "{{venue,room}}-{{red,blue}}" }}]
+    node = [{{ name = "{{in,out}}" }}]
+    source = [{{ name = "cam", node = "in", video = "small", audio = "mono" }}]
+    destination = [{{ name = "mon", route = "cam" }}, {{ name = "spare" }}]
+    link = [{{ each = "plane", a = "venue-{{plane}}", b = "in", plane = "{{plane}}" }},
+            {{ each = "plane", a = "room-{{plane}}", b = "{{reg,out}}", plane = "{{plane}}" }},
+            {{ a = "venue-red", b = "room-red", plane = "red", {} }},
+            {{ a = "venue-blue", b = "room-blue", plane = "blue", {} }}])",
+                     offset_ms, red, blue);
+}
+
+constexpr std::string_view kUnstated = R"(hidden_delay = "30ms")";
+constexpr std::string_view kLatencyAlone = R"(hidden_delay = "30ms", latency = "30ms")";
+constexpr std::string_view kStated = R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "1ms")";
+
+std::vector<diagnosis::Finding> why(SmallPlant& rig) {
+  const ProcessId reg = rig.process("reg");
+  const auto status = rig.status(reg);
+  return diagnosis::explain(rig.plant, *status, rig.registry(reg).annals(),
+                            rig.plant.destination_ids.at("mon"), {})
+      .findings;
+}
+
+Answer take_spare(SmallPlant& rig) {
+  return rig.submit(rig.process("reg"), {.id = "take", .routes = {rig.route("spare", "cam")}});
+}
+
+int offset_asked_for(const diagnosis::Finding& finding) {
+  constexpr std::string_view kBefore = "link_offset to ";
+  return std::stoi(finding.remedy.substr(finding.remedy.find(kBefore) + kBefore.size()));
+}
+
+TEST(RealLinks, ARouteThatCannotPlayIsRefusedAndExplainedAndPlaysAtTheOffsetThatIsAskedFor) {
+  for (const std::string_view link : {kUnstated, kLatencyAlone}) {
+    SCOPED_TRACE(link);
+    SmallPlant rig(across(link, link, 55));
+    EXPECT_EQ(rig.row("mon").status, Liveness::marked);
+    const RouteResult refused = take_spare(rig)->routes.at(0);
+    EXPECT_EQ(refused.state, TakeState::rejected);
+    EXPECT_THAT(refused.reason, HasSubstr("links of unknown asymmetry, so it needs 62"));
+    const std::vector<diagnosis::Finding> findings = why(rig);
+    ASSERT_FALSE(findings.empty());
+    for (const diagnosis::Finding& finding : findings) {
+      EXPECT_THAT(finding.cause, HasSubstr("links of unknown asymmetry"));
+      EXPECT_EQ(finding.clock, "out");
+      EXPECT_EQ(finding.hop, link == kUnstated ? "venue-red - room-red" : "");
+    }
+
+    SmallPlant mended(across(link, link, offset_asked_for(findings[0])));
+    EXPECT_EQ(mended.marked_in(3s), 0);
+    EXPECT_EQ(take_spare(mended)->routes.at(0).state, TakeState::accepted);
+    mended.run(1s);
+    EXPECT_EQ(mended.row("spare").status, Liveness::live);
+  }
+}
+
+TEST(RealLinks, StatingTheAsymmetryGivesTheTimeBack) {
+  SmallPlant rig(across(kStated, kStated, 35));
+  EXPECT_EQ(rig.marked_in(3s), 0);
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
+}
+
+// By slots, which the plant file says will do, its media would be late.
+TEST(RealLinks, ARouteThatIsTightOnlyAsMeasuredIsHurried) {
+  constexpr std::string_view kShort = R"(hidden_delay = "12ms")";
+  SmallPlant rig(across(kShort, kShort, 30));
+  EXPECT_EQ(rig.marked_in(3s), 0);
+  EXPECT_EQ(rig.row("mon").status, Liveness::live);
+}
+
+TEST(RealLinks, APlaneThatIsMeasuredTooLongIsNamedAndIsNoWayToDrainTo) {
+  SmallPlant rig(across(R"(delay = "1ms")", R"(hidden_delay = "60ms")", 40));
+  EXPECT_EQ(rig.row("mon").status, Liveness::live);
+  EXPECT_EQ(rig.row("mon").protection, Protection::single);
+  const std::vector<diagnosis::Finding> findings = why(rig);
+  ASSERT_FALSE(findings.empty());
+  EXPECT_THAT(findings[0].cause, HasSubstr("the link venue-blue - room-blue measures 60"));
+  const auto status = rig.status(rig.process("reg"));
+  EXPECT_THAT(diagnosis::judge_drain(rig.plant, *status, {}, rig.process("venue-red")).objection,
+              HasSubstr("takes up to 62"));
+}
+
+TEST(RealLinks, ALinkThatGrowsRefusesTakesUntilItIsShortAgain) {
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  rig.sim.inject({.kind = FaultKind::link_impair,
+                  .start = rig.sim.now(),
+                  .end = rig.sim.now() + 3s,
+                  .targets = {rig.process("venue-red"), rig.process("venue-blue")},
+                  .peers = {rig.process("room-red"), rig.process("room-blue")},
+                  .impairment = {.delay = 50ms}});
+  rig.run(2s);
+  EXPECT_THAT(take_spare(rig)->routes.at(0).reason, HasSubstr("takes up to 53"));
+  rig.run(3s);
+  const Answer again = rig.submit(rig.process("reg"), {.id = "again", .routes = {rig.route("spare", "cam")}});
+  EXPECT_EQ(again->routes.at(0).state, TakeState::accepted);
+}
+
+std::vector<Finding> check(std::string_view rest) {
+  return check_plant(parse_plant(fmt::format(R"(
+    formats.small = {{ width = 32, height = 18 }}
+    formats.mono = {{ channels = 1 }}
+    registry = [{{ name = "reg" }}]
+    {})",
+                                             rest)));
+}
+
+TEST(RealLinks, CheckCountsTheLeanThatTheFileImplies) {
+  const auto first_route = [](std::string_view link, int offset_ms) {
+    const std::vector<Finding> findings = check(across(link, link, offset_ms));
+    const auto found = std::ranges::find(findings, Finding::Kind::first_route, &Finding::kind);
+    return found == findings.end() ? "" : found->message;
+  };
+  EXPECT_THAT(first_route(R"(latency = "30ms")", 55), HasSubstr("so it needs 62"));
+  EXPECT_THAT(first_route(R"(delay = "30ms", max_asymmetry = "60ms")", 55), HasSubstr("so it needs 62"));
+  EXPECT_EQ(first_route(R"(latency = "30ms")", 63), "");
+  EXPECT_EQ(first_route(R"(latency = "30ms", max_asymmetry = "1ms")", 35), "");
+  EXPECT_EQ(first_route(kUnstated, 10), "");  // nothing but the runtime knows of it
+}
+
+}  // namespace
+}  // namespace fabric::test
