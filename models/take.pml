@@ -4,6 +4,7 @@
  *
  * Checked: every step is in the tables. The record says that the take played only if it did, and that it did not
  * only if it never does. Once a cancel or a lock is in the log, the take is given no new frame, unless the log says that it had cut.
+ * The steps to `skipped` and `kept` are made in lock.pml.
  * Each of these switches takes out a rule, and the check must then fail:
  *   RENAME_BEHIND_STOP  a cancel or lock that is proposed but not yet applied does not hold a new frame back
  *   NEAR_DOES_NOTHING   one that is too near the frame leaves the take as it was

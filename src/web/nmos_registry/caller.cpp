@@ -237,6 +237,7 @@ void Caller::make_way(const ForwardedRequest& forwarded, const std::string& stag
          send(forwarded, staged, cancellation(), false,
               [done = forwarded.done, refused, is_earlier](const http::Result& result) {
                 Called called = refused;
+                called.refused = called.refused && !succeeded(result);  // or its cause is gone
                 called.displaced_earlier = is_earlier && succeeded(result);
                 done(called);
               });

@@ -13,7 +13,9 @@ constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as afte
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
 constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
 constexpr const char* kCutAlone = "its salvo was stopped, but it had cut already";
-constexpr Nanos kLastingRefusal = 500ms;  // a refusal that is worth repeating stops a salvo after this long
+// A refusal that is worth repeating stops a salvo if it still stands this long before the cut. That leaves
+// time for a change of leader before kTimeToStop, and comes before kLastWord.
+constexpr Nanos kLastRefusal = 500ms;
 constexpr Nanos kLastWord =
     400ms;  // before its frame: until then, a take is kept in case its successor is stopped
 constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
@@ -183,11 +185,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   attempt.may_have_it = attempt.may_have_it || called.may_have_it;
   if (called.taken_back) return conclude(order, attempt, kSalvoStopped, true);
   if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
-  if (!called.refused) attempt.refused_since.reset();
-  if (called.refused && !attempt.refused_since) attempt.refused_since = context_.steady();
-  const bool is_final = called.refused &&
-                        context_.steady() - attempt.refused_since.value_or(SteadyTime{}) >= kLastingRefusal &&
-                        stops_all(order, {});
+  const bool is_final = called.refused && is_too_late_to_repeat(order) && stops_all(order, {});
   if (!context_.log->leading() ||
       (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
     return;
@@ -212,6 +210,14 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
   outcome.set_followed(attempt.followed);
   attempt.on_record = failure.empty();
   record(order, attempt);
+}
+
+// It goes by the salvo's record alone, so every leader agrees. A salvo that was asked for at short notice
+// still gets half of that for repeats.
+bool Dispatcher::is_too_late_to_repeat(const stored::Order& order) const {
+  const auto salvo = context_.state.history().record(order.salvo());
+  const Nanos notice = salvo ? time_of(order) - salvo->result.asked : 0ns;
+  return time_of(order) - context_.time() <= std::min(kLastRefusal, notice / 2);
 }
 
 // Whether the take's failure comes in time to stop a salvo that requires all.

@@ -34,8 +34,7 @@ class Dispatcher {
     bool may_have_it = false;  // as in Called
     std::optional<stored::Delivery> outcome;
     bool on_record = false;  // the salvo's record agrees with the outcome
-    std::optional<SteadyTime> refused_since;
-    Caller::Halt halt;  // of its last call
+    Caller::Halt halt;       // of its last call
   };
 
   // In entries that are not yet applied.
@@ -54,6 +53,7 @@ class Dispatcher {
   bool has_cut(const stored::Order& order) const;
   void conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
                 bool needless = false);
+  bool is_too_late_to_repeat(const stored::Order& order) const;
   bool stops_all(const stored::Order& order, const stored::Delivery& outcome) const;
   void record(const stored::Order& order, Attempt& attempt);
 

@@ -11,6 +11,9 @@ set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fa
 add_test(NAME cli.Operations COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Levels COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/levels.py)
+set_tests_properties(cli.Levels PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.HandOver COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
 set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 RUN_SERIAL ON
   ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;SLOW_MEMORY=$<TARGET_FILE:slow_memory>")
