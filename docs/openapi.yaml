@@ -849,6 +849,7 @@ components:
       additionalProperties: false
       required: [name, description, require, count, revision, who, time]
       properties:
+        keeps_levels: {const: true, description: "In a backup. Without it, `source` disconnects the levels that it lacks"}
         name: {type: string}
         description: {type: string}
         require: {enum: [all, any]}

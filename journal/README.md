@@ -41,6 +41,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
+- [A saved salvo meets a lock](yielding-to-locks.md)
+- [A level that the source lacks](lacking-levels.md)
 - [Takes that are replaced, withdrawn or forced](withdrawn-takes.md)
 - [Handing a node over](hand-over.md)
 - [Takes beside other takes](takes-beside-takes.md)

@@ -4,7 +4,7 @@ Found by a model that tested the core and had written none of it.
 
 **How it showed.** A node lost 0.7 s of pushes while a long rundown was barred and released. A cue that later missed its frame stayed pending for good.
 
-**Cause.** [An earlier fix](barred-takes-split-salvos.md) named the takes that a push leaves out by the entry that made them. So nothing showed that the node's copy had an older
+**Cause.** An earlier fix named the takes that a push leaves out by the entry that made them. So nothing showed that the node's copy had an older
 `named_by`, and the leader ignores a miss that is reported under that.
 
 **Fix.** The checksum of what is left out covers `named_by`. Such a node asks for the whole timeline.

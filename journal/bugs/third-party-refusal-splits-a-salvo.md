@@ -26,9 +26,7 @@ after the cut. Their tests are `test_a_stopped_salvo_*`, `test_a_lasting_500_*` 
 
 Their tests are `test_a_stopped_salvo_leaves_*`, `test_a_stopped_salvo_between_*` and `test_a_lasting_503_*`.
 
-**Still open.** Found by running the tests on a busy host. Only the leader knows how long a refusal has lasted, and a new one counts afresh. Calls begin 1 s before the cut and
-a stop needs 0.1 s, so a change of leader about half-way leaves neither its 0.5 s, and the other routes cut. A cure would put the first refusal in the log, and was not tried.
-`nmos_registry.EndToEnd.NewLeader` is expected to fail. It passes if the leader is left alive.
+**A change of leader** lost the count of how long a refusal had lasted. [A deadline](../yielding-to-locks.md#two-smaller-facts) has replaced that count.
 
 **What cannot be mended.** IS-05 has no way to commit several devices together. One that is silent until the cut, or will not drop its take, still splits a salvo, and has an alarm.
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .record import CLOCK_SLACK, LEVELS, NEVER, Call, Destination, Json, Record
+from .record import CLOCK_SLACK, LEVELS, NEVER, SECOND, Call, Destination, Json, Record
 
 
 @dataclass
@@ -85,6 +85,8 @@ def may_restate(take: Take, takes: list[Take], destination: Destination, start: 
 
     def may_stand(other: Take) -> bool:
         ended = min(other.cancelled, other.failed)
+        if other.overrides and destination.due(other.place) > end + SECOND:
+            return False  # no salvo passes by an override that is scheduled for later
         return other.state != "rejected" and other.sent < end and start <= ended and not take.before(other)
 
     others = [other for other in takes if other is not take and may_stand(other)] if take.saved else []

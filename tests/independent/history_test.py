@@ -33,6 +33,10 @@ class MayRestate(unittest.TestCase):
     def test_not_what_was_called_off(self) -> None:
         self.assertFalse(passes(replace(cut("cam1", 200), cuts=[], state="cancelled", cancelled=LOCKED - 1)))
 
+    def test_not_an_override_that_is_scheduled_for_later(self) -> None:
+        self.assertTrue(passes(replace(cut("cam1", 505), overrides=True)))
+        self.assertFalse(passes(replace(cut("cam1", 590), sent=0, overrides=True)))
+
     def test_not_what_is_to_play_after_it(self) -> None:
         self.assertFalse(passes(replace(cut("cam1", 700), sent=0, acknowledged=0)))
 
