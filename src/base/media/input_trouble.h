@@ -15,13 +15,14 @@ enum class InputFault : std::uint8_t {
   wrong_rate,         // the RTP ticks between its pictures
   wrong_type,         // the payload type that it sends
   unreadable,         // its packets are not of the level's essence
+  filtered,           // the IPv4 address that its packets come from, which no leg states
   early,              // by how many milliseconds
   late,               // how many milliseconds of input buffer it needed
   lossy,              // every leg loses packets
   jumped,             // its timestamps stepped
   slipped,            // it was moved on the timeline
   weak_leg,           // which, from 1
-  unlike_legs,        // they carry different content
+  unlike_legs,        // which, from 1, has another sender than the one that plays
   unlocked,           // it is declared to be locked to plant time, and its timestamps belie that
 };
 

@@ -1,6 +1,9 @@
 // Ancillary data payloads (RFC 8331).
 //
 //   upper half of the sequence number | length 16 | count 8 | field 2, zeros 22 | ancillary packets
+//
+// Inside the plant a frame's packets are joined in one payload. If they stated their fields, the last 16 of
+// its zeros record that: 1, and then how many packets came in the first field.
 #pragma once
 
 #include <algorithm>
@@ -53,19 +56,30 @@ constexpr std::uint32_t second_field_line(std::uint32_t height) {
   return height > 576 ? 564 : height > 486 ? 313 : 266;
 }
 
-// Writes the payload for one field of a frame's, and returns its size. A packet that names no line goes with
-// the one before it.
+inline void record_anc_fields(std::uint8_t* header, std::uint8_t in_first) {
+  put16(header + 6, 0x100 | in_first);
+}
+
+// For a joined payload that leaves the plant whole.
+inline void erase_anc_fields(std::uint8_t* header) { put16(header + 6, 0); }
+
+// Writes the payload for one field of a frame's, and returns its size. Packets whose field was not recorded
+// go by their lines, and one that names no line goes with the one before it.
 inline std::size_t write_anc_field(Bytes frame, std::uint32_t second_line, AncField field,
                                    std::uint8_t* out) {
   constexpr std::uint32_t kLastLine = 0x7FC;
   std::uint8_t count = 0;
   std::size_t bytes = 0;
   AncField in = AncField::first;
-  for (Bytes rest = parse_anc(frame).value_or(AncPayload{}).packets; !rest.empty();) {
+  int index = 0;
+  for (Bytes rest = parse_anc(frame).value_or(AncPayload{}).packets; !rest.empty(); ++index) {
     const Bytes packet = rest.first(anc_packet_bytes(rest));
     rest = rest.subspan(packet.size());
-    if (const std::uint32_t line = get32(packet.data()) >> 20 & 0x7FF; line <= kLastLine)
+    if (frame[6] == 1) {
+      in = index < frame[7] ? AncField::first : AncField::second;
+    } else if (const std::uint32_t line = get32(packet.data()) >> 20 & 0x7FF; line <= kLastLine) {
       in = line < second_line ? AncField::first : AncField::second;
+    }
     if (in != field) continue;
     std::ranges::copy(packet, out + kAncHeaderBytes + bytes);
     bytes += packet.size();

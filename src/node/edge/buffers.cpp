@@ -49,7 +49,7 @@ class SampleBuffer final : public Buffer {
     prefetch<true>(&bytes_[at], expected(at, 16ms));
   }
 
-  void drop_from(std::int64_t index) override { held_.drop_from(index); }
+  void drop_from(std::int64_t ticks) override { held_.drop_from(ticks); }
   void clear() override { held_.clear(); }
 
  private:

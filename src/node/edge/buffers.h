@@ -17,10 +17,6 @@ class Buffer {
   // `ticks` counts from the stream's first timestamp.
   virtual Stored store(std::int64_t ticks, const wire::RtpPacket& packet) = 0;
 
-  virtual Stored store_from(std::size_t /*leg*/, std::int64_t ticks, const wire::RtpPacket& packet) {
-    return store(ticks, packet);
-  }
-
   // `index` counts frames, or for audio samples, from there too. Returns 0 unless all of the piece is here.
   virtual std::size_t fetch(std::int64_t index, MutableBytes out) const = 0;
 
@@ -34,8 +30,8 @@ class Buffer {
   virtual void prefetch_fetch() const {}
   virtual void prefetch_store() const {}
 
-  // Takes back the sound from that sample on.
-  virtual void drop_from(std::int64_t /*index*/) {}
+  // Takes back the sound from that tick on, or the frames from the one that it is in.
+  virtual void drop_from(std::int64_t ticks) = 0;
 
   virtual void clear() = 0;
 };

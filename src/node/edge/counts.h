@@ -13,6 +13,7 @@ struct Counts {
   std::uint64_t malformed = 0;
   std::uint64_t wrong_type = 0;  // another payload type than the plant file gives
   std::uint64_t stray = 0;       // another sender, or a timestamp that does not fit the stream
+  std::uint64_t filtered = 0;    // from an address that the source filter does not include
   std::uint64_t repeated = 0;
   std::uint64_t late = 0;
   std::uint64_t early = 0;  // further ahead than the buffer holds, or than a locked sender can be

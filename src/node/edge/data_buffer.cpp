@@ -11,53 +11,61 @@ namespace {
 
 using wire::AncField;
 
-// The frames of one sender.
-class DataFrames {
+class DataBuffer final : public Buffer {
  public:
-  Buffer::Stored store(std::int64_t index, const wire::RtpHeader& header, const wire::AncPayload& anc,
-                       std::int64_t frames_kept, std::size_t most_bytes) {
+  DataBuffer(const Format& format, Nanos span)
+      : format_(format), frames_kept_(span / frame_period(format.rate) + 2) {}
+
+  Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
+    const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
+    if (!anc) return Stored::malformed;
+    const wire::RtpHeader& header = packet.header;
+    const std::int64_t index = frame_index(format_, ticks);
     // The last that is too old stays, since it tells where the next began.
-    if (const auto kept = frames_.upper_bound(index - frames_kept); kept != frames_.begin())
+    if (const auto kept = frames_.upper_bound(index - frames_kept_); kept != frames_.begin())
       frames_.erase(frames_.begin(), std::prev(kept));
-    if (!frames_.empty() && index <= frames_.rbegin()->first - frames_kept) return Buffer::Stored::repeated;
+    if (!frames_.empty() && index <= frames_.rbegin()->first - frames_kept_) return Stored::repeated;
     Frame& frame = frames_[index];
     const auto place = std::ranges::find_if(
         frame.parts, [&](const Part& part) { return wrapped_lead(part.sequence, header.sequence) >= 0; });
-    if (place != frame.parts.end() && place->sequence == header.sequence) return Buffer::Stored::repeated;
-    if (wire::kAncHeaderBytes + frame.bytes.size() + anc.packets.size() > most_bytes ||
-        frame.count + anc.count > 255 || frame.parts.size() > 255) {
+    if (place != frame.parts.end() && place->sequence == header.sequence) return Stored::repeated;
+    if (wire::kAncHeaderBytes + frame.bytes.size() + anc->packets.size() > format_.data_bytes ||
+        frame.count + anc->count > 255 || frame.parts.size() > 255) {
       frame.overfull = true;
-      if (frame.parts.size() <= 255) frame.parts.insert(place, {header.sequence, header.marker, anc.field});
-      return Buffer::Stored::malformed;
+      if (frame.parts.size() <= 255) frame.parts.insert(place, {header.sequence, header.marker, anc->field});
+      return Stored::malformed;
     }
     std::ptrdiff_t at = 0;
     for (auto part = frame.parts.begin(); part != place; ++part) at += part->size;
-    frame.bytes.insert(frame.bytes.begin() + at, anc.packets.begin(), anc.packets.end());
-    frame.parts.insert(place, {header.sequence, header.marker, anc.field, std::ssize(anc.packets)});
-    frame.count += anc.count;
-    two_fields_ |= anc.field == AncField::second;
-    return Buffer::Stored::yes;
+    frame.bytes.insert(frame.bytes.begin() + at, anc->packets.begin(), anc->packets.end());
+    frame.parts.insert(place, {header.sequence, header.marker, anc->field, std::ssize(anc->packets)});
+    frame.count += anc->count;
+    frame.in_first_field += anc->field == AncField::first ? anc->count : 0;
+    two_fields_ |= anc->field == AncField::second;
+    return Stored::yes;
   }
 
   // A frame's packets are joined into one payload.
-  std::size_t fetch(std::int64_t index, MutableBytes out) const {
+  std::size_t fetch(std::int64_t index, MutableBytes out) const override {
     const auto found = frames_.find(index);
     if (!is_whole(found)) return 0;
     const Frame& frame = found->second;
     const std::size_t size = wire::kAncHeaderBytes + frame.bytes.size();
     if (size > out.size()) return 0;
     wire::write_anc_header(out.data(), frame.count, frame.bytes.size());
+    if (std::ranges::count(frame.parts, AncField::unstated, &Part::field) == 0)
+      wire::record_anc_fields(out.data(), frame.in_first_field);
     std::ranges::copy(frame.bytes, out.begin() + wire::kAncHeaderBytes);
     return size;
   }
 
-  // Whether the two number that frame's packets alike. Nothing unless both have it whole.
-  std::optional<bool> numbers_as(const DataFrames& other, std::int64_t index) const {
-    const auto own = frames_.find(index);
-    const auto others = other.frames_.find(index);
-    if (!is_whole(own) || !other.is_whole(others) || own->second.parts.size() != others->second.parts.size())
-      return std::nullopt;
-    return own->second.parts.front().sequence == others->second.parts.front().sequence;
+  void drop_from(std::int64_t ticks) override {
+    frames_.erase(frames_.lower_bound(frame_index(format_, ticks)), frames_.end());
+  }
+
+  void clear() override {
+    frames_.clear();
+    two_fields_ = false;
   }
 
  private:
@@ -71,6 +79,7 @@ class DataFrames {
     std::vector<Part> parts;  // in the order of their sequence numbers, and never empty
     std::vector<std::uint8_t> bytes;
     int count = 0;
+    int in_first_field = 0;
     bool overfull = false;
 
     std::ptrdiff_t ends() const { return std::ranges::count(parts, true, &Part::marker); }
@@ -125,63 +134,10 @@ class DataFrames {
            frame->second.ends() > std::prev(frame)->second.ends() && !two_fields_;
   }
 
-  Frames frames_;
-  bool two_fields_ = false;
-};
-
-// Legs may number their packets differently, so each has its own frames. They also mend each other's, unless
-// their SSRCs or numbers have been seen to differ.
-class DataBuffer final : public Buffer {
- public:
-  DataBuffer(const Format& format, Nanos span)
-      : format_(format), frames_kept_(span / frame_period(format.rate) + 2) {}
-
-  Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
-    return store_from(0, ticks, packet);
-  }
-
-  Stored store_from(std::size_t leg, std::int64_t ticks, const wire::RtpPacket& packet) override {
-    const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
-    if (!anc) return Stored::malformed;
-    Sender& own = senders_[leg];
-    const Sender& other = senders_[1 - leg];
-    if (own.ssrc != packet.header.ssrc) {
-      own = {packet.header.ssrc};
-      joined_ = own.ssrc == other.ssrc ? std::optional(other.frames) : std::nullopt;
-    }
-    const std::int64_t index = frame_index(format_, ticks);
-    const auto store_in = [&](DataFrames& frames) {
-      return frames.store(index, packet.header, *anc, frames_kept_, format_.data_bytes);
-    };
-    const Stored alone = store_in(own.frames);
-    if (!joined_) return alone;
-    if (packet.header.marker) alike_ = own.frames.numbers_as(other.frames, index).value_or(alike_);
-    const Stored together = store_in(*joined_);
-    return alike_ ? together : alone;
-  }
-
-  std::size_t fetch(std::int64_t index, MutableBytes out) const override {
-    if (const std::size_t size = joined_ && alike_ ? joined_->fetch(index, out) : 0; size > 0) return size;
-    const std::size_t size = senders_[0].frames.fetch(index, out);
-    return size > 0 ? size : senders_[1].frames.fetch(index, out);
-  }
-
-  void clear() override {
-    senders_ = {};
-    joined_.reset();
-  }
-
- private:
-  struct Sender {
-    std::optional<std::uint32_t> ssrc;
-    DataFrames frames;
-  };
-
   Format format_;
   std::int64_t frames_kept_;
-  std::array<Sender, 2> senders_;  // by leg
-  std::optional<DataFrames> joined_;
-  bool alike_ = true;  // in their numbers, when that was last seen
+  Frames frames_;
+  bool two_fields_ = false;
 };
 
 }  // namespace

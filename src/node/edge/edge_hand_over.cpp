@@ -15,81 +15,102 @@ Identity decode(const pb::InputHandOver::Sender& sender) { return {sender.ssrc()
 
 }  // namespace
 
-// In frames or samples from the epoch.
-std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
-  const PlantTime start = origin() + phase() + waits();
-  if (!framed()) return sample_at(start).value + ticks;
-  return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - phase_ticks_);
+void Legs::write_hand_over(pb::InputHandOver& out) const {
+  if (!has_led_) return;
+  for (std::size_t leg = 0; leg < legs_.size(); ++leg) {
+    pb::InputHandOver::Leg& to = *out.add_legs();
+    if (const std::optional<Identity>& sender = legs_[leg].sender()) encode(*sender, *to.mutable_sender());
+    to.set_failed(epoch_ns(health_[leg].failed));
+    to.set_behind(health_[leg].behind.count());
+  }
+  out.set_leader(leader_);
+  out.set_first_replaced(first_replaced_);
+  out.set_leaders_offset(offset_.ticks);
+  out.set_unlike_legs(has_another_sender());
 }
 
-void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const {
-  if (const std::optional<Identity> sender = impostor()) encode(*sender, *out.mutable_impostor());
-  if (!active(now)) return;
-  out.set_unlike_legs(likeness_.differ());
-  if (trial_) out.set_first_leg_is_suspect(trial_->suspect);
-  out.set_timestamp(first_timestamp_ + static_cast<std::uint32_t>(last_ticks_));
-  out.set_place(place_of(last_ticks_));
-  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
-  for (const Leg& leg : legs_) {
-    pb::InputHandOver::Leg& to = *numbering.add_legs();
-    if (leg.sender) encode(*leg.sender, *to.mutable_sender());
-    to.set_first_timestamp(leg.first_timestamp);
-    to.set_failed(epoch_ns(leg.failed));
-    to.set_behind(leg.behind.count());
-    to.set_passed_step(leg.passed_step);
-    to.set_apart(leg.apart);
+// By itself it may have settled on another sender, and it cannot compare a leg with one that has stopped.
+bool Legs::inherit(PlantTime now, const pb::InputHandOver& old) {
+  if (std::cmp_not_equal(old.legs_size(), legs_.size()) || old.leader() >= legs_.size()) return true;
+  bool same = has_led_ && is_in_use(old.leader()) && offset_of(old.leader()).ticks == old.leaders_offset();
+  const std::int64_t numbers = same ? offset_of(old.leader()).numbers : 0;
+  for (std::size_t leg = 0; const pb::InputHandOver::Leg& from : old.legs()) {
+    const std::optional<Identity> sender =
+        from.has_sender() ? std::optional(decode(from.sender())) : std::nullopt;
+    if (sender && sender != legs_[leg].sender()) {
+      follow(now, leg, sender);
+      same = same && leg != old.leader();
+    }
+    health_[leg].failed = PlantTime{Nanos{from.failed()}};
+    health_[leg++].behind = Nanos{from.behind()};
   }
+  if (std::exchange(leader_, old.leader()) != old.leader()) passed_to_.reset();
+  has_led_ = true;
+  led_since_ = {};
+  first_replaced_ = old.first_replaced();
+  offset_ = {numbers, old.leaders_offset()};
+  if (old.unlike_legs() && !twins_.matched()) outlasted_ = true;
+  return same;
+}
+
+void StepBridge::write_hand_over(pb::InputHandOver& out) const {
+  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
   numbering.set_phase_ticks(phase_ticks_);
   numbering.set_bridged(bridged_);
-  numbering.set_bridged_at(bridged_at_);
-  numbering.set_origin(epoch_ns(origin()));
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
+}
+
+bool StepBridge::counts_like(const pb::InputHandOver& old) const {
+  const pb::InputHandOver::Numbering& numbering = old.numbering();
+  return first_timestamp_ == numbering.first_timestamp() && phase_ticks_ == numbering.phase_ticks() &&
+         bridged_ == numbering.bridged();
+}
+
+void StepBridge::inherit(const pb::InputHandOver& old) {
+  const pb::InputHandOver::Numbering& numbering = old.numbering();
+  *this = StepBridge(*flow_);
+  first_timestamp_ = numbering.first_timestamp();
+  last_ticks_ = numbering.last_ticks();
+  phase_ticks_ = numbering.phase_ticks();
+  bridged_ = numbering.bridged();
+  arrival_origin_ = PlantTime{Nanos{numbering.arrival_origin()}};
+}
+
+// In frames or samples from the epoch.
+std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
+  const PlantTime start = origin() + phase() + waits();
+  if (!framed()) return sample_at(start).value + ticks;
+  return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - steps_.phase_ticks());
+}
+
+void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const {
+  legs_.write_hand_over(out);
+  if (!active(now)) return;
+  steps_.write_hand_over(out);
+  out.set_timestamp(first_timestamp() + static_cast<std::uint32_t>(steps_.last_ticks()));
+  out.set_place(place_of(steps_.last_ticks()));
+  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
+  numbering.set_origin(epoch_ns(origin()));
   numbering.set_locked_origin(epoch_ns(locked_origin_));
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
-  numbering.set_excused(excused_.count());
 }
 
-// By itself it may have settled on another sender, and it has seen none of the earlier steps.
-void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& handed) {
+// It has seen none of the earlier steps.
+void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& handed, bool same_sender) {
   const pb::InputHandOver::Numbering& old = handed.numbering();
-  if (std::cmp_not_equal(old.legs_size(), legs_.size())) return;
-  const auto sender_of = [](const pb::InputHandOver::Leg& leg) {
-    return leg.has_sender() ? std::optional(decode(leg.sender())) : std::nullopt;
-  };
-  if (!active(now) || first_timestamp_ != old.first_timestamp() || phase_ticks_ != old.phase_ticks() ||
-      !std::ranges::equal(legs_, old.legs(), {}, &Leg::sender, sender_of)) {
+  if (!active(now) || !same_sender || !steps_.counts_like(handed)) {
     forget_content();
+    steps_.inherit(handed);
     running_ = true;
     started_ = last_arrival_ = now;
-    first_timestamp_ = old.first_timestamp();
-    last_ticks_ = surveyed_to_ = old.last_ticks();
-    phase_ticks_ = old.phase_ticks();
-    arrival_origin_ = PlantTime{Nanos{old.arrival_origin()}};
-    placement_.set_phase(time_of(phase_ticks_));
+    surveyed_to_ = old.last_ticks();
+    placement_.set_phase(time_of(steps_.phase_ticks()));
     placement_.put(PlantTime{Nanos{old.origin()}});
-    for (int index = 0; Leg & leg : legs_) {
-      const pb::InputHandOver::Leg& from = old.legs(index++);
-      if (from.has_sender()) join(leg, decode(from.sender()));
-      leg.first_timestamp = from.first_timestamp();
-      leg.heard = now;
-    }
   }
-  for (int index = 0; Leg & leg : legs_) {
-    const pb::InputHandOver::Leg& from = old.legs(index++);
-    leg.failed = PlantTime{Nanos{from.failed()}};
-    leg.behind = Nanos{from.behind()};
-    if (!from.passed_step() && from.apart() == 0) continue;
-    leg.first_timestamp = from.first_timestamp();
-    leg.passed_step = from.passed_step();
-    leg.apart = from.apart();
-  }
-  excused_ = Nanos{old.excused()};
-  bridged_ = old.bridged();
-  bridged_at_ = old.bridged_at();
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
   doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
@@ -97,21 +118,16 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
-  if (old.has_impostor() && legs_.size() > 1) {
-    rival_ = {decode(old.impostor()), {}, now};
-    if (!old.has_place() && !legs_[0].sender && legs_[1].sender == impostor()) {
-      forget_content();
-      running_ = false;
-    }
+  // A stream that has stopped is left to start on any sender but one that is known to be wrong.
+  const bool same_sender = (!old.has_place() && !old.unlike_legs()) || legs_.inherit(now, old);
+  if (!old.has_place()) {
+    if (!same_sender) forget_content();
+    running_ = running_ && same_sender;
+    return true;
   }
-  if (!old.has_place()) return true;
-  take_numbering(now, old);
-  if (old.has_first_leg_is_suspect() && legs_.size() > 1 && !trial_)
-    trial_ = {now, old.first_leg_is_suspect()};
-  if (old.unlike_legs()) likeness_.take_as_differing();
+  if (old.legs_size() == std::ssize(legs_)) take_numbering(now, old, same_sender);
   if (!active(now)) return false;
-  const std::int64_t ticks = unwrap(old.timestamp() - first_timestamp_, RtpTicks{last_ticks_}).value;
-  const std::int64_t by = old.place() - place_of(ticks);
+  const std::int64_t by = old.place() - place_of(steps_.ticks_of(old.timestamp()));
   if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
   placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
   read_by_ = {};

@@ -153,6 +153,7 @@ void Edges::count(const CounterSink& sink) const {
   sink("edge_packets_malformed", counts_.malformed);
   sink("edge_packets_wrong_type", counts_.wrong_type);
   sink("edge_packets_stray", counts_.stray);
+  sink("edge_packets_filtered", counts_.filtered);
   sink("edge_packets_repeated", counts_.repeated);
   sink("edge_packets_late", counts_.late);
   sink("edge_packets_early", counts_.early);

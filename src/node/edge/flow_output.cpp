@@ -84,6 +84,7 @@ void FlowOutput::send_plain(const Legs& legs, const wire::RtpHeader& header, Byt
   std::array<std::uint8_t, wire::kMaxRtpBytes> plain;
   const std::size_t header_bytes = wire::write_rtp_header(plain.data(), header);
   std::ranges::copy(payload, &plain[header_bytes]);
+  if (format_.essence == Essence::data) wire::erase_anc_fields(&plain[header_bytes]);
   for (const EdgeAddress& leg : legs) outbox_.send_alone(leg, {plain.data(), header_bytes + payload.size()});
   counts_.sent += legs.size();
 }

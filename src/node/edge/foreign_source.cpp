@@ -9,14 +9,6 @@ namespace {
 // Long enough that a sender's stall and catching up do not look like drift.
 constexpr Nanos kWindow = 500ms;
 
-// A locked picture that is captured off the grid plays on it, and its sound goes with it. Steps that the two
-// took together leave them in step by their timestamps, whatever each made of its own.
-PlantTime locked_place(const ForeignStream& sound, const ForeignStream& leader) {
-  const bool alike = sound.has_stepped() && may_have_stepped_as_one(sound, leader, kWindow) &&
-                     abs(sound.bridged() - leader.bridged()) < frame_period(leader.flow().format.rate);
-  return sound.stamped_origin() - leader.phase() - (alike ? leader : sound).bridged();
-}
-
 }  // namespace
 
 void ForeignSource::add(ForeignStream& stream, bool leads) {
@@ -81,7 +73,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const bool newcomer = !std::exchange(placed, true);
     const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
     const PlantTime target =
-        flow.locked_within ? locked_place(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
+        flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
     if (stays_apart(now, member, *leader, target)) continue;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&

@@ -1,44 +1,34 @@
-// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp,
-// foreign_legs.cpp and foreign_steps.cpp for its packets.
+// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp for its
+// packets.
 #include "node/edge/foreign_stream.h"
 
 #include <algorithm>
 
 namespace fabric::edge {
-namespace {
-
-constexpr Nanos kSilence = 1s;
-
-// A report's timestamp is its sender's present, which leads its packets by the latency of its pipeline, or
-// trails those of a sender that has started with a burst.
-constexpr Nanos kReportLeadsBy = 2500ms;
-constexpr Nanos kReportTrailsBy = 1s;
-
-}  // namespace
 
 ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
-    : flow_(flow), counts_(counts), placement_(flow) {
+    : flow_(flow),
+      counts_(counts),
+      legs_(flow_, {}, counts),
+      steps_(flow_),
+      placement_(flow),
+      survey_(flow.format),
+      other_legs_survey_(flow.format) {
   reset(flow, {});
 }
 
 void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   const bool resized = !buffer_ || flow.input_buffer != flow_.input_buffer;
   flow_ = flow;
-  if (resized) buffer_ = make_buffer(flow.format, flow.lag + flow.input_buffer + headroom() + 2 * frame());
+  if (resized)
+    buffer_ = make_buffer(flow.format, flow.lag + flow.input_buffer + headroom(flow_) + 2 * frame());
   buffer_->clear();
   placement_ = Placement(flow);
   read_by_ = {};
   running_ = false;
-  legs_.clear();
-  for (const LegAddress& address : binding) legs_.push_back({address});
-  surveys_.assign(binding.size(), Survey(flow.format));
-  likeness_ = {};
-  rival_.reset();
-  claimant_.reset();
-  echo_.reset();
-  trial_.reset();
-  lost_first_.reset();
-  kinship_ = {};
+  legs_ = Legs(flow_, binding, counts_);
+  steps_ = StepBridge(flow_);
+  survey_ = other_legs_survey_ = Survey(flow.format);
   held_back_ = false;
   troubles_ = {};
   last_heard_.reset();
@@ -53,35 +43,22 @@ bool ForeignStream::assumed() const {
   return !framed() && running_ && origin() != locked_origin_;  // it has been moved to stay with its picture
 }
 
-bool ForeignStream::unprotected(PlantTime now) const {
-  return legs_.size() > 1 &&
-         (likeness_.differ() || keeps_data_out() || legs_[0].weak(now) || legs_[1].weak(now));
-}
-
 InputTrouble ForeignStream::trouble(PlantTime now) const {
-  const InputTrouble noted = troubles_.gravest(now);
-  if (noted.fault != InputFault::none) return noted;
-  if (likeness_.differ() || (has_rival() && abs(now - rival_->last) < kTroubleLasts))
-    return {InputFault::unlike_legs};
-  if (!active(now)) return noted;
-  if (unprotected(now)) return {InputFault::weak_leg, legs_[0].weak(now) ? 1 : 2};
+  const bool playing = active(now);
+  InputTrouble noted = troubles_.gravest(now);
+  if (noted.fault == InputFault::none) noted = legs_.trouble(now, playing);
+  if (noted.fault != InputFault::none || !playing) return noted;
   return {flow_.locked_within && assumed() ? InputFault::unlocked : InputFault::none};
 }
 
-Nanos ForeignStream::time_of(std::int64_t ticks) const {
-  return Nanos{scale_ceil(ticks, kNanosPerSecond, clock_rate(flow_.format.essence))};
-}
-
-std::int64_t ForeignStream::ticks_in(Nanos time) const {
-  return scale_floor(time.count(), clock_rate(flow_.format.essence), kNanosPerSecond);
-}
-
-RtpTicks ForeignStream::on_plant_time(std::uint32_t timestamp, PlantTime near) const {
-  return unwrap(timestamp, RtpTicks{ticks_in(near.time_since_epoch())});
+// While the stream plays, what a filter drops is only another sender.
+void ForeignStream::note_filtered(PlantTime now, std::uint32_t host) {
+  ++counts_.filtered;
+  if (!active(now)) troubles_.note(now, InputFault::filtered, host);
 }
 
 PlantTime ForeignStream::stamped_origin() const {
-  return PlantTime{time_of(on_plant_time(first_timestamp_, arrival_origin_).value)};
+  return PlantTime{time_of(on_plant_time(flow_, first_timestamp(), steps_.arrival_origin()))};
 }
 
 void ForeignStream::on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes) {
@@ -89,14 +66,18 @@ void ForeignStream::on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes byte
   const std::optional<SenderReport> report = parse_sender_report(bytes);
   if (!report) return;
   ++counts_.reports;
-  last_heard_ = Heard{*report, arrived};
-  if (running_ && legs_[leg_index].has_ssrc(report->ssrc)) take_report(arrived, legs_[leg_index], *report);
+  last_heard_ = Heard{*report, arrived, leg_index};
+  if (running_) take_report();
 }
 
-void ForeignStream::take_report(PlantTime arrived, const Leg& leg, const SenderReport& report) {
-  const std::uint32_t timestamp = report.timestamp - leg.address.epoch_timestamp - leg.first_timestamp;
-  const Nanos since_first = time_of(unwrap(timestamp, RtpTicks{last_ticks_}).value);
-  const Nanos lead = arrival_origin_ + since_first - arrived;
+// The last that was heard, if it is from a sender in use.
+void ForeignStream::take_report() {
+  if (!last_heard_) return;
+  const auto& [report, arrived, leg] = *last_heard_;
+  const std::optional<std::uint32_t> offset = legs_.report_offset(leg, report.ssrc);
+  if (!offset) return;
+  const Nanos since_first = time_of(steps_.ticks_of(report.timestamp + *offset));
+  const Nanos lead = steps_.arrival_origin() + since_first - arrived;
   const bool fits = lead <= kReportLeadsBy && lead >= -kReportTrailsBy;
   if (fits) reported_.add(arrived, report.wall - since_first);
   if (!fits || reported_.erratic()) ++counts_.reports_ignored;
@@ -136,17 +117,23 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }
 
-// A paced picture is of use only once its last packet is in. Nothing excuses its missing the buffer.
+// A paced picture is of use only once its last packet is in. The loss of the faster leg is no drift, and
+// moves nothing while the buffer can bear it. Nothing excuses missing the buffer.
 Nanos ForeignStream::buffer_used() const {
-  return std::max(lateness() + std::max(spread_ - flow_.input_buffer * 2 / 5, 0ns) - excused_,
-                  lateness() + spread_ - flow_.input_buffer / 2);
+  const Nanos spread = steps_.spread();
+  return std::max(lateness() + std::max(spread - flow_.input_buffer * 2 / 5, 0ns) +
+                      std::max(steps_.skew() - bearable_skew(), 0ns),
+                  lateness() + steps_.skew() + spread - flow_.input_buffer / 2);
 }
 
+// A leg that would cost a slip by itself protects nothing.
 void ForeignStream::close_window(PlantTime now) {
-  if (window_.any_packet != PlantTime::max()) arrival_origin_ = window_.any_packet;
-  if (window_.last_packet != PlantTime::max()) spread_ = window_.last_packet - window_.any_packet;
-  window_ = {};
-  close_leg_windows(now);
+  steps_.close_window();
+  const Nanos in_time = std::max(flow_.input_buffer - lateness() - steps_.spread(), frame() / 2);
+  const Nanos unmoved = bearable_skew() + std::max(flow_.input_buffer / 2 - buffer_used(), 0ns);
+  legs_.close_window(now, {flow_.locked_within ? flow_.input_buffer - lateness() - steps_.spread()
+                                               : std::min(in_time, unmoved),
+                           in_time});
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {

@@ -259,11 +259,16 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     const Binding& binding = each.second.foreign->binding;
     return parts && std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0;
   };
+  const auto hears = [&](const auto& each) {
+    return each.second.senders.empty() || std::ranges::count(each.second.senders, host_of(from)) != 0;
+  };
+  const bool heard = std::any_of(first, end, hears);
   const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
   for (auto each = first; each != end; ++each) {
     const auto& [foreign, leg, rtcp, senders] = each->second;
-    if (!senders.empty() && std::ranges::count(senders, host_of(from)) == 0) continue;
-    if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
+    if (!hears(*each)) {
+      if (!heard && !rtcp) foreign->stream->note_filtered(arrived, host_of(from));
+    } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived);
     } else if (!claimed || is_for(*each)) {

@@ -1,11 +1,10 @@
-// One of the ways by which a foreign stream comes in (ST 2022-7), and how well it delivers.
+// One of the ways by which a foreign stream comes in (ST 2022-7): which sender it follows, and what it loses.
 #pragma once
 
-#include <vector>
-
 #include "base/io/io.h"
-#include "node/edge/sequence.h"
-#include "node/edge/troubles.h"
+#include "node/edge/arrival.h"
+#include "node/edge/coverage.h"
+#include "node/edge/times.h"
 
 namespace fabric::edge {
 
@@ -18,7 +17,7 @@ struct LegAddress {
   bool operator==(const LegAddress&) const = default;
 };
 
-// Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of everything.
+// Where a stream is heard.
 using Binding = std::vector<LegAddress>;
 
 // Two senders may have one SSRC (RFC 3550, 8.2).
@@ -29,59 +28,71 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-struct Leg {
-  LegAddress address;
+// A sender is the same sender while its SSRC, numbering and time run on, whatever its address or port.
+class Leg {
+ public:
+  Leg(const Flow& flow, LegAddress address) : flow_(&flow), address_(std::move(address)) {}
 
-  std::optional<Identity> sender;
-  std::uint32_t first_timestamp =
-      0;                    // the stream's, and `apart`, unless the other has stepped and this has not
-  std::uint32_t apart = 0;  // from the stream's timestamps, by earlier steps that only one leg made
-  Sequence sequence;
+  struct Heard {
+    bool own = false;
+    std::int64_t number = 0;  // its sequence number, unwrapped
+    bool renumbered = false;  // which says nothing of those before it
 
-  // Where arrival puts the last packet whose timestamp may not have followed on. One that proves to be a step
-  // of known size leaves no doubt, so the break before it counts again.
-  std::optional<std::int64_t> broke_at;
-  std::optional<std::int64_t> broke_before;
-  bool passed_step = false;  // it ran on evenly where the other leg last stepped
-
-  // Of its pictures: the last that was on the stream's grid, and the first since then.
-  std::optional<std::int64_t> on_grid_at;
-  std::optional<std::int64_t> off_grid_from;
-  PlantTime on_grid_origin;   // its `origin` at the former
-  PlantTime off_grid_origin;  // the least that would make a packet punctual, from the latter on
-
-  // A packet that changes nothing until the next agrees with it.
-  struct Stray {
-    std::vector<std::uint8_t> bytes;  // empty for none
-    PlantTime arrived;
-    EdgePeer from = 0;
-
-    void hold(PlantTime time, Bytes packet, EdgePeer peer) {
-      bytes.assign(packet.begin(), packet.end());
-      arrived = time;
-      from = peer;
-    }
+    // What came from this timestamp on was taken for the sender at a new address, and was a second sender.
+    std::optional<std::uint32_t> mistaken_from;
   };
-  Stray stray;     // its sender's last, if that did not belong
-  Stray stranger;  // any other's last
+  Heard hear(const Arrival& arrival, EdgePeer from);
 
-  // The origin that would make its packets punctual at best: in the last window, and in the one still open.
-  std::optional<PlantTime> origin;
-  PlantTime window = PlantTime::max();
-  Nanos behind{0};  // the other leg, when both last delivered
+  void follow(PlantTime now, const std::optional<Identity>& sender);
 
-  PlantTime heard;
-  PlantTime used;                  // when it last brought the first copy of something
-  std::optional<PlantTime> owing;  // since when only the other leg has delivered
-  bool dead = false;               // that has gone on for longer than the input buffer
-  PlantTime failed;                // when it last lost a packet, or brought one late
-  PlantTime settled;               // when its losses were last counted
+  // Holds a stranger's packet, and returns the one before it if that was the last to be held.
+  std::optional<Arrival> hold_stranger(const Arrival& arrival, EdgePeer from);
 
-  bool has_ssrc(std::uint32_t ssrc) const { return sender && sender->ssrc == ssrc; }
-  Stray& stray_of(const Identity& who) { return sender == who ? stray : stranger; }
+  // How many packets have newly been given up.
+  std::int64_t settle(PlantTime now);
+  void forgive();  // the next gap is no loss
 
-  // Whether it alone would not have carried the stream.
-  bool weak(PlantTime now) const { return dead || abs(now - failed) < kTroubleLasts; }
+  const LegAddress& address() const { return address_; }
+  const std::optional<Identity>& sender() const { return sender_; }
+  PlantTime first_heard() const { return first_heard_; }
+  PlantTime last_heard() const { return last_heard_; }
+  bool is_silent(PlantTime now) const { return !sender_ || abs(now - last_heard_) > patience(*flow_); }
+
+ private:
+  struct Newest {
+    std::int64_t number = 0;
+    std::uint32_t timestamp = 0;
+  };
+  struct Move {
+    PlantTime at;
+    EdgePeer from = 0;
+    std::uint32_t timestamp = 0;  // the first from the new address
+  };
+
+  bool is_own(const Arrival& arrival, EdgePeer from, Heard& heard);
+  bool runs_on(const Arrival& arrival) const;
+  bool is_renumbered(const Arrival& arrival) const;
+  int lead(const Arrival& arrival) const;
+  double packets_in(Nanos time) const { return pace_ * std::chrono::duration<double>(time).count(); }
+
+  const Flow* flow_;
+  LegAddress address_;
+
+  std::optional<Identity> sender_;
+  PlantTime first_heard_;
+  PlantTime last_heard_;
+  std::optional<Newest> newest_;
+  std::optional<Move> move_;
+  PlantTime contested_;  // when another address last used the sender's SSRC
+
+  Identity stranger_;
+  std::array<HeldPacket, 2> strangers_packets_;  // in turn, so that the last outlives the holding of the next
+  std::size_t held_ = 0;
+
+  double pace_ = 0;  // the most packets a second that the sender has kept up
+  PlantTime settled_;
+  Coverage heard_;
+  std::optional<Extent> unsettled_;  // the numbers that the next settling judges
 };
 
 }  // namespace fabric::edge

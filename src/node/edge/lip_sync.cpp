@@ -38,9 +38,28 @@ bool wait_alike(const Flow& flow, const Flow& other) {
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
 }
 
-bool may_have_stepped_as_one(const ForeignStream& stream, const ForeignStream& other, Nanos within) {
-  return abs(stream.disturbed() - other.disturbed()) < within &&
-         stream.has_stepped() == other.has_stepped() && !stream.has_legs_apart() && !other.has_legs_apart();
+// One step of a sender's clock reaches both streams. If arrival hid it from one, which took it for a pause or
+// a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone.
+Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& leader) {
+  const std::optional<Step>& own = stream.last_step();
+  const std::optional<Step>& leaders = leader.last_step();
+  if (!own || !leaders || (own->measured && leaders->measured) || abs(own->at - leaders->at) > kTogether ||
+      std::min(own->at, leaders->at) <= shared_at_)
+    return 0ns;
+  const auto doubt = [](const Step& step) {
+    return step.measured || step.taken_off == 0ns ? 0ns : kInCadence;
+  };
+  if (abs(own->size - leaders->size) > kRounding + std::max(doubt(*own), doubt(*leaders))) return 0ns;
+  shared_at_ = std::max(own->at, leaders->at);
+  const Nanos unlike = own->taken_off - leaders->taken_off;
+  return abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
+}
+
+// A locked picture that is captured off the grid plays on it, and its sound goes with it.
+PlantTime LipSync::place_locked(const ForeignStream& sound, const ForeignStream& leader) {
+  if (std::max(sound.started(), leader.started()) > shared_at_) shared_ = 0ns;
+  shared_ += share_step(sound, leader);
+  return sound.stamped_origin() - sound.bridged() - leader.phase() + shared_;
 }
 
 std::optional<LipSync::Gap> LipSync::gap(const ForeignStream& stream, const ForeignStream& other,
@@ -88,12 +107,11 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
   const LipSync before = *this;
   if (anew) *this = {};
   const Evidence best = best_evidence(stream, leader);
-  const Nanos bridged = stream.bridged() - leader.bridged();
   if (anew) {
     leader_ = &leader;
     basis_ = best.basis;
     leader_phase_ = leader.phase();
-    bridged_ = bridged;
+    shared_at_ = now;
     if (before.leader_ == &leader) calm_ = before.calm_;
     return afresh ? despite_steps(stream, leader, best) : stream.origin();
   }
@@ -133,13 +151,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
   const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
   PlantTime here = stream.origin() - (leader.phase() - std::exchange(leader_phase_, leader.phase()));
-
-  // Two streams that stepped alike belong together by their timestamps, whatever each made of the step.
-  const Nanos unlike = stream.bridged() - leader.bridged() - bridged_;
-  const bool both_stepped = may_have_stepped_as_one(stream, leader, kTogether);
-  const bool alike = both_stepped && abs(unlike) < frame * 3 / 2;
-  if (alike && abs(unlike) > 1s / double{kSampleRate}) here += unlike;
-  if (alike || calm) bridged_ += unlike;
+  here += share_step(stream, leader);
 
   const auto adopt = [&] {
     basis_ = best.basis;
@@ -167,13 +179,9 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are.
       const bool fits_better =
           abs(parted(stream, leader, best.origin)) + frame < abs(parted(stream, leader, here));
-      const bool refines = both_stepped && !calm && abs(change) < frame * 3 / 2;
       if (calm)
         calm_ = {now, best.basis, change, parted(stream, leader, here), stream.bridged(), leader.bridged()};
-      if (const PlantTime kept = despite_steps(stream, leader, best);
-          refines && best.basis >= basis_ && kept != best.origin)
-        return kept;
-      return best.basis >= basis_ && (refines || (fits_better && (together || calm))) ? adopt() : here;
+      return best.basis >= basis_ && fits_better && (together || calm) ? adopt() : here;
     }
   }
 }

@@ -14,15 +14,13 @@ Nanos holdable(const Flow& flow);
 // Whether their input buffers are the same but for being rounded to frames.
 bool wait_alike(const Flow& flow, const Flow& other);
 
-// Whether one clock may have disturbed both. Legs that have stepped apart are on two clocks.
-bool may_have_stepped_as_one(const ForeignStream& stream, const ForeignStream& other, Nanos within);
-
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {
  public:
   // The origin that the stream should have. `afresh` forgets where it is.
   PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
+  PlantTime place_locked(const ForeignStream& sound, const ForeignStream& leader);
 
   // How much later than the other a stream plays. Nothing if only their arrival relates them.
   struct Gap {
@@ -69,6 +67,7 @@ class LipSync {
     Nanos leaders{0};
   };
 
+  Nanos share_step(const ForeignStream& stream, const ForeignStream& leader);  // returns the move that is due
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
@@ -80,7 +79,8 @@ class LipSync {
   const ForeignStream* leader_ = nullptr;
   Basis basis_ = Basis::arrival;
   Nanos leader_phase_{0};
-  Nanos bridged_{0};  // how much more of it had been bridged than of its leader
+  PlantTime shared_at_;  // no step until then is shared again
+  Nanos shared_{0};      // such moves of a locked stream together
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
   Nanos usual_{0};           // how much later than its leader it came, when it was placed

@@ -188,6 +188,7 @@ std::size_t Packetizer::pack_data(std::uint8_t* out) {
   } else {
     std::fill_n(out, wire::kAncHeaderBytes, 0);
     std::ranges::copy(payload, out);
+    wire::erase_anc_fields(out);
   }
   wire::put16(out, sequence_ >> 16);
   return size;

@@ -1,4 +1,4 @@
-// A picture is whole when its rows cover it. Sequence numbers play no part, so legs need not share them.
+// A picture is whole when its rows cover it. Sequence numbers play no part.
 #include <array>
 
 #include "base/wire/video.h"
@@ -56,6 +56,12 @@ class PictureBuffer final : public Buffer {
     if (!picture.held.holds({0, static_cast<std::int64_t>(format_.max_frame_bytes())})) return nullptr;
     if (format_.interlaced && !are_of_one_frame(picture)) return nullptr;
     return {picture.bytes, picture.bytes->data()};
+  }
+
+  void drop_from(std::int64_t ticks) override {
+    for (Picture& picture : pictures_) {
+      if (picture.index >= frame_index(format_, ticks)) picture.index.reset();
+    }
   }
 
   void clear() override {

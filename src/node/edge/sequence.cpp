@@ -1,7 +1,7 @@
 #include "node/edge/sequence.h"
 
+#include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace fabric::edge {
 
@@ -70,17 +70,11 @@ bool Sequence::accounts_for_rows(const Place& place) const {
 void Sequence::add(const Place& place) {
   const bool in_step = newest_ && (is_next(place.sequence) || accounts_for(place));
   const std::int64_t number = number_ + lead(place.sequence);
-  // A leg of a large picture may be out for longer than half the sequence numbers last.
+  // A large picture may be out for longer than half the sequence numbers last.
   if (!in_step || (number <= number_ && place.ticks > newest_->ticks)) {
-    forgive();
-    first_number_ = number;
+    first_number_ = number_ = number;
     first_ticks_ = place.ticks;
   }
-  if (!unsettled_) {
-    unsettled_ = Extent{number, number};
-    number_ = number;
-  }
-  if (number >= unsettled_->first) heard_.add({number, number + 1});
   if (number < number_) return;
 
   if (frame_ticks_ != 0 && !uneven_ && place.along == 0 && number > number_) count_picture(place, number);
@@ -109,17 +103,6 @@ void Sequence::count_picture(const Place& place, std::int64_t number) {
   if (packets != 0 && beginning_.packets != 0)
     packets_per_picture_ = packets == beginning_.packets ? packets : 0;
   beginning_ = {number, place.next, packets};
-}
-
-std::int64_t Sequence::settle() {
-  if (!unsettled_) return 0;
-  const Extent judged = std::exchange(*unsettled_, {unsettled_->end, number_ + 1});
-  return judged.size() - heard_.drop_before(judged.end);
-}
-
-void Sequence::forgive() {
-  heard_.clear();
-  unsettled_.reset();
 }
 
 }  // namespace fabric::edge

@@ -1,10 +1,9 @@
-// One leg's sequence numbers: what they say of its timestamps, and of its losses.
+// What a stream's sequence numbers say of its timestamps.
 #pragma once
 
 #include <optional>
 
 #include "base/time/rate.h"
-#include "node/edge/coverage.h"
 
 namespace fabric::edge {
 
@@ -48,10 +47,6 @@ class Sequence {
 
   void add(const Place& place);
 
-  // How many packets have newly been given up. Each has from one call to the next to turn up.
-  std::int64_t settle();
-  void forgive();  // the next gap is no loss
-
  private:
   int lead(std::uint16_t sequence) const {
     return wrapped_lead(sequence, static_cast<std::uint16_t>(number_));
@@ -85,9 +80,6 @@ class Sequence {
   Beginning beginning_;
   std::int64_t packets_per_picture_ = 0;  // once two in a row have agreed
   bool may_be_odd_ = false;  // the newest began a picture out of turn, and no other has borne it out
-
-  Coverage heard_;
-  std::optional<Extent> unsettled_;  // the numbers that the next settling judges
 };
 
 }  // namespace fabric::edge

@@ -79,6 +79,12 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return wrong_format(flow, "packets of another size, format or encoding");
     case InputFault::wrong_type:
       return wrong_type(flow, detail);
+    case InputFault::filtered:
+      return {
+          fmt::format("comes from {}.{}.{}.{}, which its source filter does not include, so it is dropped",
+                      detail >> 24 & 0xFF, detail >> 16 & 0xFF, detail >> 8 & 0xFF, detail & 0xFF),
+          "if that is its sender, as behind a NAT, put that address in the SDP's source filter or the "
+          "receiver's source_ip"};
     case InputFault::early:
     case InputFault::late:
       return mistimed(flow, trouble.fault == InputFault::early,
@@ -94,8 +100,8 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return {"slipped, to stay in its input buffer or in step with its picture",
               "it plays on by itself; to stop that, lock its sender to the plant's time"};
     case InputFault::unlike_legs:
-      return {"comes on two legs that carry different content, so leg 2 is not used",
-              "check that both legs are from one sender, with the same timestamps"};
+      return {fmt::format("comes on two legs that carry different content, so leg {} is not used", detail),
+              "check that both legs are from one sender, and that the right one is on air"};
     case InputFault::weak_leg:
       return {fmt::format("comes on two legs, and leg {} is dead, late or losing packets", detail),
               "mend that leg's network, or its output at the sender"};

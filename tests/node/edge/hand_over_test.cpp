@@ -128,7 +128,12 @@ TEST(HandOver, KeepsALegShutOutThatItCannotCompare) {
   bind_two_legs(successor);
   old.video({.until = 7s});
   old.audio({.until = 2s});
-  old.audio({.from = 500ms, .until = 7s, .clock = 10ms, .ssrc = 9, .socket = Studio::kAudio + kSecond});
+  old.audio({.from = 500ms,
+             .until = 7s,
+             .clock = 10ms,
+             .ssrc = 9,
+             .socket = Studio::kAudio + kSecond,
+             .other_sound = 7});
   rehearse(old, successor, 2200ms);
   for (const Played& frame : successor.play(6s)) EXPECT_FALSE(frame.sound);
 }

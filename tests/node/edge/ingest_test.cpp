@@ -283,6 +283,34 @@ TEST_F(Ingest, AFrameOfDataThatLacksItsSecondFieldIsNotPlayed) {
   EXPECT_EQ(played(2), 0) << "packet 5 was lost";
 }
 
+// Whatever its lines say. Beside a progressive picture it leaves whole, with no trace of the fields.
+TEST(InterlacedData, LeavesInTheFieldThatItCameIn) {
+  for (const std::uint32_t line : {9, 571, 0x7FF}) {
+    for (const bool interlaced : {true, false}) {
+      EdgeBench bench("25", interlaced ? ", interlaced = true" : "");
+      for (std::uint16_t packet = 0; packet < 3; ++packet) {
+        const auto field = static_cast<std::uint8_t>(packet == 0 ? 0x80 : 0xC0);
+        Packet payload{0, 0, 0, 12, 1, field, 0, 0, 0, 0, 0, 0, 0x98, 0x26, 0x08, 0, 0, 0, 0, 0};
+        wire::put32(&payload[8], line << 20);
+        bench.edges.on_packet(kStart, EdgeBench::kData,
+                              rtp_packet({packet != 1, 98, packet, packet == 0 ? 0U : 1800U}, payload));
+      }
+      const FrameNumber frame = frame_at(kStart + 120ms, {25, 1});
+      Packet data(kMaxDataBytes);
+      data.resize(bench.edges.input(2)->data(frame, {}, data));
+      const Packet video(bench.plant.flows[0].format.max_frame_bytes());
+      const OutputLevel levels[] = {{0, Mark::none, video}, {}, {2, Mark::none, data}};
+      bench.edges.write({.frame = frame, .levels = levels});
+      bench.edges.send(frame_start(frame + 9, {25, 1}));
+      std::vector<std::uint32_t> headers;  // the count, the field and the zeros
+      for (const Packet& sent : bench.io.sent[EdgeBench::kData]) headers.push_back(wire::get32(&sent[16]));
+      EXPECT_EQ(headers, interlaced ? (std::vector<std::uint32_t>{0x0180'0000, 0x02C0'0000})
+                                    : std::vector<std::uint32_t>{0x0300'0000})
+          << line;
+    }
+  }
+}
+
 TEST_F(Ingest, InterlacedDataPlaysOnlyWholeWhateverIsLost) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   // Every loss among frames 1 to 3, of two packets a field. The stream ends with them.

@@ -1,5 +1,4 @@
 // Two legs, and what a stream says is wrong with it.
-#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -12,7 +11,7 @@ TEST(Legs, ThatCarryDifferentContentProtectNothingAndAreNeverMixed) {
     bind_two_legs(studio);
     const Nanos first_delay = variant / 2 * 5ms;
     studio.both({.until = 3s, .delay = first_delay});
-    send_second(studio, {.from = 500ms, .clock = -40ms, .delay = 5ms, .ssrc = 9});
+    send_second(studio, {.from = 500ms, .clock = -45ms, .phase = 5ms, .ssrc = 9, .other_sound = 7});
     studio.play(1s);
     const std::vector<Played> frames = studio.play(2900ms);
     expect_nothing_wrong(frames);
@@ -388,13 +387,11 @@ TEST(Legs, ANewPhaseOfTheSecondAndThenTheFirstShiftsNoLipSync) {
   }
 }
 
-TEST(Legs, KnownIssueANewPhaseOfTheFirstAndThenTheSecondShiftsNoLipSync) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+TEST(Legs, ANewPhaseOfTheFirstAndThenTheSecondShiftsNoLipSync) {
   expect_lip_sync_through_new_phase(15ms, {2330ms, 2730ms});
 }
 
-TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
-  const test::KnownIssue issue("studio.play(5s).back().sync_error()");
+TEST(Steps, UnlikeStepsWithinASecondShiftNoLipSync) {
   Studio studio;
   studio.video({.until = 2600ms});
   studio.video({.from = 2600ms, .clock = -40ms});
@@ -404,8 +401,7 @@ TEST(Steps, KnownIssueUnlikeStepsWithinASecondShiftNoLipSync) {
   EXPECT_EQ(studio.play(5s).back().sync_error(), before);
 }
 
-TEST(Steps, KnownIssueALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+TEST(Steps, ALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
   Studio studio(kLocked);
   studio.video({.until = 4s});
   studio.audio({.until = 2s});
@@ -415,8 +411,7 @@ TEST(Steps, KnownIssueALockedStepOfBothLevelsAfterAStepOfOneShiftsNoLipSync) {
   expect_nothing_wrong(studio.play(5900ms));
 }
 
-TEST(Legs, KnownIssueAStepOfTwoThatAreLockedMisalignsNoFrameThoughOneIsLater) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+TEST(Legs, AStepOfTwoThatAreLockedMisalignsNoFrameThoughOneIsLater) {
   Studio studio(kLocked);
   expect_nothing_wrong(play_twins(studio, {.step = 10ms, .steps_at = {3600ms, 3s}, .skew = -1ms}));
 }
@@ -431,8 +426,7 @@ TEST(Legs, AnInterlacedFirstOnTrialTakesOverInStepAfterAStepOfItsOwn) {
   }
 }
 
-TEST(Legs, KnownIssueAStepOfOneJustAfterTheOtherWasOutShiftsNoLipSync) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+TEST(Legs, AStepOfOneJustAfterTheOtherWasOutShiftsNoLipSync) {
   Studio studio;
   bind_two_legs(studio);
   studio.both({.until = 2500ms, .delay = 1ms});
@@ -604,8 +598,7 @@ TEST(Rows, ThatAreNumberedPastThePictureCountAsMalformed) {
   EXPECT_GT(studio.count("edge_packets_malformed"), 0);
 }
 
-TEST(Legs, KnownIssueAFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsNeverUsed) {
-  const test::KnownIssue issue("marked(studio.play(8s))");
+TEST(Legs, AFirstThatRestartsAfterTheSecondWithItsOwnTimestampsIsUsed) {
   Studio studio;
   bind_two_legs(studio);
   studio.both({.until = 1s});
@@ -652,9 +645,7 @@ TEST(Legs, ALongStrayOnAnIdleFirstCostsNothingIfItsAddressIsNotTheStatedOne) {
   for (const std::uint32_t offset : {0, 0x4000'0000}) expect_a_long_stray_costs_nothing({1}, offset);
 }
 
-// These packets are also those of a true first leg beside a second that is wrongly patched.
-TEST(Legs, KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+TEST(Legs, ALongStrayOnAnIdleFirstCostsNothingIfNoAddressIsStated) {
   expect_a_long_stray_costs_nothing({}, 0x4000'0000);
 }
 

@@ -309,8 +309,7 @@ TEST(Data, ThatComesInBurstsNeverPlaysHalfOfOne) {
   }
 }
 
-TEST(Data, KnownIssueOfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
-  const test::KnownIssue issue("play_with_a_new_first(120, true)");
+TEST(Data, OfALikeSenderThatRestartsOnTheFirstLegProtectsAgain) {
   EXPECT_EQ(play_with_a_new_first(120, true), 120);
 }
 
@@ -368,13 +367,16 @@ TEST(LipSync, APictureFromAFreeRunningClockThatIsTooLateToHoldMutesItsSound) {
   }
 }
 
-// These packets are those of a sender whose picture is on time, so no receiver can tell.
-TEST(LipSync, KnownIssueALatePictureWithUnrelatedTimestampsAndNoReportsIsNotSeen) {
-  const test::KnownIssue issue("std::abs(frames[i].sync_error())");
+// An assumption: these packets are those of a sender whose picture is on time, so no receiver can tell.
+TEST(LipSync, APictureWithUnrelatedTimestampsAndNoReportsIsAssumedToArriveInStep) {
   Studio studio;
   studio.video({.offset = 0x1234'5678, .delay = 400ms});
-  studio.audio({});
-  expect_nothing_wrong(studio.play(5s));
+  studio.audio({.delay = -1ms});
+  studio.play(2s);
+  for (const Played& frame : studio.play(5s)) {
+    ASSERT_TRUE(frame.clean() && frame.assumed);
+    ASSERT_NEAR(frame.sync_error(), 400 * 48, 1);
+  }
 }
 
 }  // namespace

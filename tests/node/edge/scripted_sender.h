@@ -10,6 +10,8 @@ namespace fabric::scripted {
 
 inline constexpr PlantTime kBegin{1'800'000'000s + 13ms};
 
+inline constexpr std::uint32_t kRandom = 0x1234'5678;  // an offset of timestamps
+
 inline constexpr const char* kLocked = ", locked_within = '2us'";
 
 inline Packet rtp_packet(const wire::RtpHeader& header, Bytes payload) {
@@ -184,6 +186,9 @@ class Studio : public EdgeBench {
   FrameNumber next_ = frame_at(kBegin, plant.house_rate);
 };
 
+inline void send_picture(Studio& studio, const Stretch& stretch) { studio.video(stretch); }
+inline void send_sound(Studio& studio, const Stretch& stretch) { studio.audio(stretch); }
+
 inline constexpr EdgeSocket kSecond = 100;  // added to a stream's port
 
 inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond,
@@ -214,6 +219,11 @@ inline void expect_nothing_wrong(const std::vector<Played>& frames, Rate rate = 
                 max_samples_per_frame(rate), 1)
         << "frame " << i;
   }
+}
+
+inline int drawn_seeds() {
+  const char* seeds = std::getenv("FABRIC_EDGE_SEEDS");
+  return seeds != nullptr ? std::stoi(seeds) : 150;
 }
 
 inline std::int64_t marked(const std::vector<Played>& frames) {

@@ -109,9 +109,6 @@ TEST(OddPacket, ThatIsAWholePictureLeavesLipSyncAlone) {
   }
 }
 
-void send_picture(Studio& studio, const Stretch& stretch) { studio.video(stretch); }
-void send_sound(Studio& studio, const Stretch& stretch) { studio.audio(stretch); }
-
 TEST(Step, OfBothStreamsBringsBackNoEarlierStepOfOne) {
   for (const Nanos own : {-45ms, -20ms, -5ms, 10ms, 45ms}) {
     for (int variant = 0; variant < 12; ++variant) {

@@ -4,8 +4,6 @@
 namespace fabric::scripted {
 namespace {
 
-constexpr std::uint32_t kRandom = 0x1234'5678;
-
 void expect_recovers(Studio& studio, Nanos by = 4500ms, int tolerance = 1) {
   expect_nothing_wrong(studio.play(by), studio.plant.house_rate, tolerance);
   const std::vector<Played> after = studio.play(6s);
@@ -468,8 +466,7 @@ TEST(Locked, ThatStepsBackAndForthAgainKeepsItsLipSync) {
 
 // Paths, clocks, steps, losses, repeats and strangers, all drawn together.
 TEST(Drawn, SendersNeverPlayWrongAndAlwaysRecover) {
-  const char* seeds = std::getenv("FABRIC_EDGE_SEEDS");
-  for (int seed = 0; seed < (seeds != nullptr ? std::stoi(seeds) : 150) && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     SeededDraws draws(seed);
     const auto below = [&](std::int64_t limit) { return static_cast<std::int64_t>(draws.next() % limit); };

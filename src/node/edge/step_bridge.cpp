@@ -1,0 +1,291 @@
+#include "node/edge/step_bridge.h"
+
+#include <algorithm>
+#include <cassert>
+#include <cmath>
+#include <utility>
+
+#include "base/wire/anc.h"
+#include "base/wire/video.h"
+#include "node/edge/buffers.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr int kSureOfPhase = 3;  // frames
+
+bool is_second_field(const Format& format, Bytes payload) {
+  if (format.essence == Essence::data)
+    return wire::parse_anc(payload).value_or(wire::AncPayload{}).field == wire::AncField::second;
+  return format.interlaced && wire::row_headers_end(payload) != 0 &&
+         wire::RowHeader(&payload[wire::kSequenceBytes]).second_field;
+}
+
+// Where a packet's rows lie in their picture. They are sent in order, one field after the other.
+struct Rows {
+  double along = 0;
+  bool reach_end = false;  // of their field
+};
+
+Rows rows_of(const Format& format, Bytes payload) {
+  const std::uint32_t field_rows = format.interlaced ? format.height / 2 : format.height;
+  std::optional<Rows> rows;
+  wire::each_row_header(payload, [&](const wire::RowHeader& header) {
+    const double row = header.row + (header.second_field ? field_rows : 0);
+    if (!rows) rows = {(row + header.pixel / static_cast<double>(format.width)) / format.height};
+    rows->reach_end = header.row + 1U >= field_rows &&
+                      header.pixel + header.length / format.group_bytes() * 2 >= format.width;
+  });
+  return rows.value_or(Rows{});
+}
+
+}  // namespace
+
+StepBridge::StepBridge(const Flow& flow)
+    : flow_(&flow), sequence_(framed() ? ticks_in(flow, frame()) : 0, flow.format.essence == Essence::data) {}
+
+Piece StepBridge::read(const Arrival& arrival) const {
+  const Format& format = flow_->format;
+  Piece piece{arrival, is_second_field(format, arrival.packet.payload)};
+  // Some senders set the marker on other packets than a picture's last.
+  const Rows rows =
+      format.essence == Essence::video ? rows_of(format, arrival.packet.payload) : Rows{0, true};
+  piece.ends_field = arrival.packet.header.marker && rows.reach_end;
+  piece.place.along = rows.along;
+  locate(piece);
+  return piece;
+}
+
+// A locked picture counts from the plant's nearest frame, and any other from its own first.
+void StepBridge::begin(Piece& first) {
+  StepBridge fresh(*flow_);
+  fresh.stray_ = std::move(stray_);  // which may hold that packet's payload
+  fresh.spread_ = spread_;
+  *this = std::move(fresh);
+  stray_.clear();
+  const std::uint32_t timestamp = first.packet.header.timestamp;
+  if (locked() && framed()) phase_ticks_ = off_grid(on_plant_time(*flow_, timestamp, first.time));
+  first_timestamp_ = timestamp - static_cast<std::uint32_t>(phase_ticks_);
+  if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+  locate(first);
+  arrival_origin_ = first.punctual_origin;
+  skew_ = first.skew;
+}
+
+void StepBridge::locate(Piece& piece) const {
+  const Format& format = flow_->format;
+  const wire::RtpHeader& header = piece.packet.header;
+  const std::int64_t ticks = ticks_of(header.timestamp);
+  piece.place.sequence = header.sequence;
+  piece.place.ticks = ticks;
+  piece.place.marker = header.marker;
+  if (framed()) {
+    piece.place.next =
+        frame_ticks(FrameNumber{frame_index(format, ticks - phase_ticks_) + 1}, format.rate).value +
+        phase_ticks_;
+    piece.place.open =
+        format.essence == Essence::data || !piece.ends_field || (format.interlaced && !piece.second_field);
+  } else {
+    piece.place.next =
+        ticks + static_cast<std::int64_t>(piece.packet.payload.size() / format.instant_bytes());
+  }
+  piece.jump = sequence_.jump(piece.place);
+  piece.punctual_origin = piece.time - piece.skew - time_of(ticks);
+  piece.earliness = usual_origin() - piece.punctual_origin;
+  // Only its arrival shows that a packet of data is the next frame's.
+  if (const std::int64_t back = ticks - piece.place.next;
+      format.essence == Essence::data && !piece.second_field && sequence_.reopens_frame(piece.place) &&
+      piece.earliness < time_of(back) / 2)
+    piece.jump = back;
+  piece.counted = sequence_.is_next(header.sequence);
+  if (!piece.counted) count_across_gap(piece);
+}
+
+// A step may come while packets are lost. The sequence numbers then measure it, unless the sender has
+// renumbered its packets, which only their arrival can tell.
+void StepBridge::count_across_gap(Piece& piece) const {
+  const Place& place = piece.place;
+  const std::optional<double> surplus = sequence_.surplus(place);
+  if (!surplus || *surplus == 0 || piece.second_field) return;
+  const Rate rate = flow_->format.rate;
+  const FrameNumber stamped{framed() ? frame_index(flow_->format, place.ticks - phase_ticks_) : 0};
+  const std::int64_t step =
+      framed() ? place.ticks - phase_ticks_ - frame_ticks(stamped - std::llround(*surplus), rate).value
+               : std::llround(*surplus * static_cast<double>(place.next - place.ticks));
+  const Nanos misfit = abs(piece.earliness - time_of(step));
+  const bool numbers_run_on = !framed() && piece.jump == 0 && place.ticks != sequence_.reached();
+  piece.counted =
+      numbers_run_on ||
+      misfit < std::min({abs(piece.earliness), abs(piece.earliness - time_of(piece.jump)), patience(*flow_)});
+  if (piece.counted) piece.jump = step;
+}
+
+std::int64_t StepBridge::off_grid(std::int64_t ticks) const {
+  const Rate rate = flow_->format.rate;
+  return ticks - frame_ticks(frame_of(RtpTicks{ticks}, rate), rate).value;
+}
+
+bool StepBridge::is_plausible(const Piece& piece) const {
+  return abs(arrival_origin_ - piece.punctual_origin) < std::max(kFarJump, headroom(*flow_));
+}
+
+StepBridge::Fit StepBridge::fit(const Piece& piece) const {
+  if (sequence_.belies(piece.place)) return Fit::belied;
+  if (is_step(piece)) return Fit::steps;
+  // Data may have nothing more to send for long.
+  const bool leaps =
+      framed() ? flow_->format.essence == Essence::video && time_of(piece.jump) > frame() / 2 - kRounding
+               : std::abs(piece.jump) > 1;
+  return leaps ? Fit::leaps : Fit::fits;
+}
+
+// A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
+bool StepBridge::is_step(const Piece& piece) const {
+  if (!is_plausible(piece)) return true;
+  if (piece.jump == 0) return false;
+  const Nanos jump = time_of(piece.jump);
+  // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
+  // quarter. A second field may rightly be that far out.
+  const bool data_goes_back = flow_->format.essence == Essence::data && jump < 0ns && !piece.second_field;
+  const Nanos share = !framed() ? 0ns : frame() / (data_goes_back ? 4 : 2);
+  if (abs(jump) <= share + (framed() && !piece.second_field ? -kRounding : kLeastStep)) return false;
+  if (jump > 0ns) return piece.earliness > jump / 2;
+  // A picture that follows the last too soon, and comes as early as it says, is captured at another phase.
+  return !framed() || -jump > frame() - kRounding || piece.earliness < jump / 2;
+}
+
+// One that was sent before the last step has the old timestamps, which may put it anywhere.
+bool StepBridge::has_place(const Piece& filling) const {
+  if (last_step_ && filling.time - filling.skew <= last_step_->at && filling.time >= last_step_->at)
+    return false;
+  const std::optional<double> surplus = sequence_.surplus(filling.place);
+  if (surplus) return std::abs(*surplus) < 0.1 && is_plausible(filling);
+  return is_plausible(filling) && (!last_step_ || abs(filling.time - last_step_->at) > kLongestSkew ||
+                                   abs(filling.earliness) < frame() / 2);
+}
+
+std::optional<Piece> StepBridge::confirmed_by(const Piece& piece) const {
+  const std::optional<Arrival> held = stray_.before(piece.packet.header);
+  if (!held) return std::nullopt;
+  Piece stray = read(*held);
+  stray.doubtful = piece.doubtful;
+  const std::int64_t advance = wrapped_lead(piece.packet.header.timestamp, stray.packet.header.timestamp);
+  const auto near = [&](Nanos time) { return abs(time_of(advance) - time) <= kRounding; };
+  const auto agrees = [&] {
+    if (!is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
+    if (!framed()) return near(time_of(stray.place.next - stray.place.ticks));
+    if (advance == 0) return !stray.ends_field || piece.second_field;
+    const bool has_fields = flow_->format.interlaced || flow_->format.essence == Essence::data;
+    return stray.ends_field && (near(frame()) || (has_fields && near(frame() / 2)));
+  };
+  return agrees() ? std::optional(stray) : std::nullopt;
+}
+
+void StepBridge::take_off(std::int64_t step) {
+  first_timestamp_ += static_cast<std::uint32_t>(step);
+  bridged_ += step;
+}
+
+bool StepBridge::bridge(const Piece& piece) {
+  const Nanos lateness = time_of(piece.jump) - piece.earliness;
+  if (piece.jump == 0 || abs(lateness) > (piece.counted ? patience(*flow_) : kInCadence)) return false;
+  // After a few packets of another's, the stream is just where it was.
+  const bool is_next = sequence_.is_next(piece.place.sequence);
+  const bool returns = !is_next && abs(time_of(piece.jump + last_bridged_)) < frame() && last_step_ &&
+                       piece.time - last_step_->at < kFarJump && !piece.counted;
+  const std::int64_t step = returns ? -last_bridged_ : piece.jump;
+  stray_.clear();
+  take_off(step);
+  last_bridged_ = step;
+  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
+  Piece first = piece;
+  locate(first);
+  assert(framed() || !is_next || first.place.ticks == sequence_.reached());  // a measured step moves nothing
+  withheld_ = first.place.ticks;
+  sequence_.add(first.place);
+  return true;
+}
+
+bool StepBridge::follows_odd_size(const Piece& piece) const {
+  return !framed() && piece.jump != 0 && piece.jump == -sequence_.odd_excess();
+}
+
+bool StepBridge::follow(Piece& piece) {
+  stray_.clear();
+  // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
+  if (!framed() && !locked() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
+    piece.place.next -= piece.jump;
+    piece.place.ticks -= std::exchange(piece.jump, 0);
+  }
+  // A pause leaves a hole, which outputs mark. Sound that overlaps is given one.
+  const Nanos jump = piece.jump == 0 ? 0ns : time_of(piece.jump);
+  const bool overlaps = jump < 0ns && (!framed() || (locked() && -jump > frame() / 2));
+  const bool early = piece.earliness > jump / 2;
+  const bool leaps = jump > 0ns && (framed() ? locked() && early && jump > frame() / 2 : early || !locked());
+  if (overlaps) withheld_ = piece.place.ticks - piece.jump;
+  if (overlaps || leaps) last_step_ = {piece.time, jump};
+  const bool rephased = framed() && follow_phase(piece);
+  if (rephased) locate(piece);
+  return overlaps || leaps || rephased;
+}
+
+// Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
+// before, only the timestamps have stepped. Otherwise they are captured at another phase.
+bool StepBridge::follow_phase(const Piece& piece) {
+  const std::int64_t ticks = piece.place.ticks;
+  if (piece.second_field || ticks <= drifted_.ticks) return false;
+  const std::int64_t change = off_grid(ticks - phase_ticks_);
+  const bool on_grid = std::abs(change) <= 2 + (locked() ? 0 : ticks_in(*flow_, kRounding));
+  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
+    drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual_origin()};
+  drifted_.ticks = ticks;
+  drifted_.earliness = std::max(drifted_.earliness, drifted_.usual_origin - piece.punctual_origin);
+  if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
+
+  const Nanos size = time_of(change);
+  const bool shown = !locked() || abs(size) > kLeastStep;  // as a step of the sound would be
+  const bool stepped = shown && abs(drifted_.earliness - size) < abs(drifted_.earliness);
+  if (stepped) {
+    take_off(change);
+    window_ = {};  // those frames seemed to come early or late by that much
+    usual_origin_ = drifted_.usual_origin;
+  } else {
+    phase_ticks_ = locked() ? off_grid(ticks) : phase_ticks_ + change;
+  }
+  drifted_ = {.ticks = ticks};
+  withheld_ = ticks - (stepped ? change : 0);
+  last_step_ = {piece.time, size, stepped ? size : 0ns, stepped};
+  return true;
+}
+
+bool StepBridge::withholds(const Place& place) const {
+  return withheld_ &&
+         (framed() ? *withheld_ == place.ticks : *withheld_ >= place.ticks && *withheld_ < place.next);
+}
+
+// Only a frame's beginning comes at the same time whether or not its sender paces it.
+void StepBridge::count(const Piece& piece) {
+  if (!piece.fills) sequence_.add(piece.place);
+  if (piece.second_field || piece.place.along != 0) return;
+  window_.first_packet = std::min(window_.first_packet, piece.punctual_origin);
+  if (!usual_origin_) usual_origin_ = piece.punctual_origin;
+}
+
+void StepBridge::note_stored(const Piece& piece) {
+  last_ticks_ = piece.place.ticks;
+  window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  window_.skew = std::min(window_.skew, piece.skew);
+  if (piece.ends_field && framed())
+    window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
+}
+
+void StepBridge::close_window() {
+  const Window window = std::exchange(window_, {});
+  if (window.first_packet != PlantTime::max()) usual_origin_ = window.first_packet;
+  if (window.any_packet == PlantTime::max()) return;
+  arrival_origin_ = window.any_packet;
+  skew_ = window.skew;
+  if (window.last_packet != PlantTime::max()) spread_ = window.last_packet - window.any_packet;
+}
+
+}  // namespace fabric::edge

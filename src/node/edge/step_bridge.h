@@ -1,0 +1,138 @@
+// Reads one sender's timestamps: tells a step of them from loss, reordering or a pause, and takes it off.
+#pragma once
+
+#include "node/edge/arrival.h"
+#include "node/edge/sequence.h"
+#include "node/edge/times.h"
+
+namespace fabric::pb {
+class InputHandOver;
+}
+
+namespace fabric::edge {
+
+// A packet, with what its stream makes of it.
+struct Piece : Arrival {
+  bool second_field = false;
+  bool ends_field = false;  // of a picture or data
+
+  Place place;
+  std::int64_t jump = 0;
+  bool counted = false;       // its sequence number bears that out
+  PlantTime punctual_origin;  // the origin that would have it come just at its time, on the faster leg
+  Nanos earliness{0};         // against the stream's usual
+  bool doubtful = false;      // as a locked sender's
+};
+
+struct Step {
+  PlantTime at;
+  Nanos size{0};
+  Nanos taken_off{0};     // all of it, or none if it was taken for a pause or a new phase
+  bool measured = false;  // by the sequence numbers
+};
+
+// Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
+// and the other two do not, the step is bridged: it is taken off all that follow, so the content keeps its
+// place. Ticks count from the stream's first timestamp, less the steps.
+class StepBridge {
+ public:
+  explicit StepBridge(const Flow& flow);
+
+  Piece read(const Arrival& arrival) const;
+  void begin(Piece& first);  // and forget all before it
+
+  enum class Fit : std::uint8_t {
+    fits,
+    leaps,   // a pause or an overlap, unless the packet is odd
+    steps,   // likewise a step
+    belied,  // by its own sequence number and rows
+  };
+  Fit fit(const Piece& piece) const;
+  bool is_plausible(const Piece& piece) const;
+  bool is_step(const Piece& piece) const;
+  bool has_place(const Piece& filling) const;  // a packet that fills a gap decides nothing
+
+  // Two packets in a row must agree before they change anything. The second gives back the first if they do.
+  void hold(const Arrival& arrival) { stray_.hold(arrival); }
+  std::optional<Piece> confirmed_by(const Piece& piece) const;
+
+  // Each returns whether the stream has stepped. The first fails unless the packet comes when it should.
+  bool bridge(const Piece& piece);
+  bool follow(Piece& piece);
+  bool follows_odd_size(const Piece& piece) const;
+
+  void count(const Piece& piece);  // of any that was followed
+  void note_stored(const Piece& piece);
+  bool withholds(const Place& place) const;  // the content at the last step, so that outputs mark it
+  void close_window();
+
+  std::int64_t ticks_of(std::uint32_t timestamp) const {
+    return unwrap(timestamp - first_timestamp_, RtpTicks{last_ticks_}).value;
+  }
+  std::int64_t off_grid(std::int64_t ticks) const;  // plant time's frame grid, or the stream's own
+  std::uint32_t first_timestamp() const { return first_timestamp_; }
+  std::int64_t last_ticks() const { return last_ticks_; }
+  std::int64_t phase_ticks() const { return phase_ticks_; }
+  std::int64_t bridged() const { return bridged_; }  // all its steps together
+  const std::optional<Step>& last_step() const { return last_step_; }
+
+  // In the last window: the origin that would make the lateness zero, the time from a frame's first packet to
+  // its last, and the skew that was taken off.
+  PlantTime arrival_origin() const { return arrival_origin_; }
+  Nanos spread() const { return spread_; }
+  Nanos skew() const { return skew_; }
+
+  // For a hand-over.
+  void write_hand_over(pb::InputHandOver& out) const;
+  bool counts_like(const pb::InputHandOver& old) const;
+  void inherit(const pb::InputHandOver& old);
+
+ private:
+  // The least origins that would make a packet punctual, in the window still open.
+  struct Window {
+    PlantTime any_packet = PlantTime::max();
+    PlantTime first_packet = PlantTime::max();
+    PlantTime last_packet = PlantTime::max();
+    Nanos skew = Nanos::max();
+  };
+
+  // Frames in a row that have kept one phase, other than the stream's.
+  struct Drifted {
+    std::int64_t ticks = 0;  // of the latest
+    std::int64_t phase = 0;
+    int frames = 0;
+    Nanos earliness{0};      // at best
+    PlantTime usual_origin;  // before they began
+  };
+
+  void locate(Piece& piece) const;
+  void count_across_gap(Piece& piece) const;
+  bool follow_phase(const Piece& piece);
+  void take_off(std::int64_t step);
+  bool framed() const { return flow_->format.essence != Essence::audio; }
+  bool locked() const { return flow_->locked_within.has_value(); }
+  Nanos frame() const { return frame_time(*flow_); }
+  Nanos time_of(std::int64_t ticks) const { return edge::time_of(*flow_, ticks); }
+  PlantTime usual_origin() const { return usual_origin_.value_or(arrival_origin_); }
+
+  const Flow* flow_;
+  Sequence sequence_;
+  HeldPacket stray_;
+
+  std::uint32_t first_timestamp_ = 0;
+  std::int64_t last_ticks_ = 0;
+  std::int64_t phase_ticks_ = 0;
+  std::int64_t bridged_ = 0;
+  std::int64_t last_bridged_ = 0;
+  std::optional<Step> last_step_;
+  std::optional<std::int64_t> withheld_;
+  Drifted drifted_;
+
+  Window window_;
+  PlantTime arrival_origin_;
+  std::optional<PlantTime> usual_origin_;  // by the beginnings of frames alone
+  Nanos spread_{0};
+  Nanos skew_{0};
+};
+
+}  // namespace fabric::edge

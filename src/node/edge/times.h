@@ -1,0 +1,69 @@
+// The times by which foreign streams are judged.
+#pragma once
+
+#include "plant/plant.h"
+
+namespace fabric::edge {
+
+// A stream that has brought nothing for this long, and a frame, has stopped.
+inline constexpr Nanos kSilence = 1s;
+
+// A timestamp this far from where its arrival puts it is of another timeline.
+inline constexpr Nanos kFarJump = 1s;
+
+// Senders that play from a file round their timestamps to this.
+inline constexpr Nanos kRounding = 1ms;
+
+// Smaller jumps of sound are filed by their timestamps, since arrival cannot tell them from a pause.
+inline constexpr Nanos kLeastStep = 2ms;
+
+// With no sequence number to say that nothing is missing at a step, it must come this near to its time.
+inline constexpr Nanos kInCadence = 8ms;
+
+// Nothing arrives before it is captured. These allow for the node's own clock, and then for a sender's
+// rounding.
+inline constexpr Nanos kDoubtfullyEarly = 1ms;
+inline constexpr Nanos kImpossiblyEarly = 5ms;
+
+// A report's timestamp is its sender's present, which leads its packets by the latency of its pipeline, or
+// trails those of a sender that has started with a burst.
+inline constexpr Nanos kReportLeadsBy = 2500ms;
+inline constexpr Nanos kReportTrailsBy = 1s;
+
+// A missing packet has at least this long to turn up before it counts as lost.
+inline constexpr Nanos kReorderWindow = 250ms;
+
+// A leg's packets are remembered for this long, which is well over the 450 ms of skew that ST 2022-7 allows.
+inline constexpr Nanos kLongestSkew = 1200ms;
+
+// Looking for one leg's packet among all the other's is costly, so it is done this seldom.
+inline constexpr Nanos kBetweenSearches = 10ms;
+
+// Legs that have differed must agree for this long, since two programmes may be alike for a moment.
+inline constexpr Nanos kProofAfterParting = 500ms;
+
+// Senders that are first heard this close came together: joining two groups, or restarting, takes so long.
+inline constexpr Nanos kHeardTogether = 500ms;
+
+inline Nanos frame_time(const Flow& flow) { return frame_period(flow.format.rate); }
+
+// With a leg or a sender that is silent.
+inline Nanos patience(const Flow& flow) { return flow.input_buffer + frame_time(flow); }
+
+// How early content may come.
+inline Nanos headroom(const Flow& flow) { return patience(flow) + frame_time(flow) + 200ms; }
+
+inline Nanos time_of(const Flow& flow, std::int64_t ticks) {
+  return Nanos{scale_ceil(ticks, kNanosPerSecond, clock_rate(flow.format.essence))};
+}
+
+inline std::int64_t ticks_in(const Flow& flow, Nanos time) {
+  return scale_floor(time.count(), clock_rate(flow.format.essence), kNanosPerSecond);
+}
+
+// The timestamp, as ticks since the epoch.
+inline std::int64_t on_plant_time(const Flow& flow, std::uint32_t timestamp, PlantTime near) {
+  return unwrap(timestamp, RtpTicks{ticks_in(flow, near.time_since_epoch())}).value;
+}
+
+}  // namespace fabric::edge

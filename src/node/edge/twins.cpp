@@ -1,0 +1,152 @@
+#include "node/edge/twins.h"
+
+#include <bit>
+#include <cstring>
+
+#include "base/wire/video.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr std::size_t kMostCopies = 1 << 20;  // a little over a second of 2160p50
+
+// It is 0 for silence and for empty data. A picture's long packets are sampled, and no payload's own part of
+// the sequence number counts.
+std::uint32_t digest_of(Essence essence, Bytes payload) {
+  if (essence != Essence::audio) payload = payload.subspan(std::min(payload.size(), wire::kSequenceBytes));
+  const std::size_t stride = essence == Essence::video && payload.size() > 256 ? 40 : 8;
+  std::uint64_t digest = 0;
+  const auto add = [&](std::size_t at, std::size_t size) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &payload[at], size);
+    digest = std::rotl((digest ^ word) * 0x9E37'79B9'7F4A'7C15, 29);
+  };
+  std::size_t at = 0;
+  for (; at + 8 <= payload.size(); at += stride) add(at, 8);
+  if (at < payload.size()) add(at, payload.size() - at);
+  return static_cast<std::uint32_t>(digest ^ digest >> 32);
+}
+
+}  // namespace
+
+const Twins::Copy* Twins::History::find(std::int64_t number) const {
+  if (number < first || number - first >= std::ssize(copies)) return nullptr;
+  const Copy& copy = copies[number - first];
+  return copy.came ? &copy : nullptr;
+}
+
+bool Twins::History::add(std::int64_t number, const Copy& copy) {
+  while (!copies.empty() &&
+         (abs(copy.arrived - copies.front().arrived) > kLongestSkew || copies.size() > kMostCopies)) {
+    copies.pop_front();
+    ++first;
+  }
+  if (copies.empty()) {
+    first = number;
+    beginnings.clear();
+  }
+  while (!beginnings.empty() && beginnings.front() < first) beginnings.pop_front();
+  if (number < first) return false;
+  if (number - first < std::ssize(copies)) {
+    Copy& place = copies[number - first];
+    const bool used = place.used;
+    place = copy;
+    place.used = used;
+    return false;
+  }
+  const bool begins = copies.empty() || copies.back().timestamp != copy.timestamp;
+  copies.resize(number - first, {copy.arrived});
+  copies.push_back(copy);
+  if (begins) beginnings.push_back(number);
+  return begins;
+}
+
+Twins::Comparison Twins::compare(std::size_t leg, std::int64_t number, const Arrival& arrival) {
+  const Copy copy{arrival.time, arrival.packet.header.timestamp,
+                  digest_of(flow_->format.essence, arrival.packet.payload), true};
+  if (histories_[leg].add(number, copy) && !match_) search(leg, number, copy);
+  if (!match_) return {};
+  const Offset offset = to_other(leg);
+  const Copy* other = histories_[1 - leg].find(number + offset.numbers);
+  if (other == nullptr) return {};
+  const Verdict verdict = other->digest != copy.digest                        ? Verdict::different
+                          : other->timestamp != copy.timestamp + offset.ticks ? Verdict::restamped
+                                                                              : Verdict::same;
+  if (verdict == Verdict::same) agree(*match_, leg == 0 ? number : number + offset.numbers, copy);
+  return {verdict, copy.arrived - other->arrived, other->used};
+}
+
+// The same payload under another timestamp is a match only if it has come once in a second, since bars, tone
+// or a short loop would match anywhere.
+void Twins::search(std::size_t leg, std::int64_t number, const Copy& copy) {
+  if (abs(copy.arrived - histories_[leg].searched) < kBetweenSearches) return;
+  histories_[leg].searched = copy.arrived;
+  const History& others = histories_[1 - leg];
+  if (others.copies.empty() || abs(copy.arrived - others.copies.back().arrived) > kLongestSkew) return;
+  std::optional<Offset> found;
+  int alike = 0;
+  for (const std::int64_t candidate : others.beginnings) {
+    const Copy* other = others.find(candidate);
+    if (other == nullptr || other->digest != copy.digest) continue;
+    const Offset offset{candidate - number, other->timestamp - copy.timestamp};
+    if (offset.ticks == 0) {
+      found = offset;
+      break;
+    }
+    const bool telling = ++alike == 1 && copy.digest != 0 &&
+                         abs(copy.arrived - other->arrived) <= patience(*flow_) &&
+                         copy.arrived - others.copies.front().arrived >= kFarJump;
+    found = telling ? std::optional(offset) : std::nullopt;
+  }
+  if (!found) return;
+  match_ =
+      leg == 0 ? Match{*found, number} : Match{{-found->numbers, -found->ticks}, number + found->numbers};
+}
+
+// Silence is alike from any two senders, so it clears no doubt.
+void Twins::agree(Match& match, std::int64_t number, const Copy& copy) {
+  match.agreed_to = std::max(match.agreed_to, number);
+  if (match.proven || (parted_ && copy.digest == 0)) return;
+  match.agreed_since = match.agreed_since.value_or(copy.arrived);
+  match.proven =
+      abs(copy.arrived - *match.agreed_since) >= (parted_ ? kProofAfterParting : frame_time(*flow_) * 3 / 2);
+  parted_ = parted_ && !match.proven;
+}
+
+void Twins::use(std::size_t leg, std::int64_t number) {
+  History& history = histories_[leg];
+  if (history.find(number) != nullptr) history.copies[number - history.first].used = true;
+  history.used_to = std::max(history.used_to.value_or(number), number);
+}
+
+void Twins::part(bool differ) {
+  match_.reset();
+  parted_ = parted_ || differ;
+}
+
+void Twins::forget(std::size_t leg) {
+  histories_[leg] = {};
+  match_.reset();
+}
+
+Twins::Offset Twins::to_other(std::size_t leg) const {
+  const Offset offset = match_ ? match_->offset : Offset{};
+  return leg == 0 ? offset : Offset{-offset.numbers, -offset.ticks};
+}
+
+std::optional<std::int64_t> Twins::used_to(std::size_t leg) const {
+  const std::optional<std::int64_t>& number = histories_[leg].used_to;
+  return number && proven() ? std::optional(*number + to_other(leg).numbers) : std::nullopt;
+}
+
+std::optional<std::uint32_t> Twins::first_unchecked(std::size_t leg) const {
+  const History& history = histories_[leg];
+  if (!match_ || !match_->proven || !history.used_to) return std::nullopt;
+  const std::int64_t agreed_to = match_->agreed_to + (leg == 0 ? 0 : match_->offset.numbers);
+  for (std::int64_t number = std::max(agreed_to + 1, history.first); number <= *history.used_to; ++number) {
+    if (const Copy* copy = history.find(number); copy != nullptr && copy->used) return copy->timestamp;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,262 @@
+// Legs are merged before anything is timed, and a sender is known by what runs on.
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+// One sender, with a step of its picture's timestamps, its sound's or both, and two legs that lose packets.
+class DrawnLegs {
+ public:
+  explicit DrawnLegs(int seed) : draws_(seed) {}
+
+  std::int64_t below(std::int64_t limit) { return static_cast<std::int64_t>(draws_.next() % limit); }
+
+  void send(Studio& studio, bool locked) {
+    const Nanos step = (below(2) * 2 - 1) * (3 + below(1 << (4 + below(8)))) * 1ms;
+    const std::int64_t which = locked && step > 0ns ? 3 : below(4);
+    const Nanos at = 2s + below(1000) * 1ms;
+    studio.both({.until = at});
+    studio.video({.from = at, .clock = which == 0 || which == 2 ? step : 0ns});
+    studio.audio({.from = at, .clock = which == 1 || which == 2 ? step : 0ns});
+    stepped_at = kBegin + at;
+  }
+
+  // Moves the sender's packets to two legs, and gives `merged` each one that either brings.
+  void split(Studio& two, Studio& merged) {
+    const std::int64_t room = std::min(two.plant.flows[0].input_buffer / 2 / 1ms, 30L);
+    const std::array skews{below(2) * below(room) * 1ms, below(2) * below(room) * 1ms};
+    const std::int64_t one_in = 5 + below(200);
+    const std::int64_t out = below(2);
+    const PlantTime out_from =
+        below(2) == 0 ? stepped_at - below(200) * 1ms : kBegin + (1000 + below(3000)) * 1ms;
+    const PlantTime out_until = out_from + (below(3) == 0 ? 9000 : below(500)) * 1ms;
+    const auto renumbered = static_cast<std::uint16_t>(below(2) * below(65'536));
+    const auto ssrc = static_cast<std::uint32_t>(1 + below(2));
+    for (const auto& [time, sent] : std::exchange(two.arrivals, {})) {
+      std::int64_t loser = time > kBegin + 1s && below(one_in) == 0 ? below(2) : -1;
+      if (time >= out_from && time < out_until) loser = out;
+      Packet copy = sent.second;
+      wire::put16(&copy[2], wire::rtp_sequence(copy.data()) + renumbered);
+      wire::put32(&copy[8], ssrc);
+      if (loser != 0) two.arrivals.insert({time + skews[0], sent});
+      if (loser != 1) two.arrivals.insert({time + skews[1], {sent.first + kSecond, copy}});
+      merged.arrivals.insert({time + std::min(skews[0], skews[1]), sent});
+    }
+  }
+
+  PlantTime stepped_at;
+
+ private:
+  SeededDraws draws_;
+};
+
+// A packet that fills a gap at the step itself is not used, so the two may mark other frames there.
+TEST(Drawn, TwoLegsPlayWhatOneWouldGivenTheMergedPackets) {
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    DrawnLegs drawn(seed);
+    const bool locked = drawn.below(4) == 0;
+    const char* rate = std::array{"25", "50", "59.94"}[drawn.below(3)];
+    const char* picture = drawn.below(2) == 0 ? "" : ", interlaced = true";
+    Studio two(locked ? kLocked : "", rate, picture);
+    Studio one(locked ? kLocked : "", rate, picture);
+    bind_two_legs(two);
+    drawn.send(two, locked);
+    drawn.split(two, one);
+    const std::vector<Played> frames = two.play(5900ms);
+    const std::vector<Played> wanted = one.play(5900ms);
+    const Rate house = one.plant.house_rate;
+    for (std::int64_t i = 0; i < std::ssize(frames); ++i) {
+      const Nanos since_step = frame_start(frame_at(kBegin, house) + i, house) - drawn.stepped_at;
+      if (since_step > -80ms && since_step < 400ms && !(frames[i].clean() && wanted[i].clean())) continue;
+      ASSERT_EQ(frames[i].picture, wanted[i].picture) << "frame " << i << ", " << since_step / 1ms << " ms";
+      ASSERT_EQ(frames[i].sound, wanted[i].sound) << "frame " << i << ", " << since_step / 1ms << " ms";
+    }
+    expect_nothing_wrong(frames, house, house.den == 1 ? 1 : 2);
+  }
+}
+
+TEST(Drawn, MeasuredStepsNeverMoveLipSync) {
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    DrawnLegs drawn(seed);
+    const bool locked = drawn.below(3) == 0;
+    Studio studio(locked ? kLocked : "");
+    for (const auto send : {&send_picture, &send_sound}) {
+      Stretch stretch{.until = 2s};
+      for (int steps = 0; steps < 3; ++steps) {
+        send(studio, stretch);
+        stretch.from = stretch.until;
+        stretch.until = steps == 2 ? 7s : stretch.from + (300 + drawn.below(700)) * 1ms;
+        const Nanos last = stretch.clock;
+        while (abs(stretch.clock - last) < 3ms)
+          stretch.clock = (locked ? 0ms : 100ms) - drawn.below(200) * 1ms;
+      }
+      send(studio, stretch);
+    }
+    expect_nothing_wrong(studio.play(6s));
+    const std::vector<Played> frames = studio.play(6900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+// The sound's step comes in a stall, and so looks like a pause. Or it is too small to tell from one.
+TEST(Step, OfBothStreamsThatOnlyThePictureMeasuresShiftsNothingForGood) {
+  for (const Nanos step : {1500us, 10'000us}) {
+    SCOPED_TRACE(step / 1us);
+    Studio studio;
+    studio.both({.until = 2s});
+    studio.video({.from = 2s, .clock = step});
+    studio.audio({.from = 2s, .clock = step});
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const bool stalls = sent.first == Studio::kAudio && at > kBegin + 2s && at < kBegin + 2015ms;
+      studio.arrivals.insert({stalls ? kBegin + 2015ms : at, std::move(sent)});
+    }
+    studio.play(3s);
+    const std::vector<Played> frames = studio.play(5s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, WithTheSameContentUnderOtherTimestampsProtectEachOther) {
+  for (const Nanos clock : {-40ms, 10ms, 5000ms}) {
+    SCOPED_TRACE(clock / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 5s});
+    send_second(studio, {.until = 8s, .clock = clock, .delay = 5ms, .ssrc = 9, .renumbered = 777});
+    studio.play(4900ms);
+    for (const FlowId flow : {0, 1}) EXPECT_FALSE(studio.edges.input(flow)->unprotected(studio.now));
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Legs, AFasterTwinWhoseContentPartsAirsNoneOfIt) {
+  for (Nanos at = 2s; at < 2080ms; at += 7ms) {
+    SCOPED_TRACE(at / 1ms);
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.delay = 30ms});
+    send_second(studio, {.until = at, .ssrc = 9});
+    send_second(studio, {.from = at, .clock = -1ms, .phase = 1ms, .ssrc = 9, .other_sound = 7});
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(5900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_LE(marked(frames), 2);
+    EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::unlike_legs, 2}));
+  }
+}
+
+// An assumption: these packets are also those of a true second leg, and a stray that comes later.
+TEST(Legs, WithNoAddressStatedTheFirstSenderHeardStaysOnAirWithAnAlarm) {
+  for (const Hosts& stated : {Hosts{}, Hosts{1}}) {
+    Studio studio;
+    bind_two_legs(studio, 0, kSecond, stated);
+    send_second(studio, {.other_sound = 7});
+    studio.both({.from = 1s, .ssrc = 9, .peer = 1 << 16});
+    studio.play(3s);
+    EXPECT_EQ(studio.play(4s).back().sync_error(), stated.empty() ? 7 : 0);
+    EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::unlike_legs, stated.empty() ? 1 : 2}));
+    EXPECT_TRUE(studio.edges.input(1)->unprotected(studio.now));
+  }
+}
+
+TEST(Legs, AnotherSenderOnTheSecondStartsAfreshIfThatLegStatesItsAddress) {
+  Studio studio;
+  studio.edges.inputs().bind(1, {{{"127.0.0.1", 20}, 97}, {{"127.0.0.1", 120}, 97, 0, {2}}});
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.audio({.from = 500ms, .ssrc = 9, .socket = 120, .peer = 2 << 16, .other_sound = 7});
+  EXPECT_EQ(studio.play(2s).back().sync_error(), 0);
+  EXPECT_EQ(studio.play(4s).back().sync_error(), 7);
+}
+
+TEST(Legs, OnOnePortBothComeThroughARestart) {
+  Studio studio;
+  bind_two_legs(studio, 0, 0);
+  for (const std::uint32_t ssrc : {1, 2}) {
+    studio.both({.until = 1s, .delay = ssrc * 10ms, .ssrc = ssrc});
+    studio.both({.from = 1100ms, .until = ssrc == 1 ? 4s : 6s, .delay = ssrc * 10ms, .ssrc = 2 + ssrc});
+  }
+  studio.play(2s);
+  EXPECT_EQ(marked(studio.play(5s)), 0);
+}
+
+// Only reports relate the picture to the sound, which comes 60 ms sooner.
+void send_reported(Studio& studio, Stretch stretch) {
+  const Nanos delay = stretch.delay;
+  for (const Essence essence : {Essence::video, Essence::audio}) {
+    stretch.offset = essence == Essence::video ? kRandom : 5 * kRandom;
+    stretch.delay = delay + (essence == Essence::video ? 60ms : 0ms);
+    essence == Essence::video ? studio.video(stretch) : studio.audio(stretch);
+    if (stretch.from == 0s) studio.report(essence, stretch, 0s);
+  }
+}
+
+TEST(Sender, ThatMovesToAnotherAddressLosesNothing) {
+  for (const int legs : {1, 2}) {
+    Studio studio;
+    if (legs == 2) bind_two_legs(studio);
+    send_reported(studio, {.until = 2s});
+    send_reported(studio, {.from = 2s, .until = 2400ms, .peer = 2});
+    send_reported(studio, {.from = 2400ms, .until = 4s, .peer = 3 << 16});
+    send_reported(studio, {.from = 4s});
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(5500ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+    EXPECT_EQ(studio.count("edge_stream_starts"), 2);
+  }
+}
+
+TEST(Sender, ThatMovesAcrossAGapAnOverlapOrToAnotherPathKeepsItsLipSync) {
+  for (const Nanos gap : {-500ms, -3ms, 0ms, 10ms, 300ms, 1500ms}) {
+    for (const Nanos delay : {0ms, 20ms, 40ms}) {
+      SCOPED_TRACE(testing::Message() << gap / 1ms << " ms, delay " << delay / 1ms);
+      Studio studio;
+      send_reported(studio, {.until = 2s, .delay = 20ms});
+      send_reported(studio, {.from = 2s + gap, .delay = delay, .peer = 2});
+      studio.play(1s);
+      expect_nothing_wrong(studio.play(4500ms));
+      const std::vector<Played> frames = studio.play(5500ms);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+      EXPECT_EQ(studio.count("edge_stream_starts"), 2);
+    }
+  }
+}
+
+TEST(SecondSender, WithTheSameSsrcNumbersAndTimestampsNeverPlaysWhileTheFirstRuns) {
+  for (const Nanos delay : {0us, 8'500us, 9'500us, 10'500us, 30'000us}) {
+    for (Nanos from = 2s; from < 2040ms; from += 9ms) {
+      SCOPED_TRACE(testing::Message() << delay / 1us << " us, from " << from / 1ms);
+      Studio studio;
+      studio.both({.delay = 10ms});
+      studio.video({.from = from, .clock = -1ms, .delay = delay - 1ms, .phase = 1ms, .peer = 2});
+      studio.audio({.from = from, .delay = delay, .peer = 2, .other_sound = 7});
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(5s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(SourceFilter, CountsWhatItDropsAndNamesItsAddressWhileNothingPlays) {
+  Studio studio;
+  studio.edges.inputs().bind(1, {{{"127.0.0.1", Studio::kAudio}, 97, 0, {1}}});
+  studio.audio({.until = 2s, .peer = 9 << 16});
+  studio.audio({.from = 1s, .ssrc = 2, .peer = 1 << 16});
+  studio.play(900ms);
+  EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::filtered, 9}));
+  studio.play(2500ms);
+  EXPECT_EQ(studio.trouble(1), InputTrouble{});
+  EXPECT_EQ(studio.count("edge_packets_filtered"), 2000);
+}
+
+}  // namespace
+}  // namespace fabric::scripted
