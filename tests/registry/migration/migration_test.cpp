@@ -86,6 +86,33 @@ TEST_F(OldLog, EachEntryAppliesByTheRulesThatItNames) {
   EXPECT_EQ(state.timeline(1).takes.front().key, digest("sooner1"));
 }
 
+TEST_F(OldLog, ALockStaysAndTheTakesThatHadPassedItYield) {
+  const auto ask = [&](const std::string& id, frozen::Verb verb, std::int64_t frame, FlowId flow) {
+    apply(2, 4, [&](old::Entry& entry) {
+      frozen::encode({.id = id,
+                      .outcome = frozen::Outcome::accepted,
+                      .time = PlantTime{frame * 20ms},
+                      .who = "ada",
+                      .routes = {{.destination = 1, .frame = {frame}, .locked = verb == frozen::Verb::take}},
+                      .verb = verb},
+                     *entry.mutable_salvo()->mutable_result());
+      entry.mutable_salvo()->mutable_intent()->set_verb(static_cast<std::uint32_t>(verb));
+      if (flow != kNoFlow) entry.mutable_salvo()->add_flows(frozen::encode_flow(flow));
+    });
+  };
+  ask("lock", frozen::Verb::lock, 0, kNoFlow);
+  ask("before", frozen::Verb::fire, 100, 0);
+  ask("after", frozen::Verb::fire, 300, 0);
+  ask("override", frozen::Verb::take, 200, 2);
+  apply_new();
+  const Timeline& timeline = state.timeline(1);
+  ASSERT_TRUE(timeline.lock);
+  EXPECT_EQ(timeline.lock->owner(), "ada");
+  EXPECT_FALSE(state.timeline(0).lock);
+  ASSERT_EQ(timeline.takes.size(), 3);
+  for (const Take& take : timeline.takes) EXPECT_EQ(take.yields, take.key != digest("override"));
+}
+
 TEST_F(OldLog, RulesOrAFormatThatNoReleaseHadAreRefused) {
   EXPECT_THROW(salvo("unknown", 0, 1, 5), FormatError);
   for (const std::uint32_t format : {0U, kStoredFormat + 1})
