@@ -11,13 +11,15 @@ namespace {
 // are being shed.
 constexpr double kFullest = 0.7;
 
-// Every path to a destination passes one of these.
-std::set<ProcessId> last_routers(const Plant& plant) {
+// Every path to a destination passes one of these. A drained router has nobody to keep a flow for.
+std::set<ProcessId> last_routers(const Context& context) {
+  const Plant& plant = context.plant;
   std::set<ProcessId> routers;
   for (const Process& process : plant.processes) {
     if (process.destinations.empty()) continue;
     for (const Port& port : process.ports) {
-      if (plant.processes[port.peer].role == Role::router) routers.insert(port.peer);
+      if (plant.processes[port.peer].role == Role::router && !context.is_drained(port.peer))
+        routers.insert(port.peer);
     }
   }
   return routers;
@@ -40,10 +42,12 @@ std::vector<ProcessId> routers_in_use(const Paths& paths, const Plant& plant, co
 
 }  // namespace
 
-void Standby::make_lists(const Plant& plant, const Paths& paths) {
+void Standby::make_lists(const Context& context) {
+  const Plant& plant = context.plant;
+  const Paths& paths = context.transit.paths();
   for (auto& [id, router] : routers_) router = {.flowing = router.flowing};
   loads_.assign(plant.links.size(), 0);
-  const std::set<ProcessId> ends = last_routers(plant);
+  const std::set<ProcessId> ends = last_routers(context);
   for (FlowId flow = 0; flow < plant.flows.size(); ++flow) {
     const std::vector<ProcessId>& asked = plant.source_of(flow).standby;
     for (const Plane plane : kPlanes) {
@@ -65,9 +69,9 @@ void Standby::make_lists(const Plant& plant, const Paths& paths) {
 }
 
 void Standby::poll(Context& context) {
-  const Paths& paths = context.transit.paths();
-  const bool remade = std::exchange(paths_version_, paths.version()) != paths.version();
-  if (remade) make_lists(context.plant, paths);
+  const std::pair version(context.transit.paths().version(), context.state.drains()->revision);
+  const bool remade = std::exchange(followed_, version) != version;
+  if (remade) make_lists(context);
   if (routers_.empty()) return;
   Admission& admission = context.reservations.admission();
   if (remade) admission.is_standing_by = std::bind_front(&Standby::is_flowing, this);

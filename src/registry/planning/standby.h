@@ -17,7 +17,7 @@ struct Context;
 // Every replica works out the same lists. The leader sends them, and each router says which it has flowing.
 class Standby {
  public:
-  void take_edition() { paths_version_.reset(); }
+  void take_edition() { followed_.reset(); }
   void poll(Context& context);
   void on_report(Context& context, ProcessId router, std::uint64_t flowing);
 
@@ -33,10 +33,11 @@ class Standby {
     std::uint64_t wanted() const { return has_room ? list.digest() : 0; }
   };
 
-  void make_lists(const Plant& plant, const Paths& paths);
+  void make_lists(const Context& context);
   static void send(Context& context, ProcessId id, const Router& router);
 
-  std::optional<std::uint64_t> paths_version_;
+  std::optional<std::pair<std::uint64_t, std::uint64_t>>
+      followed_;  // the version of the paths, and of the drains
   std::map<ProcessId, Router> routers_;
   std::vector<std::int64_t> loads_;  // by link, in bits a second
 };
