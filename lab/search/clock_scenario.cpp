@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -35,8 +36,11 @@ source = [
   {{ name = "across", node = "east1", audio.node = "west1" }},
   {{ name = "back", node = "west1", audio.node = "east2" }},
 ]
-destination = [{{ name = "mon{{1..3}}", node = "out", route = ["split", "across", "back"] }}]
+destination = [{{ name = "mon{{1..3}}", node = "out", route = ["split", "across", "back"] }}{more}]
 )";
+
+// A venue plays sound from the other one, so its own step parts the two.
+constexpr std::string_view kInVenue = R"(, { name = "near", node = "east2", route = "across" })";
 
 // Everything must play again by the end.
 constexpr std::string_view kVenuesDrill = R"(plant = "plants/{}.toml"
@@ -56,10 +60,10 @@ class ClockAuthor {
 
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
+    const std::uint64_t story = Dice(seed_, 6).below(10);
+    hides_blip_ = story < 3;
     const std::string plant = write_plant();
-    together_ = Dice(seed_, 5).chance(0.4);
-    for (int count = between(1, 2); count > 0; --count) dice_.chance(0.75) ? add_step() : add_reroute();
-    if (dice_.chance(together_ ? 0.7 : 0.3)) add_outage();
+    hides_blip_ ? add_hidden_blip() : story == 3 ? add_site_restart() : add_mixed_faults();
     const int seconds = 14 + longest_us_ / 30'000;
     return {name, plant,
             fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
@@ -82,10 +86,65 @@ class ClockAuthor {
     const int blue = between(0, 3000);
     const int jitter = between(0, 500);
     longest_us_ = std::max(east, west) + blue;
-    const int offset = longest_us_ / 1000 + (dice_.chance(0.5) ? between(12, 30) : between(30, 80));
+    int offset = longest_us_ / 1000 + (dice_.chance(0.5) ? between(12, 30) : between(30, 80));
+    // With time to fetch again what a cut has lost.
+    if (hides_blip_) offset += (west + blue) / 1000 + between(10, 300);
     return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
                        fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
-                       fmt::arg("jitter", jitter));
+                       fmt::arg("jitter", jitter), fmt::arg("more", hides_blip_ ? kInVenue : ""));
+  }
+
+  void add_mixed_faults() {
+    together_ = Dice(seed_, 5).chance(0.4);
+    for (int count = between(1, 2); count > 0; --count) dice_.chance(0.75) ? add_step() : add_reroute();
+    if (dice_.chance(together_ ? 0.7 : 0.3)) add_outage();
+  }
+
+  // A whole venue steps and comes back, all while both of its uplinks are cut, paused or rerouted.
+  void add_hidden_blip() {
+    const bool east = dice_.chance(0.7);
+    const std::string_view venue = east ? "east" : "west";
+    const int size = magnitude(25, 4000);
+    const int amount = dice_.chance(0.5) ? size : -size;
+    const int from_us = between(2'500'000, 3'500'000);
+    const int length_us = between(40'000, 200'000);
+    add_at(from_us,
+           fmt::format(
+               R"(kind = "clock_step", target = [{}, "{}-red", "{}-blue"], amount_us = {}, duration_us = {})",
+               east ? R"("east1", "east2")" : R"("west1")", venue, venue, amount, length_us));
+    const auto cover = [&](const std::string& event) {
+      const int before = between(0, 20'000);
+      add_at(from_us - before,
+             fmt::format("{}, duration_us = {}", event, before + length_us + between(0, 20'000)));
+    };
+    for (const char* plane : {"red", "blue"}) {
+      std::array ends{fmt::format("{}-{}", venue, plane), fmt::format("core-{}", plane)};
+      if (dice_.chance(0.5)) std::swap(ends[0], ends[1]);
+      const std::string link = fmt::format(R"(target = "{}", peer = "{}")", ends[0], ends[1]);
+      const int choice = between(1, 5);
+      if (choice <= 3) cover(fmt::format(R"(kind = "link_cut", {}, one_way = {})", link, choice == 3));
+      if (choice == 4)
+        cover(fmt::format(R"(kind = "link_impair", {}, delay_us = {})", link,
+                          dice_.chance(0.5) ? size : magnitude(20, 5000)));
+      if (choice == 5 || dice_.chance(0.4)) cover(fmt::format(R"(kind = "pause", target = "{}")", ends[0]));
+    }
+  }
+
+  // Links grow one way, and then everything around them starts again, with no neighbour left to remember.
+  void add_site_restart() {
+    const std::string_view ends = dice_.pick(Names{R"(target = "east2", peer = ["east-red", "east-blue"])",
+                                                   R"(target = ["east-red", "east-blue"], peer = "east1")",
+                                                   R"(target = "west1", peer = ["west-red", "west-blue"])"});
+    add_at(1'500'000,
+           fmt::format(R"(kind = "link_impair", {}, one_way = true, delay_us = {}, duration_s = 5)", ends,
+                       magnitude(45, 2000)));
+    const std::string_view kind = dice_.pick(Names{"kill", "power_loss"});
+    const char* const rest = dice_.chance(0.5) ? R"(, "reg", "out")" : "";
+    const int at_us = between(1'500'000, 3'000'000);
+    add_at(
+        at_us,
+        fmt::format(R"(kind = "{}", target = ["role:router", "east1", "east2", "west1"{}], duration_ms = {})",
+                    kind, rest, between(1, 500)));
   }
 
   // One clock, a source with one parent, a venue, or any others. A step in most of the plant is the same to
@@ -131,12 +190,17 @@ class ClockAuthor {
 
   void add(const std::string& event) {
     at_us_ = together_ && at_us_ != 0 ? at_us_ + between(-25'000, 25'000) : between(500'000, 2'000'000);
-    events_ += fmt::format("  {{ {}, at_us = {} }},\n", event, at_us_);
+    add_at(at_us_, event);
+  }
+
+  void add_at(int at_us, const std::string& event) {
+    events_ += fmt::format("  {{ {}, at_us = {} }},\n", event, at_us);
   }
 
   std::uint64_t seed_;
   Dice dice_;
   int longest_us_ = 0;
+  bool hides_blip_ = false;
   bool together_ = false;  // each fault comes before the last can have been noticed
   int at_us_ = 0;
   std::string events_;

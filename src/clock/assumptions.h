@@ -24,6 +24,10 @@ inline constexpr Nanos kGuess = 4ms;
 // A step that lasts this long is always seen, since a link that a proof rests on is crossed more often.
 inline constexpr Nanos kShortestBlip = 8ms;
 
+// A link that has had no message on time for longer than this proves nothing of that time. Shorter gaps are
+// common on a busy host, and muting for them would cost much of the sound: see journal/clock-gaps.md.
+inline constexpr Nanos kLongestGap = 40ms;
+
 // On a link with a shorter round trip, a late message is soon shown to be noise.
 inline constexpr Nanos kShortTrip = 30ms;
 

@@ -53,7 +53,7 @@ unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
   if (step_detector.blunt()) return ClockStamp::thin;
   if (step_detector.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
-  if (step_detector.was_out(now)) return ClockStamp::void_;
+  if (step_detector.was_out(now) || neighbour.had_long_gap(now)) return ClockStamp::void_;
   if (step_detector.broken(now, neighbour.link()))
     return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
   return step_detector.thin(now) ? ClockStamp::thin : 0;

@@ -110,6 +110,8 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   peer_watches_ = sync.watches;
+  const bool watched = captures_ || (peer_watches_ && next_sync_.watches);
+  unwatched_at_ = watched ? std::min(unwatched_at_, now) : now;
   // Media from that time may yet be repaired, and confirmation would then pass over the gap.
   if (sync.objects && follows_loss) step_detector_.on_objection(now);
   for (const SentBaseline& sent : sync.own) {

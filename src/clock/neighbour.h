@@ -65,6 +65,9 @@ class Neighbour {
   // Lately its messages had a gap, and those to it were lost. So neither end may have seen a blip.
   bool missed_both_ways(LocalTime now) const;
 
+  // Lately it could not have shown even a long blip. While either end asked seldom, no proof rested on it.
+  bool had_long_gap(LocalTime now) const { return step_detector_.had_long_gap(now, unwatched_at_); }
+
   // Starts measuring afresh.
   void restart();
   void restart_after_jump(LocalTime now) {
@@ -202,6 +205,7 @@ class Neighbour {
   LocalTime resumed_;  // the end of the latest gap in this end's Syncs
   LocalTime heard_;
   LocalTime sync_heard_;
+  LocalTime unwatched_at_;    // when a Sync last came while either end asked seldom
   StepDetector::Outage gap_;  // the latest between its Syncs that could hide a blip
   bool followed_loss_ = false;
   LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip

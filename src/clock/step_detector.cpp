@@ -69,6 +69,7 @@ bool StepDetector::can_judge(LocalTime now, const LinkFilter& link) {
   if (objects(now)) objects_until_ = LocalTime::max();
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
+  steady_ = now;
   excesses_ = {};
   shift_.reset();
   doubts_.clear();
@@ -106,6 +107,7 @@ void StepDetector::on_crossing(LocalTime now, const LinkFilter& link, Direction 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
     thin_until_ = now + assumed_.frame_life;
+  if (steady - steady_ > kLongestGap) long_gap_ = {steady_, now};
   steady_ = std::max(std::min(steady_, now), steady);
   doubt_this_clock(now, link, direction, before, on_time || alike);
   if (direction == inward) watch_for_step(now, link, before);

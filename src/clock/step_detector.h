@@ -44,6 +44,11 @@ class StepDetector {
   const Outage& outage() const { return outage_; }  // the latest
   bool was_out(LocalTime now) const { return abs(now - outage_.until) < assumed_.frame_life; }
 
+  // Whether a frame may still be waiting to play from a long gap, which began after `since`.
+  bool had_long_gap(LocalTime now, LocalTime since) const {
+    return long_gap_.from > since && abs(now - long_gap_.until) < assumed_.frame_life;
+  }
+
   // On a link that is crossed every few ms. One late message is taken for noise only while outward ones
   // arrive, which would show a blip. None is missed from before this end `resumed` sending after a stall.
   void review_doubts(LocalTime now, const LinkFilter& link, LocalTime resumed);
@@ -148,6 +153,7 @@ class StepDetector {
   LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
   LocalTime saw_a_step_at_;
   Outage outage_;
+  Outage long_gap_;  // the latest of over kLongestGap, with no message on time either way
   std::optional<Nanos> waver_;
   // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
   std::array<boost::container::static_vector<double, 8>, 2> excesses_;
