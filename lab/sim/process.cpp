@@ -57,8 +57,15 @@ void SimulatedProcess::boot() {
 }
 
 RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
-  const RoleOptions options{
-      .storage = &world_.disk(self_), .test_signal = true, .hooks = world_.hooks_of(self_)};
+  std::string& file = world_.round_trips(self_);
+  const auto write = [&file](std::string text, const clock::RoundTripDisk::Done& done) {
+    file = std::move(text);
+    done("");
+  };
+  const RoleOptions options{.storage = &world_.disk(self_),
+                            .test_signal = true,
+                            .hooks = world_.hooks_of(self_),
+                            .round_trips = {file, write}};
   return world_.start_role()(plant, self_, *this, now, options);
 }
 

@@ -40,6 +40,7 @@ class Simulation {
   void inject(const Fault& fault);
   void begin(const Weather& weather);
   void request(ProcessId to, web::Request request, OnResponse done);
+  std::string& round_trips(ProcessId process) { return hosts_[process].round_trips; }  // its file
   log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
 
   // With no process running, before they start with a file whose rings have other sizes.
@@ -90,6 +91,7 @@ class Simulation {
     std::shared_ptr<const Plant> stored;  // an added replica's first edition, or the one last kept
     const Plant* plant = nullptr;
     log::MemoryStorage disk;
+    std::string round_trips;
     std::map<DestinationId, std::vector<std::uint8_t>> added_rings;
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;

@@ -1,1 +1,1 @@
-fabric_library(clock fabric_plant Boost::headers)
+fabric_library(clock fabric_plant Boost::headers Boost::json)

@@ -61,6 +61,17 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
   }
 }
 
+void Asker::carry_on(const Asker& other, std::uint64_t ports) {
+  for (const auto mask : {&Asker::watched_, &Asker::gated_, &Asker::brisk_, &Asker::dense_})
+    this->*mask |= other.*mask & ports;
+  if (rates_.empty() && watched_ != 0) rates_ = other.rates_;
+}
+
+void Asker::close(PortId port) {
+  for (std::uint64_t* mask : {&watched_, &gated_, &brisk_, &dense_, &tight_, &wary_})
+    *mask &= ~(std::uint64_t{1} << port);
+}
+
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
   const Nanos since_end = since_part_end(time, duty_ == Duty::source && awaits_middles_ ? 2 : 1);
   if (duty_ == Duty::source) ask_parents(now, since_end, neighbours, hurry);

@@ -13,6 +13,10 @@ class Asker {
  public:
   Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed);
 
+  // Those ports are asked as `other` asked them: their links are removed, and may still carry media.
+  void carry_on(const Asker& other, std::uint64_t ports);
+  void close(PortId port);
+
   // With `hurry`, this clock is waiting to hear that its oscillator has not stepped.
   void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
 

@@ -50,6 +50,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       outputs_(!plant.processes[self].destinations.empty()),
       hosted_sources_(has_only_hosted_sources(plant)),
       assumed_(plant),
+      round_trip_file_(self, neighbours_),
       follower_(plant, self, assumed_, io),
       asker_(plant, self, follower_.ranking(), assumed_),
       witness_(self, assumed_, io),
@@ -84,12 +85,23 @@ void Clock::take_edition(const Plant& plant) {
   outputs_ = !plant.processes[self_].destinations.empty();
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
   follower_.take_edition(plant);
-  asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
+  std::uint64_t removed = 0;
+  for (PortId port = 0; port < neighbours_.size(); ++port)
+    removed |= std::uint64_t{plant.links[plant.processes[self_].ports[port].link].removed} << port;
+  const Asker before = std::exchange(asker_, Asker(plant, self_, follower_.ranking(), assumed_));
+  asker_.carry_on(before, removed);
   partitions_.take_edition(plant);
   look_around(plant);
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
   for (Neighbour& neighbour : neighbours_) neighbour.take_edition(plant);
+  round_trip_file_.take_edition(plant);
+}
+
+void Clock::close(PortId port) {
+  if (neighbours_.at(port).closed()) return;
+  neighbours_[port].close();
+  asker_.close(port);
 }
 
 void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
@@ -103,7 +115,6 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
   if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
-  if (const auto* sync = std::get_if<ptp::Sync>(&parsed->body)) recall_baselines(now, sync->returned);
   const auto* heard = std::get_if<Testimonies>(&parsed->body);
   if (heard != nullptr && !partitions_.is_stale(now - arrived)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
@@ -238,6 +249,7 @@ void Clock::poll(LocalTime now) {
 void Clock::update(LocalTime now, bool due) {
   news_ = false;
   if (due) check_links(now);
+  if (due) round_trip_file_.poll(now);
   follower_.update(now, neighbours_, neighbours_.empty() ? now : custody_.through(), grade(now));
   unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
@@ -361,15 +373,6 @@ void Clock::announce(LocalTime now) {
   if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)
     neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
-  for (PortId port = 0; port < neighbours_.size(); ++port)
-    baselines_.put(port, neighbours_[port].link().baseline());
-  for (Neighbour& neighbour : neighbours_) neighbour.entrust(now, baselines_);
-}
-
-void Clock::recall_baselines(LocalTime now, const Baselines::Batch& returned) {
-  for (const SentBaseline& sent : returned) {
-    if (sent.port < neighbours_.size()) neighbours_[sent.port].recall(now, sent.arrived(now));
-  }
 }
 
 Grade Clock::grade(LocalTime now) const {

@@ -14,6 +14,7 @@
 #include "clock/leaps.h"
 #include "clock/lookout.h"
 #include "clock/peak_hold.h"
+#include "clock/round_trip_file.h"
 #include "clock/slewed_clock.h"
 #include "clock/stamp.h"
 #include "clock/witness.h"
@@ -39,7 +40,13 @@ class Clock {
   Clock(const Clock&) = delete;
   Clock& operator=(const Clock&) = delete;
 
+  // A link that this removes confirms the media on it until it is closed.
   void take_edition(const Plant& plant);
+  void close(PortId port);
+
+  clock::RoundTripFile& round_trip_file() { return round_trip_file_; }
+  const clock::Neighbour& neighbour(PortId port) const { return neighbours_.at(port); }
+  void measure_afresh(PortId port) { neighbours_.at(port).measure_afresh(); }
 
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
@@ -172,6 +179,7 @@ class Clock {
   bool hears_one_root(LocalTime now) const;
   std::optional<PlantTime> limit_after_gap(LocalTime now) const;
   unsigned flaws_of(LocalTime now, const clock::Neighbour& neighbour) const;
+  ClockStamp::Gate gate_from(LocalTime now, const clock::Neighbour& neighbour) const;
   void watch(LocalTime now);
   clock::Grade grade(LocalTime now) const;
   bool is_set_back(LocalTime now) const;
@@ -183,7 +191,6 @@ class Clock {
   void turn_dial(LocalTime now);
   clock::Estimate<PlantTime> safe_aim(LocalTime now);
   void announce(LocalTime now);
-  void recall_baselines(LocalTime now, const clock::Baselines::Batch& returned);
   bool confirmed(LocalTime now) const;
   Nanos held_bound(LocalTime now) const;
   Nanos stamped_bound(LocalTime now) const;
@@ -195,7 +202,7 @@ class Clock {
   bool hosted_sources_;  // all of the plant's
   clock::Assumptions assumed_;
   std::vector<clock::Neighbour> neighbours_;  // by port
-  clock::Baselines baselines_;
+  clock::RoundTripFile round_trip_file_;
   clock::Follower follower_;
   clock::Asker asker_;
   clock::Witness witness_;

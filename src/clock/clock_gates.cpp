@@ -1,4 +1,6 @@
 // What each of a clock's links lets the confirmation in a stamp say.
+#include <cassert>
+
 #include "base/io/sabotage.h"
 #include "clock/clock.h"
 
@@ -13,6 +15,12 @@ constexpr Nanos kDeadLink = 50ms;
 
 // The blind spot of a link that only just shows one sample.
 constexpr Nanos kBluntest{kNanosPerSecond / kSampleRate};
+
+// No confirmation passes over a long gap whole. No proof rests on a blunt link.
+ClockStamp::Gate checked(LocalTime now, const Neighbour& neighbour, ClockStamp::Gate gate) {
+  assert(gate.interrupts() || !neighbour.had_long_gap(now) || neighbour.step_detector().blunt());
+  return gate;
+}
 
 }  // namespace
 
@@ -79,10 +87,13 @@ std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
   return on_time && *on_time < gap_.second ? std::optional(plant_time(*on_time)) : std::nullopt;
 }
 
-// A source has limited its confirmation by its own link already.
 ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
-  const Neighbour& neighbour = neighbours_[port];
+  return checked(now, neighbours_[port], gate_from(now, neighbours_[port]));
+}
+
+// A source has limited its confirmation by its own link already.
+ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
   const unsigned flaws = flaws_of(now, neighbour);
   if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
@@ -115,13 +126,14 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
 ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
   if (gates_nothing()) return {};
   const auto rank = [&](const Neighbour& each) {
-    const bool vouches = each.step_detector().can_vouch(now, each.link());
+    const bool vouches = each.step_detector().can_vouch(now, each.link()) && !each.had_long_gap(now);
     return std::tuple(!each.carries(plane), !vouches, now - each.link().confirmed());
   };
   const auto best = std::ranges::min_element(neighbours_, {}, rank);
   if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
-  if (!best->step_detector().can_vouch(now, best->link())) return ClockStamp::Gate(flaws_of(now, *best));
-  return ClockStamp::Gate(flaws_of(now, *best), plant_time(best->link().confirmed()));
+  const bool vouches = best->step_detector().can_vouch(now, best->link());
+  const auto limit = vouches ? std::optional(plant_time(best->link().confirmed())) : std::nullopt;
+  return checked(now, *best, ClockStamp::Gate(flaws_of(now, *best), limit));
 }
 
 PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {

@@ -223,12 +223,12 @@ LinkFilter::Verdict LinkFilter::conclude() {
     return Verdict::stepped;
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
-  if (!first_delay_ || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband))
+  if (!first_.now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband))
     return Verdict::rerouted;
 
   // A path that changed alike in both directions is as symmetric as it was.
-  if (!home_delay_) home_delay_ = first_delay_;
-  first_delay_->value += least + most;
+  if (!first_.home) first_.home = first_.now;
+  first_.now->value += least + most;
   if (least > -tolerance_ && most < tolerance_) return Verdict::rerouted;  // it is the noise that changed
   follow_shift(least_excess_.in.transit, least_excess_.out.transit);
   return Verdict::shifted;
@@ -271,7 +271,7 @@ bool LinkFilter::began_in_a_queue() const {
 double LinkFilter::least_credible_round_trip() const {
   const auto [low, usual] = low_and_usual(warm_trips_);
   const double scatter = 2 * (usual - low);
-  const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
+  const std::optional<RoundTrip>& known = first_.now ? first_.now : told_.now;
   if (!known) return low - scatter - to_double(kAgreement);
   const double shortest_known = std::min(known->value - known->doubt, low) - to_double(kAgreement);
   return std::max(low - scatter - kDelayDeadband, shortest_known);
@@ -328,7 +328,7 @@ void LinkFilter::close_block(LocalTime now) {
     warm_trips_ = std::vector<double>();
     ready_since_ = now;
   }
-  if (ready()) compare_delay(now);
+  if (ready()) compare_delay();
 }
 
 // The further the blocks' round trips lie above the best, the less likely it is that the best was undelayed.
@@ -380,45 +380,45 @@ void LinkFilter::measure_rate(double now) {
   rate_at_ = now;
 }
 
-// The other end may have followed the path while this one was down, and the path may yet come back.
-void LinkFilter::inherit_baseline(LocalTime now) {
-  const Baseline own = theirs_.predates(recalled_.since, now) ? Baseline{} : recalled_;
-  const bool told = told_ && !(theirs_.first && recalled_.predates(theirs_.since, now));
-  // Each end's round trip is in the other's nanoseconds.
-  first_delay_ = told ? RoundTrip{told_->value * (1 + rate_), told_->doubt} : own.first;
-  home_delay_ = own.home ? own.home : own.first;
-  const Baseline& taken = told ? theirs_ : own;
-  since_ = taken.first ? taken.since : now;
+RoundTrip LinkFilter::delay() const {
+  const double ceiling = longest_undelayed();
+  return {ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
 }
 
-// Both ends may have restarted, and measured afresh before they heard from those who keep the first figure.
-// This end's own figure looks older too after an oscillator has stepped, and then only its age is taken.
-void LinkFilter::yield_to_older_baseline(LocalTime now) {
-  for (const Baseline* other : {&recalled_, &theirs_}) {
-    if (!other->first) continue;
-    const double value = other->first->value * (other == &theirs_ ? 1 + rate_ : 1);
-    if (other->predates(since_, now) && std::abs(value - first_delay_->value) > kDelayDeadband)
-      return inherit_baseline(now);
-    since_ = std::min(since_, other->since);
+void LinkFilter::measure_afresh() {
+  first_ = {.now = delay(),
+            .survey = static_cast<std::uint8_t>((told_.supersedes(first_) ? told_ : first_).survey + 1)};
+  path_change_ = 0;
+}
+
+// Its figure counts if this end has none, or if it has measured afresh since. It may also have followed a
+// change of path that this end was stopped before it could keep, and the path may yet come back.
+void LinkFilter::heed_other_end(const RoundTrip& delay) {
+  const bool starting = !std::exchange(compared_, true);
+  if (!told_.now) return;
+  // Each end's round trip is in the other's nanoseconds.
+  const RoundTrip theirs{told_.now->value * (1 + rate_), told_.now->doubt};
+  if (told_.supersedes(first_)) {
+    first_ = {.now = theirs, .survey = told_.survey};
+  } else if (starting && told_.survey == first_.survey && first_.now && change_from(*first_.now, delay)) {
+    first_ = {theirs, first_.home ? first_.home : first_.now, first_.survey};
   }
 }
 
 // The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
-void LinkFilter::compare_delay(LocalTime now) {
-  const double ceiling = longest_undelayed();
-  const RoundTrip delay{ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
-  first_delay_ ? yield_to_older_baseline(now) : inherit_baseline(now);
-  if (!first_delay_ && floor_ - slack_ > longest_round_trip_) {
+void LinkFilter::compare_delay() {
+  const RoundTrip delay = this->delay();
+  heed_other_end(delay);
+  if (!first_.now && is_longer_than_stated()) {
     path_change_ = floor_ - injected_round_trip_;
     return;
   }
-  if (!first_delay_) first_delay_ = delay;
+  if (!first_.now) first_.now = delay;
   // The way back may have been missed, as when it came while the link was being measured afresh.
-  if (home_delay_ && !change_from(*home_delay_, delay))
-    first_delay_ = std::exchange(home_delay_, std::nullopt);
-  const std::optional<double> change = change_from(*first_delay_, delay);
+  if (first_.home && !change_from(*first_.home, delay)) first_.now = std::exchange(first_.home, std::nullopt);
+  const std::optional<double> change = change_from(*first_.now, delay);
   path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : change.value_or(0);
-  if (!change && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
+  if (!change && delay.doubt < 0.75 * first_.now->doubt) first_.now = delay;
 }
 
 // Delays only add, so however doubtful the first figure is, the path was no longer than that.

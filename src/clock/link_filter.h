@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time/rate.h"
-#include "clock/baselines.h"
+#include "clock/first_trip.h"
 
 namespace fabric::clock {
 
@@ -37,11 +37,14 @@ class LinkFilter {
   // Forgets all but the path's first delay.
   void restart();
 
-  // The path as either end first found it. Until it is measured, that is what this end had before a restart.
-  Baseline baseline() const { return first_delay_ ? Baseline{first_delay_, home_delay_, since_} : recalled_; }
-  void recall(LocalTime now, const Baseline& own) { recalled_.update(now, own); }
-  void hear_first_delay(const RoundTrip& theirs) { told_ = theirs; }
-  void hear_baseline(const Baseline& theirs) { theirs_ = theirs; }
+  // The path as either end first found it, in this run or an earlier.
+  const FirstTrip& first_trip() const { return first_; }
+  void recall(const FirstTrip& own) { first_ = own; }
+  void hear_first_trip(const FirstTrip& theirs) { told_ = theirs; }
+
+  // Takes the round trip as it is now for the first. Call only while it is ready, and not too long.
+  void measure_afresh();
+  bool is_longer_than_stated() const { return floor_ - slack_ > longest_round_trip_; }
 
   bool measuring() const { return pairs_seen_ > 0 || !inward_.empty(); }
   bool ready() const { return blocks_seen_ >= warm_blocks_; }
@@ -136,21 +139,18 @@ class LinkFilter {
   void close_block(LocalTime now);
   void measure_noise();
   void measure_rate(double now);
-  void inherit_baseline(LocalTime now);
-  void yield_to_older_baseline(LocalTime now);
-  void compare_delay(LocalTime now);
+  RoundTrip delay() const;
+  void heed_other_end(const RoundTrip& delay);
+  void compare_delay();
 
   double asymmetry_;
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
   double injected_round_trip_;  // the least that this can measure
   double longest_round_trip_;   // any more is taken for a queue
   double wander_;
-  std::optional<RoundTrip> first_delay_;
-  std::optional<RoundTrip> home_delay_;
-  LocalTime since_;
-  std::optional<RoundTrip> told_;  // by the other end, in every message
-  Baseline theirs_;                // likewise, now and then
-  Baseline recalled_;
+  FirstTrip first_;
+  FirstTrip told_;         // by the other end, in every Sync
+  bool compared_ = false;  // with first_, since this process started
 
   bool left_out_ = false;  // the last block
 

@@ -65,30 +65,40 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       step_detector_(assumed),
-      last_entrusted_(port),
-      last_returned_(plant.processes[self].ports[port].peer_port),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + (answer_time_ + kLongestLink) / 1ms)) {
   take_edition(plant);
+  if (plant.links[plant.processes[self].ports[port].link].removed) close();
 }
 
 void Neighbour::take_edition(const Plant& plant) {
   const Link& link = plant.links[plant.processes[self_].ports[port_].link];
-  removed_ = link.removed;
-  planes_ = link.media && !removed_ ? link.planes : PlaneSet{false, false};
+  if (link.removed) return;
+  planes_ = link.media ? link.planes : PlaneSet{false, false};
   near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;
   spread_ = stated_spread(link);
   needs_testimony_ = plant.processes[peer_].role != Role::registry;
-  if (removed_) return restart();
   peer_duty_ = duty_of(plant.processes[peer_]);
+}
+
+void Neighbour::close() {
+  closed_ = true;
+  planes_ = {false, false};
+  restart();
+}
+
+std::string_view Neighbour::why_not_to_measure(LocalTime now) const {
+  if (!link_.ready() || !agrees(now)) return "the link is down, or its delay has not settled";
+  if (link_.is_longer_than_stated())
+    return "its round trip is longer than the plant file allows, as if it were queued: state its `latency`";
+  return {};
 }
 
 std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const ptp::Message& message,
                                                          LocalTime arrived) {
-  if (removed_) return std::nullopt;
+  if (closed_) return std::nullopt;
   heard_ = now;
-  if (message.first_delay) link_.hear_first_delay(*message.first_delay);
   if (const auto* follow_up = std::get_if<ptp::FollowUp>(&message.body)) {
     return measure(take_inward(now, {message.sequence, follow_up->sent}));
   }
@@ -114,10 +124,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   unwatched_at_ = watched ? std::min(unwatched_at_, now) : now;
   // Media from that time may yet be repaired, and confirmation would then pass over the gap.
   if (sync.objects && follows_loss) step_detector_.on_objection(now);
-  for (const SentBaseline& sent : sync.own) {
-    entrusted_.keep(now, sent);
-    if (sent.port + 1 == message.port) link_.hear_baseline(sent.arrived(now));
-  }
+  link_.hear_first_trip({.now = message.first_delay, .survey = sync.survey});
   // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
   // it.
   const bool waited = out_uses_left_ == kOutUses && captures_;
@@ -218,12 +225,8 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;
-  // One that has no time may have just started, and needs them all before it has measured its links.
-  if (!holds_advert() && (!next_sync_.own.empty() || !has_time(now)))
-    next_sync_.returned = entrusted_.next_batch(now, last_returned_);
+  next_sync_.survey = link_.first_trip().survey;
   send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
-  if (!holds_advert()) next_sync_.own.clear();
-  next_sync_.returned.clear();
   next_sync_.advert.reset();
 }
 
@@ -239,12 +242,12 @@ void Neighbour::testify(const Testimonies& testimonies) {
 }
 
 void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token) {
-  if (removed_) return;
+  if (closed_) return;
   ptp::Buffer buffer;
   const ptp::Message message{.sender = self_,
                              .port = port_ + 1,
                              .sequence = sequence,
-                             .first_delay = link_.baseline().first,
+                             .first_delay = link_.first_trip().now,
                              .body = body};
   io_.send_clock(port_, ptp::write(message, buffer), token);
 }

@@ -27,15 +27,16 @@ class Neighbour {
  public:
   Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io);
 
-  // On a link that is removed, it says and hears no more.
+  // A link that this removes goes on as it was until it is closed, since media takes a while to leave it.
   void take_edition(const Plant& plant);
+  void close();  // it says and hears no more
 
   // Returns what the link's filter made of the exchange that this message completes, if any.
   std::optional<LinkFilter::Verdict> on_message(LocalTime now, const ptp::Message& message,
                                                 LocalTime arrived);
   void on_sent(std::uint32_t token, LocalTime left);
 
-  bool removed() const { return removed_; }
+  bool closed() const { return closed_; }
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
   LocalTime asked() const { return asked_; }
@@ -51,11 +52,11 @@ class Neighbour {
   void announce(Advert advert, double doubt, bool urgent);
   bool holds_advert() const { return next_sync_.advert.has_value(); }
 
-  // Some go with the next Sync that has room, as do some of those that the neighbour has left here.
-  void entrust(LocalTime now, const Baselines& own) {
-    if (next_sync_.own.empty()) next_sync_.own = own.next_batch(now, last_entrusted_);
-  }
-  void recall(LocalTime now, const Baseline& own) { link_.recall(now, own); }
+  void recall(const FirstTrip& own) { link_.recall(own); }
+
+  // Why the link's round trip cannot now be taken for its first, or nothing.
+  std::string_view why_not_to_measure(LocalTime now) const;
+  void measure_afresh() { link_.measure_afresh(); }
 
   void testify(const Testimonies& testimonies);
 
@@ -173,16 +174,13 @@ class Neighbour {
   Nanos patience_;
   LinkFilter link_;
   StepDetector step_detector_;
-  Baselines entrusted_;  // by the neighbour
-  PortId last_entrusted_;
-  PortId last_returned_;
   PlaneSet planes_;  // of its media
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
   Nanos spread_{0};
   bool near_ = false;
   bool promptly_ = true;
-  bool removed_ = false;
+  bool closed_ = false;
   bool needs_testimony_ = false;
   bool followed_up_ = false;
   bool peer_watches_ = false;

@@ -42,8 +42,6 @@ constexpr double kRoundTripUnit = 64;
 constexpr double kMaxRoundTripUnits = 0xFF'FFFF;
 constexpr double kStepsToDouble = 8;
 
-constexpr Nanos kAgeUnit = 100ms;
-
 // Writer and Reader have the same calls, so that each layout is written down once.
 class Writer {
  public:
@@ -86,9 +84,7 @@ class Writer {
   }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
-  void age(Nanos age) { number<4>(std::clamp<std::int64_t>(age / kAgeUnit, 0, 0xFFFF'FFFF)); }
   void count(std::uint8_t count, std::size_t /*most*/) { number<1>(count); }
-  void size(const Baselines::Batch& batch) { number<1>(batch.size()); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
   void error(double error) { number<4>(std::ceil(std::min(error, kUnknown))); }
   void correction(Nanos correction) { number<8>(correction.count() << 16); }
@@ -152,15 +148,9 @@ class Reader {
     require(offset >= -kMaxOffset && offset <= kMaxOffset);
   }
   void span(Nanos& span) { span = Nanos{take<4>()}; }
-  void age(Nanos& age) { age = kAgeUnit * static_cast<std::int64_t>(take<4>()); }
   void count(std::uint8_t& count, std::size_t most) {
     number<1>(count);
     require(count <= most);
-  }
-  void size(Baselines::Batch& batch) {
-    const std::uint64_t size = take<1>();
-    require(size <= Baselines::Batch::capacity());
-    if (good_) batch.resize(size);
   }
   void rate(double& rate) {
     rate = std::bit_cast<double>(take<8>());
@@ -276,30 +266,15 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
 }
 
 template <class Codec>
-void batch_layout(Codec& codec, Is<Baselines::Batch> auto& batch) {
-  codec.size(batch);
-  for (auto& baseline : batch) {
-    codec.template number<1>(baseline.port);
-    codec.round_trip(baseline.first);
-    codec.round_trip(baseline.home);
-    codec.age(baseline.age);
-  }
-}
-
-template <class Codec>
 void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   empty_origin(codec);
   tlv_header(codec, kind);
   codec.stamped(sync.sent);
   codec.stamped(sync.received);
   codec.stamped(sync.received_before);
-  codec.flags(sync.watches, sync.objects);
-  codec.flags(sync.awaits, sync.deaf, sync.lost);
-  if (!codec.present(sync.advert)) {
-    batch_layout(codec, sync.own);
-    batch_layout(codec, sync.returned);
-    return codec.pad_to(kind.length);
-  }
+  codec.flags(sync.watches, sync.objects, sync.awaits, sync.deaf, sync.lost);
+  codec.template number<1>(sync.survey);
+  if (!codec.present(sync.advert)) return codec.pad_to(kind.length);
   grandmaster_layout(codec, *sync.advert);
   extension_layout(codec, *sync.advert);
 }

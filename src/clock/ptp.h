@@ -7,7 +7,6 @@
 
 #include "base/io/bytes.h"
 #include "clock/advert.h"
-#include "clock/baselines.h"
 #include "clock/testimony.h"
 
 namespace fabric::clock::ptp {
@@ -24,17 +23,14 @@ struct Sync {
   std::optional<Stamped> received;         // the latest that it had from the other end
   std::optional<Stamped> received_before;  // in case two came between its own
   bool watches = false;                    // the sender asks as often as a link that joins sources needs
-  bool objects = false;  // the receiver's messages have lately come as a step would make them
-  bool awaits = false;   // it wants the answer followed up
-  bool deaf = false;     // the receiver's messages were lost or late, since the last of these that it had
-  bool lost = false;     // likewise, but only if they were lost
+  bool objects = false;     // the receiver's messages have lately come as a step would make them
+  bool awaits = false;      // it wants the answer followed up
+  bool deaf = false;        // the receiver's messages were lost or late, since the last of these that it had
+  bool lost = false;        // likewise, but only if they were lost
+  std::uint8_t survey = 0;  // of the message's first_delay: see first_trip.h
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
   std::optional<Advert> advert;
-
-  // These use an advert's room, and are not sent with one.
-  Baselines::Batch own;
-  Baselines::Batch returned;  // the receiver's
 };
 
 // Saves waiting for the next Sync, on the links of source nodes.

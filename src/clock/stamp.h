@@ -54,6 +54,7 @@ struct ClockStamp {
     static Gate broken(bool outward, bool objects);
 
     bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
+    bool interrupts() const { return breaks_ || (flaws_ >> kTimeBits & void_) != 0; }
 
     void pass(std::array<std::uint8_t, kBytes>& stamp) const {
       std::uint32_t confirmation = boost::endian::load_big_u24(&stamp[8]);

@@ -107,7 +107,11 @@ void StepDetector::on_crossing(LocalTime now, const LinkFilter& link, Direction 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
     thin_until_ = now + assumed_.frame_life;
-  if (steady - steady_ > kLongestGap) long_gap_ = {steady_, now};
+  // One way alone is not enough, since a path that grows by just the blip keeps that way on time. Messages
+  // that a longer path holds up are not missing.
+  const Nanos unanswered = in.at - out.at - to_nanos(std::max({in.excess, out.excess, 0.0}));
+  if (std::max({at - before.at, unanswered, steady - steady_}) > kLongestGap)
+    long_gap_ = {std::min({before.at, out.at, steady_}), now};
   steady_ = std::max(std::min(steady_, now), steady);
   doubt_this_clock(now, link, direction, before, on_time || alike);
   if (direction == inward) watch_for_step(now, link, before);

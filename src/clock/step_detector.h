@@ -153,7 +153,7 @@ class StepDetector {
   LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
   LocalTime saw_a_step_at_;
   Outage outage_;
-  Outage long_gap_;  // the latest of over kLongestGap, with no message on time either way
+  Outage long_gap_;  // the latest of over kLongestGap in either way's messages, or in those on time
   std::optional<Nanos> waver_;
   // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
   std::array<boost::container::static_vector<double, 8>, 2> excesses_;

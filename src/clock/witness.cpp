@@ -74,7 +74,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   for (Slip& slip : slips_) {
     const Neighbour& neighbour = neighbours[slip.port];
     // A removed link joins nothing.
-    slip.over = slip.over || neighbour.removed() ||
+    slip.over = slip.over || neighbour.closed() ||
                 (sees(now, neighbour) && !neighbour.link().slipping() && !neighbour.step_detector().late()) ||
                 abs(now - slip.seen) > kLostForGood;
     any_over = any_over || slip.over;

@@ -27,6 +27,7 @@ class Station : public Machine {
   virtual void count(const CounterSink& sink) const;
 
   const Clock& clock() const { return clock_; }
+  Clock& clock() { return clock_; }
   const Paths& paths() const { return paths_; }
   const Stalls& stalls() const { return stalls_; }
   std::uint64_t bytes_sent(PortId port) const { return trunks_.bytes_sent(port); }

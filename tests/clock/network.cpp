@@ -28,6 +28,10 @@ void Host::start(TrueTime now) {
   for (auto& inbox : inboxes_) inbox.clear();
   departures_.clear();
   clock.emplace(*plant_, self_, *this, local());
+  clock->round_trip_file().open(*plant_, {disk, [this](std::string text, const auto& done) {
+                                            disk = std::move(text);
+                                            done("");
+                                          }});
 }
 
 void Host::wake(TrueTime now) {

@@ -49,6 +49,7 @@ class Host : public SilentIo {
   Oscillator oscillator;
   HostTime host{.disciplined = true};
   std::optional<Clock> clock;  // none: dead
+  std::string disk;            // its file of first round trips
   TrueTime paused_until;
   std::vector<Way> ways;
   std::uint64_t datagrams = 0;

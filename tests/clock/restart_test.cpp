@@ -24,8 +24,7 @@ TEST_P(HiddenDelay, IsRememberedByWhicheverEndDidNotRestart) {
   expect_recovery(network);
 }
 
-// Only the core's routers are left to say what the node's links were.
-TEST_P(HiddenDelay, IsRememberedByNeighboursIfBothEndsRestart) {
+TEST_P(HiddenDelay, IsRememberedIfBothEndsRestart) {
   Network network(on_many_machines(two_planes()));
   network.allowance = 16ms;
   settle(network);
@@ -34,6 +33,26 @@ TEST_P(HiddenDelay, IsRememberedByNeighboursIfBothEndsRestart) {
     for (const char* name : {"west", "west-red", "west-blue"}) network[name].start(network.now());
     EXPECT_EQ(network.run(3s).leaked, 0U);
   }
+  delay_into_west(network, -GetParam());
+  expect_recovery(network);
+}
+
+// Each end gives the other its figure, which outlasts the loss of one disk after another.
+TEST_P(HiddenDelay, IsRememberedIfThePlantRestartsWithOneEndsDisk) {
+  Network network(on_many_machines(two_planes()));
+  network.allowance = 16ms;
+  settle(network);
+  delay_into_west(network, GetParam());
+  const auto restart_all = [&] {
+    for (ProcessId id = 0; id < network.plant().processes.size(); ++id) network[id].start(network.now());
+    return network.run(4s).leaked;
+  };
+  EXPECT_EQ(restart_all(), 0U);
+  network["west"].disk.clear();
+  EXPECT_EQ(restart_all(), 0U);
+  network["west-red"].disk = R"({"west": 1})";
+  network["west-blue"].disk.resize(20);
+  EXPECT_EQ(restart_all(), 0U);
   delay_into_west(network, -GetParam());
   expect_recovery(network);
 }
@@ -79,7 +98,6 @@ TEST_P(HiddenDelay, ShowsAgainstThePlantFileAtLaunch) {
 
 INSTANTIATE_TEST_SUITE_P(OneWay, HiddenDelay, testing::Values(45us, 1ms));
 
-// More links than one message tells of.
 TEST(ARouterWithManyLinks, GetsBackTheFirstRoundTripOfEach) {
   const Plant plant = on_many_machines(parse_plant(R"(
     house_rate = 50
@@ -100,6 +118,66 @@ TEST(ARouterWithManyLinks, GetsBackTheFirstRoundTripOfEach) {
   EXPECT_EQ(network.run(4s).leaked, 0U);
   network.way("hub", "west").impairment.delay -= 100us;
   expect_recovery(network);
+}
+
+// Its links were made longer alike both ways, while they were down.
+class Recabled : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.allowance = 16ms;
+    settle(network);
+    network.isolate("west");
+    network.run(2s);
+    EXPECT_NE(cause("west", 0), "");
+    for (const char* router : {"west-red", "west-blue"}) {
+      network.way(router, "west").impairment.delay += 100us;
+      network.way("west", router).impairment.delay += 100us;
+    }
+    network.isolate("west", false);
+    network.run(5s);
+  }
+
+  std::string_view cause(const char* name, PortId port) {
+    return network[name].clock->neighbour(port).why_not_to_measure(network[name].local());
+  }
+
+  void restart_all() {
+    for (ProcessId id = 0; id < network.plant().processes.size(); ++id) network[id].start(network.now());
+    network.run(4s);
+  }
+
+  void measure_at_west() {
+    for (PortId port = 0; port < 2; ++port) {
+      ASSERT_EQ(cause("west", port), "");
+      network["west"].clock->measure_afresh(port);
+    }
+  }
+
+  Network network{on_many_machines(two_planes())};
+};
+
+TEST_F(Recabled, ALinkMutesThroughRestartsUntilOneEndMeasuresItAfresh) {
+  restart_all();
+  EXPECT_GT(network.run(1s).muted, 0U);
+  measure_at_west();
+  expect_recovery(network);
+  restart_all();
+  expect_clean(network.run(2s));
+}
+
+TEST_F(Recabled, AnOldDiskGivesWayToTheLaterMeasurement) {
+  const std::string old = network["west"].disk;
+  measure_at_west();
+  expect_recovery(network);
+  network["west"].disk = old;
+  restart_all();
+  expect_clean(network.run(2s));
+}
+
+TEST_F(Recabled, ARoundTripThatTheFileDoesNotAllowIsNotTaken) {
+  delay_into_west(network, 5ms);
+  network.run(5s);
+  EXPECT_NE(cause("west", 0).find("longer than the plant file allows"), std::string_view::npos);
 }
 
 TEST(UndeclaredLatency, MutesNothingThroughRestarts) {

@@ -130,6 +130,27 @@ nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::str
   return kept;
 }
 
+// A file that cannot be read stops the process, which would otherwise write other figures over it.
+clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io) {
+  const std::filesystem::path file = dir / "round-trips" / name;
+  const auto write = [&io, to_file = writer_of(dir, file), told = std::make_shared<std::string>()](
+                         std::string text, clock::RoundTripDisk::Done done) {
+    const auto failure = std::make_shared<std::string>();
+    io.aside(
+        [to_file, told, failure, text = std::move(text)] {
+          try {
+            to_file(text);
+          } catch (const std::exception& error) {
+            *failure = error.what();
+          }
+          if (std::exchange(*told, *failure) != *failure && !failure->empty())
+            spdlog::error("cannot keep its links' first round trips: {}", *failure);
+        },
+        [failure, done = std::move(done)](LocalTime) { done(*failure); });
+  };
+  return {std::filesystem::exists(file) ? read_text_file(file) : "", write};
+}
+
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
 void give_back_heap(const ProcessOptions& options) {
   if (options.real_time) runtime::run_in_real_time(runtime::Urgency::control);
@@ -256,14 +277,16 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .last_restart = [&] { return last_restart(options.plant.dir); },
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
-  const RunningRole role = start_role(plant, self, loop, loop.now(),
-                                      {.storage = disk ? &*disk : nullptr,
-                                       .test_signal = options.plant.test_signal,
-                                       .url_of = url_of,
-                                       .as_operator = access_as(security::Rank::operator_, credentials),
-                                       .web_context = &worker.context(),
-                                       .hooks = hooks,
-                                       .staged_file = staged_file(options.plant.dir, options.name)});
+  const RunningRole role =
+      start_role(plant, self, loop, loop.now(),
+                 {.storage = disk ? &*disk : nullptr,
+                  .test_signal = options.plant.test_signal,
+                  .url_of = url_of,
+                  .as_operator = access_as(security::Rank::operator_, credentials),
+                  .web_context = &worker.context(),
+                  .hooks = hooks,
+                  .staged_file = staged_file(options.plant.dir, options.name),
+                  .round_trips = round_trip_disk(options.plant.dir, options.name, loop)});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get()))
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

@@ -1,11 +1,14 @@
 #include "app/roles/roles.h"
 
+#include <spdlog/spdlog.h>
+
 #include "app/roles/node_role.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/router_role.h"
 #include "control/catalog.h"
 #include "plant/prune.h"
 #include "web/api/handlers.h"
+#include "web/api/measure.h"
 #include "web/editions/rejudge.h"
 #include "web/editions/routes.h"
 #include "web/editions/senders.h"
@@ -35,8 +38,9 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
 
 using editions::Editions;
 
-web::Handler handler_of(api::Router routes, const Plant& edition) {
-  return api::make_handler(editions::with_own_edition(std::move(routes), edition), edition);
+web::Handler handler_of(api::Router routes, const api::ProcessView& view, Station& station) {
+  api::add_measure_route(routes, view, station.clock());
+  return api::make_handler(editions::with_own_edition(std::move(routes), view.plant), view.plant);
 }
 
 void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
@@ -51,21 +55,23 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   editions::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
-  const auto make = [self, &io, &replica, &editions = *role.editions,
-                     threads = options.web_context != nullptr, hooks = options.hooks, url_of = options.url_of,
-                     in_background = worker->poster()](const Plant& edition) {
-    api::ProcessView view = view_of(edition, self, io, replica);
-    view.threads = threads;
-    view.url_of = url_of;
-    view.sender_on_air = editions::sender_on_air;
-    view.in_background = in_background;
-    api::Router routes =
-        api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
-          editions::add_routes(router, front, editions, hooks);
-          nmos_node::add_settings_api(router, front);
-        });
-    return api::make_handler(std::move(routes), edition);
-  };
+  const auto make =
+      [self, &io, &replica, &editions = *role.editions, threads = options.web_context != nullptr,
+       hooks = options.hooks, url_of = options.url_of, in_background = worker->poster(),
+       relay = api::Relay{options.web_context, options.as_operator.authority_file}](const Plant& edition) {
+        api::ProcessView view = view_of(edition, self, io, replica);
+        view.threads = threads;
+        view.url_of = url_of;
+        view.sender_on_air = editions::sender_on_air;
+        view.in_background = in_background;
+        api::Router routes =
+            api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
+              editions::add_routes(router, front, editions, hooks);
+              nmos_node::add_settings_api(router, front);
+              api::add_measure_route(router, view, replica.clock(), relay);
+            });
+        return api::make_handler(std::move(routes), edition);
+      };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));
 }
@@ -79,7 +85,8 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
                               std::bind_front(&Station::take_edition, &node)});
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
-    return handler_of(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
+    const api::ProcessView view = view_of(edition, self, io, node);
+    return handler_of(api::node_routes(view, node.agent()), view, node);
   });
   if (options.web_context == nullptr) return;
   role.web = nmos_node::serve({{plant, options.url_of},
@@ -99,7 +106,8 @@ void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, con
   router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web =
       per_edition(*role.editions, options.web_context, [self, &io, &station = *router](const Plant& edition) {
-        return handler_of(api::process_routes(view_of(edition, self, io, station)), edition);
+        const api::ProcessView view = view_of(edition, self, io, station);
+        return handler_of(api::process_routes(view), view, station);
       });
   role.machine = std::move(router);
 }
@@ -118,6 +126,8 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
   if (plant.processes[self].role == Role::registry) start_replica(plant, self, io, now, options, role);
   if (plant.processes[self].role == Role::node) start_node(plant, self, io, now, options, role);
   if (plant.processes[self].role == Role::router) start_router(plant, self, io, now, options, role);
+  if (!dynamic_cast<Station&>(*role.machine).clock().round_trip_file().open(plant, options.round_trips))
+    spdlog::error("its file of first round trips is damaged, so it goes by the other end of each link");
   return role;
 }
 

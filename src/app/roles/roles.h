@@ -5,6 +5,7 @@
 
 #include "base/io/io.h"
 #include "base/io/web.h"
+#include "clock/round_trip_file.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
@@ -30,6 +31,7 @@ struct RoleOptions {
 
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
+  clock::RoundTripDisk round_trips;
 };
 
 struct RunningRole {
