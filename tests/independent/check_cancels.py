@@ -3,6 +3,7 @@
 import re
 
 from .check_answers import told
+from .check_as_run import shown
 from .history import Salvo, Take
 from .lives import spans_of
 from .reach import aftermath, died_about
@@ -11,7 +12,7 @@ from .verdict import Verdict
 
 # One salvo's takes, by destination.
 Routes = dict[str, Take]
-NEVER_CUTS = ("rejected", "cancelled", "failed", "replaced")
+NEVER_CUTS = ("rejected", "cancelled", "failed", "replaced", "done")
 
 
 def is_vouched_for(route: Json) -> bool:
@@ -83,9 +84,13 @@ def check_ending(record: Record, name: str, take: Take, verdict: Verdict) -> Non
         node, faults = record.destinations[name].node, aftermath(record, take.sent, NEVER)
         restarted = any(fault.kind == "kill" and node in fault.targets for fault in faults)
         verdict.expect("cancel settles", restarted or not take.unconfirmed, lambda: f"{name}: {take}")
+    if take.unchanged and take.scheduled:
+        played = {level: shown(record.outputs[name], level, take.frame) for level in take.levels}
+        right = all(source in (None, take.levels[level]) for level, source in played.items())
+        verdict.expect("P4 history", right, lambda: f"{name}: {take} is unchanged, but it played {played}")
     if result := record.results.get(take.salvo, {}).get(name):
         fitting = {
-            "accepted": "replaced" if take.replaced else "cut",
+            "accepted": "replaced" if take.replaced else "done" if take.unchanged else "cut",
             "cancelled": "reverted" if take.fired else "unconfirmed" if take.unconfirmed else "cancelled",
         }.get(take.state, take.state)
         destination = record.destinations[name]

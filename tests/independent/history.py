@@ -52,6 +52,8 @@ class Take:
     failed: int = NEVER  # when an answer first said so
     state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
     replaced: bool = False  # a look-up said that it never played
+    unchanged: bool = False  # a look-up said that it had no cut to make, under a lock
+    scheduled: bool = False
     fired: bool = False  # an answer said that it cut, though cancelled
     unconfirmed: bool = False  # as last looked up
     forced: bool = False
@@ -114,6 +116,7 @@ def learn(record: Record, takes: dict[str, Take], call: Call) -> None:
         take = takes[route["destination"]]
         take.state = route["state"]
         take.replaced |= route.get("replaced", False)
+        take.unchanged |= route.get("unchanged", False)
         take.fired |= route.get("fired", False)
         take.unconfirmed = route.get("unconfirmed", False)
         if take.state == "cancelled":
@@ -144,6 +147,7 @@ def takes_of(record: Record, salvos: dict[str, Salvo]) -> dict[str, list[Take]]:
                 forced="force" in salvo.body,
                 overrides="override" in salvo.body,
                 saved="saved" in salvo.body,
+                scheduled="frame" in salvo.body,
             )
             for route in salvo.body["routes"]
         }

@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/state/as_run.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
@@ -278,6 +279,7 @@ void TakeChanges::end_yielding(DestinationId destination, const Flows& played) {
   RouteResult* route = drafts_.take(take.key, destination, take.route);
   if (route != nullptr && changes_nothing(played, take.flows) && changes_nothing(timeline.base, take.flows)) {
     advance(Holder::log, route->state, TakeState::kept);
+    route->levels = foresee(timeline, take);
     route->reason = "unchanged: it had these sources already, and was " + lock;
   } else if (route != nullptr) {
     withdraw(*drafts_.record(take.key), *route, lock + ", and the take would have put other sources there");
