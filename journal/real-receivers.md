@@ -52,8 +52,11 @@ kept by host and port.
 ## Joining again
 
 IS-05 suggests a leave and a join when an activation is repeated. That would lose the packets that came between the two calls, for every destination that shares the spare.
-A raw IGMP report needs a privilege. So a group that is silent is left and joined. One that is arriving changes its filter to the senders heard, and back, which IGMPv3
-reports and which drops nothing. Under IGMPv2 that sends no report, but the switch then plainly has the group.
+A raw IGMP report needs a privilege. So a group that is silent is left and joined. While one is arriving, another socket holds its senders meanwhile, so the
+interface only changes its filter, which IGMPv3 reports. Under IGMPv2 that sends no report, but the switch then plainly has the group.
+
+The first version changed the receiving socket's own filter, with `setsourcefilter`. That looked atomic, but the test lost a packet in 3 runs of at most 120 on loaded CPUs.
+This one lost none in 960.
 
 Joining by interface number first broke an old test: a socket that could not join yet had skipped turning `IP_MULTICAST_ALL` off, and heard the other plane.
 

@@ -58,33 +58,23 @@ Membership Edges::membership(const EdgePort& at) const {
 }
 
 // The kernel reports a group only when what the whole interface wants of it changes, so every socket in it
-// takes part. To leave would lose the packets that came meanwhile. So while any come, the sockets narrow to
-// those senders, a passing one asks for all, and they widen again. IGMPv3 reports that.
+// leaves and joins. That would lose the packets that came meanwhile, so senders that are heard are held
+// apart. A socket that asks for just one of those then stays, and the change is a brief request for all.
 void Edges::rejoin(const EdgePort& at) {
   std::vector<std::pair<UdpSocket*, Membership>> members;
-  std::vector<Address> senders;
+  std::vector<Descriptor> held;
   for (const auto& [id, member] : groups_) {
     if (member.at.address != at.address || member.at.plane != at.plane || unjoined_.contains(id)) continue;
-    members.emplace_back(&sockets_.at(id), membership(member.at));
-    if (true_now() < member.heard + kStillSending &&
-        std::ranges::count(senders, member.sender.host(), &Address::host) == 0)
-      senders.push_back(member.sender);
+    const Membership& own = members.emplace_back(&sockets_.at(id), membership(member.at)).second;
+    if (true_now() < member.heard + kStillSending)
+      held.push_back(hold_group({own.group, own.interface, member.sender}));
   }
-  for (const auto& [socket, member] : members) {
-    if (senders.empty()) {
-      socket->leave(member);
-    } else if (!member.source) {
-      socket->filter(member, senders);
-    }
+  if (!held.empty()) {
+    hold_group({members.front().second.group, members.front().second.interface});
+    std::erase_if(members, [](const auto& each) { return each.second.source.has_value(); });
   }
-  if (!senders.empty()) join_in_passing(members.front().second);
-  for (const auto& [socket, member] : members) {
-    if (senders.empty()) {
-      socket->join(member);
-    } else if (!member.source) {
-      socket->filter(member, {});
-    }
-  }
+  for (const auto& [socket, member] : members) socket->leave(member);
+  for (const auto& [socket, member] : members) socket->join(member);
 }
 
 EdgeSocket Edges::listen(const EdgePort& at) {

@@ -6,7 +6,6 @@
 #include <net/if.h>
 #include <netinet/udp.h>
 
-#include <algorithm>
 #include <cstring>
 #include <limits>
 #include <utility>
@@ -101,6 +100,18 @@ group_req group_request(const Membership& membership) {
   return {membership.interface, stored(membership.group)};
 }
 
+// Returns errno, or 0.
+int join_group(int number, const Membership& membership) {
+  if (membership.interface == 0) return ENODEV;  // the kernel would choose one
+  const group_req any = group_request(membership);
+  const int result =
+      membership.source
+          ? set_option(number, IPPROTO_IP, MCAST_JOIN_SOURCE_GROUP,
+                       group_source_req{any.gr_interface, any.gr_group, stored(*membership.source)})
+          : set_option(number, IPPROTO_IP, MCAST_JOIN_GROUP, any);
+  return result == 0 ? 0 : errno;
+}
+
 // Of the sockets that share its port.
 bool give_all_to_oldest(int number) {
   sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
@@ -192,7 +203,10 @@ void UdpSocket::bind_to(int number, const Address& address) const {
     give_all_to_oldest(number);
     set_option(number, SOL_SOCKET, SO_REUSEPORT, 0);
   }
-  if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (address.multicast()) {
+    set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(number, IPPROTO_IP, IP_MULTICAST_ALL, 0);  // or it hears what others join on any interface
+  }
   if (address.raw().sin_port == 0 && options_.preferred_port != 0 &&
       bind(number, Address(address.host_text(), options_.preferred_port).generic(), sizeof(sockaddr_in)) == 0)
     return;
@@ -249,34 +263,22 @@ void UdpSocket::ask_to_hold(int bytes) {
 }
 
 int UdpSocket::join(const Membership& membership) {
-  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_ALL,
-             0);                                 // or it hears what others join on any interface
-  if (membership.interface == 0) return ENODEV;  // the kernel would choose one
-  const std::optional<Address>& source = membership.source;
-  const group_req any = group_request(membership);
-  const int result = source ? set_option(socket_.get(), IPPROTO_IP, MCAST_JOIN_SOURCE_GROUP,
-                                         group_source_req{any.gr_interface, any.gr_group, stored(*source)})
-                            : set_option(socket_.get(), IPPROTO_IP, MCAST_JOIN_GROUP, any);
+  const int error = join_group(socket_.get(), membership);
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_ALL, 0);  // as before it left
   // An inherited socket is in the group already.
-  return result == 0 || errno == EADDRINUSE || (source && errno == EADDRNOTAVAIL && !tenure::on_air())
-             ? 0
-             : errno;
+  return error == EADDRINUSE || (membership.source && error == EADDRNOTAVAIL && !tenure::on_air()) ? 0
+                                                                                                   : error;
 }
 
-void join_in_passing(const Membership& membership) {
-  const Descriptor passing(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  set_option(passing.get(), IPPROTO_IP, MCAST_JOIN_GROUP, group_request(membership));
+Descriptor hold_group(const Membership& membership) {
+  Descriptor holder(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  join_group(holder.get(), membership);
+  return holder;
 }
 
 void UdpSocket::leave(const Membership& membership) {
+  if (!membership.source) set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_ALL, 1);
   set_option(socket_.get(), IPPROTO_IP, MCAST_LEAVE_GROUP, group_request(membership));
-}
-
-void UdpSocket::filter(const Membership& membership, std::span<const Address> senders) {
-  std::vector<sockaddr_storage> list(senders.size());
-  std::ranges::transform(senders, list.begin(), stored);
-  setsourcefilter(socket_.get(), membership.interface, membership.group.generic(), sizeof(sockaddr_in),
-                  senders.empty() ? MCAST_EXCLUDE : MCAST_INCLUDE, list.size(), list.data());
 }
 
 Address UdpSocket::address() const {

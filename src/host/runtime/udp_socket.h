@@ -80,8 +80,8 @@ struct Membership {
   std::optional<Address> source;  // its only sender
 };
 
-// Joins for every sender, and leaves at once.
-void join_in_passing(const Membership& membership);
+// Keeps the interface in the group while it is open, and receives nothing.
+Descriptor hold_group(const Membership& membership);
 
 class UdpSocket {
  public:
@@ -113,10 +113,9 @@ class UdpSocket {
   std::uint16_t port() const { return ntohs(address().raw().sin_port); }
 
   int join(const Membership& membership);  // returns errno, or 0
-  void leave(const Membership& membership);
 
-  // In a group that it has joined, it hears only these senders from now on. With none, it hears all.
-  void filter(const Membership& membership, std::span<const Address> senders);
+  // To join again at once. If it is for any sender, it meanwhile hears what other sockets hold.
+  void leave(const Membership& membership);
 
   // Asks for batches to be received whole (GRO).
   void receive_batches();
