@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/change.h"
-#include "registry/diagnosis/remainder.h"
+#include "registry/diagnosis/laggards.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -80,7 +80,9 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   const auto admit_mended = [&next, mended](DestinationId id, const Route& route) {
     return is_removed(next, id, route) ? std::nullopt : std::optional(mended->admit(id, route));
   };
-  Harm harm = judge_routes(running, status, links_up, *after, admit, admit_mended);
+  const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
+  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
+                           admit_by_both(admit_mended, by_laggards));
   if (harm.objection.empty()) harm.objection = refuse_first_routes(next, running.destinations.size(), *after);
   if (harm.objection.empty())
     harm.objection = refuse_first_routes(next, running.destinations.size(), *mended);

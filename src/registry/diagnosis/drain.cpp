@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "registry/diagnosis/remainder.h"
+#include "registry/diagnosis/laggards.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -19,42 +19,6 @@ std::string lost_third_party_take(const Plant& plant, const std::vector<bool>& l
     }
   }
   return {};
-}
-
-// A router that has not taken up a change carries none of the flows that this added. So a route that has one
-// is also tried without such routers.
-Admit minding_editions(const Plant& plant, const StatusSnapshot& status,
-                       std::span<const std::int64_t> links_up, ProcessId process, Admit admit) {
-  std::map<std::uint32_t, std::vector<ProcessId>> behind;  // by how many flows they know
-  for (const ProcessId id : present(plant.processes)) {
-    const auto& lag = status.contents().latest[id].lag;
-    if (plant.processes[id].role == Role::router && lag && lag->flows < plant.flows.size())
-      behind[lag->flows].push_back(id);
-  }
-  std::vector<ProcessId> routers;
-  for (const auto& [known, more] : behind) {
-    routers.insert(routers.end(), more.begin(), more.end());
-    std::vector<bool> off = out_of_service(plant, status);
-    const auto before =
-        std::make_shared<Remainder>(plant, status.contents().measured, off, links_up, apart(status));
-    off[process] = true;
-    const auto after =
-        std::make_shared<Remainder>(plant, status.contents().measured, off, links_up, apart(status));
-    for (const ProcessId router : routers) {
-      before->carry_no_media_through(router);
-      after->carry_no_media_through(router);
-    }
-    admit = [admit, before, after, known = known, name = plant.processes[more.front()].name](
-                DestinationId id, const Route& route) {
-      std::optional<std::string> cause = admit(id, route);
-      const auto is_added = [&](FlowId flow) { return is_flow(flow) && flow >= known; };
-      if (cause == "" && std::ranges::any_of(route, is_added) && before->admit(id, route).empty() &&
-          !after->admit(id, route).empty())
-        cause = fmt::format("\"{}\" has not taken up the change that added its source", name);
-      return cause;
-    };
-  }
-  return admit;
 }
 
 Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
@@ -77,10 +41,10 @@ Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<cons
   }
   if (std::string cause = lost_third_party_take(plant, lost, status.third_parties()); !cause.empty())
     return {std::move(cause)};
-  Harm harm = judge_routes(
-      plant, status, links_up, *after,
-      minding_editions(plant, status, links_up, process, std::bind_front(&Remainder::admit, after)),
-      std::bind_front(&Remainder::admit, mended));
+  const Admit by_laggards = admit_by_laggards(status, links_up, plant, process);
+  Harm harm = judge_routes(plant, status, links_up, *after,
+                           admit_by_both(std::bind_front(&Remainder::admit, after), by_laggards),
+                           admit_by_both(std::bind_front(&Remainder::admit, mended), by_laggards));
   harm.judge_third_parties = std::bind_front(lost_third_party_take, std::cref(plant), std::move(lost));
   return harm;
 }

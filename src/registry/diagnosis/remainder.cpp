@@ -85,10 +85,6 @@ Remainder::Remainder(const Plant& plant, const Measurements& measured, std::vect
   find_quorum(apart, first_newcomer);
 }
 
-void Remainder::carry_no_media_through(ProcessId router) {
-  for (const Port& port : plant_.processes[router].ports) paths_.set_link_up(port.link, false);
-}
-
 std::string Remainder::admit(DestinationId destination, const Route& route) {
   const auto lost = [&](ProcessId node) { return !is_in_touch(node); };
   const auto name = [&](ProcessId node) { return plant_.processes[node].name; };

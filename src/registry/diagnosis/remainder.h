@@ -30,8 +30,6 @@ class Remainder {
   bool has_quorum() const { return !in_touch_.empty(); }
   bool is_in_touch(ProcessId process) const { return has_quorum() && in_touch_[process]; }
 
-  void carry_no_media_through(ProcessId router);  // before any route is admitted
-
   // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
   std::string admit(DestinationId destination, const Route& route);
   PlaneSet planes(DestinationId destination, const Route& route) const;  // that would bring it in time
