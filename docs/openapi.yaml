@@ -417,6 +417,33 @@ paths:
       summary: Put a drained process back to work
       requestBody: *onlyId
       responses: *change
+  /api/v1/nodes/{name}/links/{peer}/measure:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: peer, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: measureLink
+      summary: Take the round trip of each link between two processes afresh. A replica or the first of them answers
+      responses:
+        "200":
+          description: It is on that process's disk
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [links]
+                properties:
+                  links:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [before_ns, round_trip_ns]
+                      properties:
+                        before_ns: {type: [integer, "null"]}
+                        round_trip_ns: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/plant:
     get:
       operationId: getPlantFile
