@@ -35,12 +35,17 @@ class SimulatedProcess final : public Io {
   void charge(Nanos cost);  // for the work of this wake-up, if work costs time
 
   std::shared_ptr<const Plant> edition() const;
+  const std::map<std::uint16_t, EdgeSocket>& listening_on() const { return listening_on_; }  // by port
   const web::Handler& web() const { return role_.web; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t /*port*/) override { return edges_++; }
+  EdgeSocket listen_edge(const EdgePort& at) override { return listening_on_[at.port] = edges_++; }
+  void close_edge(EdgeSocket socket) override {
+    std::erase_if(listening_on_, [&](const auto& each) { return each.second == socket; });
+  }
   void send_edge(EdgeSocket /*socket*/, const EdgeAddress& /*to*/, Datagrams /*datagrams*/) override {}
   MutableBytes map_ring(std::size_t size) override;
   MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
@@ -112,6 +117,7 @@ class SimulatedProcess final : public Io {
   bool captures_;
   TrueTime timer_;
   EdgeSocket edges_ = 0;
+  std::map<std::uint16_t, EdgeSocket> listening_on_;
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
   std::vector<Departure> departures_;  // clock messages of this wake-up
   std::uint64_t controls_sent_ = 0;

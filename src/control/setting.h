@@ -32,7 +32,8 @@ using SenderOnAir = std::string (*)(const Plant&, std::span<const FlowId>, const
 
 // The setting that gives a spare input its stream holds at once and outlasts a cancel: from then on any
 // destination may be routed to that spare, and must not find its earlier stream there.
-inline bool is_input(const pb::Setting& setting) { return setting.key().starts_with("input "); }
+inline bool is_input(std::string_view key) { return key.starts_with("input "); }
+inline bool is_input(const pb::Setting& setting) { return is_input(setting.key()); }
 
 inline bool is_sender(const pb::Setting& setting) { return setting.key().starts_with("sender "); }
 
@@ -77,6 +78,11 @@ inline std::string sender(const std::string& source, const std::string& level) {
 }
 inline std::string receiver(const std::string& destination, const std::string& level) {
   return "receiver " + level + ' ' + destination;
+}
+
+// The source or destination, of a key that names a level too.
+inline std::string_view owner(std::string_view key) {
+  return key.substr(key.find(' ', key.find(' ') + 1) + 1);
 }
 
 }  // namespace setting_key

@@ -70,7 +70,7 @@ class Agent final : public Switcher {
   Era era() const { return era_; }
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
-  const std::vector<FlowId>& busy() const { return busy_; }  // and those that any timeline names
+  const std::vector<FlowId>& busy() const { return busy_; }  // and those that may stay so, or be gone back to
   using Together = std::vector<std::pair<PlantTime, std::vector<FlowId>>>;  // as in a Grant
   const Together& lent_together() const { return lent_together_; }
   using Groups = std::vector<std::pair<std::string, FlowId>>;  // likewise

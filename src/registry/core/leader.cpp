@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "registry/planning/earlier_backfill.h"
 #include "registry/planning/intents.h"
+#include "registry/planning/spare_streams.h"
 #include "registry/planning/undo.h"
 #include "registry/state/soundness.h"
 
@@ -19,6 +20,10 @@ constexpr std::size_t kRecentCancels = 4096;
 constexpr std::size_t kMostDeferred = 4096;
 constexpr Nanos kLockPatience = 100ms;  // behind takes that wait for a node
 constexpr Nanos kPlaceHeld = 300ms;
+
+// For a spare that has just been left: its take is reported and settled in a third of this, unless a node is
+// silent.
+constexpr Nanos kSparePatience = 1s;
 
 void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
   for (const SettingChange& change : request.settings)
@@ -88,7 +93,7 @@ void Leader::consider_salvo(const ForwardedRequest& asked, SalvoKey key) {
                        return passes_scheduled_take(context_, route);
                      });
   }
-  if (plan.undecided) {
+  if (plan.undecided || (plan.settling && waited < kSparePatience)) {
     under_way_.release(*forwarded.request, plan);
     return wait(under_way_.is_locking_any() ? entry : node);
   }
@@ -133,6 +138,7 @@ bool Leader::propose_salvo(const ForwardedRequest& forwarded, Plan plan, bool re
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+    append_tags(*salvo.mutable_tags(), i, streams_meant(context_, request, request.routes[i]));
     if (request.forces_only_spares && std::ranges::none_of(request.routes[i].flows, is_spare))
       salvo.add_unforced(salvo.awaited_size());
     if (request.force) salvo.add_awaited(repair ? kAllLevels : checker_.expected_levels(request.routes[i]));
@@ -147,11 +153,13 @@ bool Leader::propose_salvo(const ForwardedRequest& forwarded, Plan plan, bool re
   const auto held = std::make_shared<const Plan>(std::move(plan));
   const auto finish = [this, key, held, repair, request = forwarded.request, settled = std::move(settled)] {
     proposed_.erase(key);
+    under_way_.note_inputs(*request, -1);
     if (!repair) under_way_.release(*request, *held);
     if (settled) settled();
     advance_change();
   };
   proposed_[key] = held;
+  under_way_.note_inputs(request, 1);
   if (propose(*entry, finish)) return true;
   finish();
   return false;

@@ -6,7 +6,6 @@
 #include "control/switching.h"
 #include "control/timing.h"
 #include "registry/core/adoption.h"
-#include "registry/planning/loans.h"
 #include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
@@ -275,17 +274,11 @@ void Reconciler::repair() {
   if (destinations.empty()) return;
   std::ranges::sort(destinations);
   destinations.erase(std::unique(destinations.begin(), destinations.end()), destinations.end());
-  // Those that must wait for a spare get the next repair, so that they hold up no others.
-  const auto wait_of = std::bind_front(wait_to_put_back, std::cref(context_));
-  const auto waits = [&](DestinationId id) { return wait_of(id) > 0ns; };
-  const bool left_some = !std::ranges::all_of(destinations, waits) && std::erase_if(destinations, waits) > 0;
-  const Nanos wait = wait_of(std::ranges::max(destinations, {}, wait_of));
 
   SalvoRequest request{
       .id = fmt::format("put-back-{:016x}", context_.io.random()), .force = true, .who = "registry"};
   const Rate house = context_.plant.house_rate;
-  const FrameNumber frame =
-      frame_at(frames_.earliest(destinations) + std::max(timing::kRepairLead, wait), house) + 1;
+  const FrameNumber frame = frame_at(frames_.earliest(destinations) + timing::kRepairLead, house) + 1;
   const PlantTime time = frame_start(frame, house);
   request.frame = frame;
   Plan plan{.result = {.id = request.id,
@@ -302,10 +295,7 @@ void Reconciler::repair() {
   }
   repairing_ = true;
   leader_.propose_salvo({std::make_shared<const SalvoRequest>(std::move(request))}, std::move(plan), true,
-                        [this, left_some] {
-                          repairing_ = false;
-                          news_ = news_ || left_some;
-                        });
+                        [this] { repairing_ = false; });
 }
 
 }  // namespace fabric::registry

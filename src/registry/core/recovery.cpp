@@ -195,6 +195,8 @@ void start_epoch(Context& context, const Restored* restored) {
       state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
   }
 
+  state.tag_routes();
+
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
   for (const LatestReport& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);

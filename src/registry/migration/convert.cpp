@@ -1,6 +1,7 @@
 #include "registry/migration/convert.h"
 
 #include "registry/migration/frozen/stored.pb.h"
+#include "registry/migration/name_streams.h"
 #include "registry/state/state.h"
 
 namespace fabric::registry {
@@ -40,6 +41,7 @@ std::vector<std::string> convert(std::span<const std::string> old_pieces) {
   }
   pieces.next.front().set_format(kStoredFormat);
   for (std::size_t i = 0; i < pieces.old.size(); ++i) move_locks(pieces.old[i], pieces.next[i]);
+  name_streams(pieces.next);
 
   std::vector<std::string> converted;
   converted.reserve(pieces.next.size());

@@ -7,6 +7,7 @@
 #include "plant/timing.h"
 #include "registry/planning/loans.h"
 #include "registry/planning/sources.h"
+#include "registry/planning/spare_streams.h"
 #include "registry/planning/undo.h"
 #include "registry/planning/warnings.h"
 #include "registry/state/miss_cause.h"
@@ -137,8 +138,7 @@ Plan Checker::check_once(const SalvoRequest& request, Check check, bool roughly,
     }
     if (refusal.empty() && request.frame)
       refusal = check_ahead_of_undo(context_, route, frame_at_instant(route.destination));
-    if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
-    if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
+    if (refusal.empty() && with_evidence) refusal = check_spares(request, route, plan);
     if (refusal.empty() && with_evidence) refusal = check_evidence(request, route, plan, result.reason);
     if (refusal.empty() && !(roughly && passes_roughly(route, flows, plan.fetch[place], result.reason)))
       refusal = check_network(request, plan, swaps, backfills[place]);
@@ -210,7 +210,10 @@ bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route
   }
   add_warning(result.reason, warning);
   add_warning(result.reason, kUnverifiable);
-  if (is_flow(relay->flow) && plant_.flows[relay->flow].spare) under_way_.borrow(relay->flow, plan);
+  if (is_flow(relay->flow) && plant_.flows[relay->flow].spare) {
+    plan.undecided = plan.undecided || under_way_.changes_input(input_key(plant_, relay->flow));
+    under_way_.borrow(relay->flow, plan);
+  }
   plan.orders.push_back(std::move(relay->order));
   plan.relayable = std::max(plan.relayable, relay->earliest);
   return true;
@@ -295,21 +298,18 @@ bool Checker::hangs_on_open_take(const RouteRequest& route) const {
   });
 }
 
-// A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.
-std::string Checker::check_spares(const SalvoRequest& request, std::size_t route) const {
-  if (request.settings.empty()) return {};
-  for (FlowId flow : request.routes[route].flows) {
+// A node avoids the spares that it knows to be busy, but it learns of that only from its next grant.
+std::string Checker::check_spares(const SalvoRequest& request, const RouteRequest& route, Plan& plan) const {
+  for (const FlowId flow : route.flows) {
     if (!is_flow(flow) || !plant_.flows[flow].spare) continue;
-    if (std::ranges::count(request.settings, input_key(plant_, flow), &SettingChange::key) == 0) continue;
-    if (under_way_.borrows(flow) || is_lent(context_, flow))
-      return fmt::format("a destination on another node has just taken {}; ask again",
-                         describe_flow(plant_, flow));
-    if (is_awaited(context_, flow))
-      return fmt::format("another destination has just taken {}; ask again", describe_flow(plant_, flow));
-    if (is_owed(context_, flow))
-      return fmt::format("a destination is being put back on {}; ask again", describe_flow(plant_, flow));
+    plan.undecided = plan.undecided || under_way_.changes_input(input_key(plant_, flow));
+    const SettingChange* change = new_input(plant_, request, flow);
+    if (change == nullptr || !change->route) continue;
+    if (plan.given.insert(flow).second && under_way_.takes_spare(flow)) plan.undecided = true;
+    if (std::string cause = check_new_stream(context_, under_way_, flow, *change, plan); !cause.empty())
+      return cause;
   }
-  return {};
+  return check_streams_meant(context_, request, route);
 }
 
 // The take then waits for its stream, and fails if that does not come.
@@ -330,7 +330,7 @@ bool Checker::wakes(const SalvoRequest& request, FlowId flow, const RouteRequest
 // An IS-05 activation that is told that its frame is too soon asks again for the earliest.
 std::string Checker::outwait_last_stream(const SalvoRequest& request, FlowId flow, const RouteRequest& route,
                                          Plan& plan) const {
-  const PlantTime from = rid_of_last_stream(context_, flow, plant_.destinations[route.destination]);
+  const PlantTime from = rid_of_last_stream(context_, request, flow, plant_.destinations[route.destination]);
   if (from <= context_.time()) return {};
   if (request.frame && instant_ < from && request.settings.empty())
     return fmt::format("{} has only just been given its stream; name a later frame",

@@ -45,7 +45,7 @@ class Checker {
   bool passes_lock(const SalvoRequest& request, const RouteRequest& route) const;
   bool is_soon_decided(DestinationId id) const;
   bool hangs_on_open_take(const RouteRequest& route) const;
-  std::string check_spares(const SalvoRequest& request, std::size_t route) const;
+  std::string check_spares(const SalvoRequest& request, const RouteRequest& route, Plan& plan) const;
   std::string outwait_last_stream(const SalvoRequest& request, FlowId flow, const RouteRequest& route,
                                   Plan& plan) const;
   bool wakes(const SalvoRequest& request, FlowId flow, const RouteRequest& route, Plan& plan) const;

@@ -34,9 +34,11 @@ struct Plan {
   bool flooded = false;    // it is small, and so many such are coming that its pushes may wait for others
   bool hintless = false;   // or that it gets no hints
   bool undecided = false;  // it must be tried again: a lock or swap is under way, or a node may be silent
+  bool settling = false;   // a route is refused a spare that should soon be free, so it is worth trying again
 
   std::vector<std::string> orders;  // one for each relayed route
   std::vector<FlowId> borrowed;     // the spare inputs that those take, and any that it wakes
+  std::set<FlowId> given;           // the spare inputs to which its routes so far give a stream
   std::set<std::string> receivers;  // that its routes have named so far
   PlantTime relayable;              // the earliest that their devices can be told, and those spares play
   std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock

@@ -5,7 +5,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/planning/intents.h"
-#include "registry/planning/loans.h"
+#include "registry/planning/spare_streams.h"
 
 namespace fabric::registry {
 namespace {
@@ -90,7 +90,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const PlantTime now = context_.time();
   if (!request.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
-  } else if (const auto cause = check_adoptions(context_, request); !cause.empty()) {
+  } else if (const auto cause = check_new_streams(context_, under_way_, request, plan); !cause.empty()) {
     reject_all(request, plan, Refusal::invalid, cause);
   } else if (const auto misfit = check_settings(context_, request); !misfit.empty()) {
     reject_all(request, plan, Refusal::invalid, misfit);

@@ -30,31 +30,4 @@ std::string check_source(const Context& context, FlowId flow, bool force, std::s
   return {};
 }
 
-bool has_new_stream(const Context& context, FlowId flow, Revision entry, PlantTime asked, PlantTime time) {
-  const Plant& plant = context.plant;
-  if (!is_flow(flow) || !plant.flows[flow].spare) return false;
-  const SettingPtr input =
-      find_setting(context.state.settings().of(plant.processes[plant.flows[flow].node].name).by_key,
-                   input_key(plant, flow));
-  if (!input || input->revision() <= entry || input->values().empty()) return false;
-  const pb::Setting::Value& value = input->values(0);
-  return value.time() > epoch_ns(time) ||
-         (value.entry() == input->revision() && value.asked() < epoch_ns(asked - timing::kRequestLife));
-}
-
-// A source that takes a registered sender is known by its name, whichever device it has.
-std::string check_saved_spares(const Context& context, const Intent& intent, const RouteRequest& route) {
-  const auto* fire = std::get_if<ask::Fire>(&intent);
-  const auto saved = fire != nullptr ? context.state.library()->find(fire->name) : nullptr;
-  if (!saved) return {};
-  const PlantTime time{Nanos{saved->time()}};
-  for (const FlowId flow : route.flows) {
-    if (has_new_stream(context, flow, saved->revision(), time, time) &&
-        context.plant.source_of(flow).sender.empty())
-      return fmt::format("{} has been given another stream since the salvo was saved; save it again",
-                         describe_flow(context.plant, flow));
-  }
-  return {};
-}
-
 }  // namespace fabric::registry

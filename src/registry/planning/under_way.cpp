@@ -1,6 +1,6 @@
 #include "registry/planning/under_way.h"
 
-#include "registry/planning/loans.h"
+#include "control/setting.h"
 
 namespace fabric::registry {
 
@@ -9,18 +9,17 @@ void UnderWay::hold(const RouteRequest& route) {
   Admission& admission = reservations_.admission();
   for (const FlowId flow : route.flows) {
     if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
-    if (is_loan(plant_, route.destination, flow)) loans_.insert(flow);
     if (is_flow(flow) && plant_.flows[flow].spare) spares_.insert(flow);
   }
 }
 
 void UnderWay::borrow(FlowId spare, Plan& plan) {
-  loans_.insert(spare);
+  spares_.insert(spare);
   plan.borrowed.push_back(spare);
 }
 
 void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
-  for (const FlowId spare : plan.borrowed) loans_.erase(loans_.find(spare));
+  for (const FlowId spare : plan.borrowed) spares_.erase(spares_.find(spare));
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     assert(is_changing(request.routes[i].destination));
@@ -30,9 +29,14 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
     }
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, flow);
-      if (is_loan(plant_, request.routes[i].destination, flow)) loans_.erase(loans_.find(flow));
       if (is_flow(flow) && plant_.flows[flow].spare) spares_.erase(spares_.find(flow));
     }
+  }
+}
+
+void UnderWay::note_inputs(const SalvoRequest& request, int entries) {
+  for (const SettingChange& change : request.settings) {
+    if (is_input(change.key) && (inputs_[change.key] += entries) == 0) inputs_.erase(change.key);
   }
 }
 

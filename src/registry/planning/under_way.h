@@ -23,8 +23,12 @@ class UnderWay {
   // The accounts cannot tell that a swap's flows are unsettled until its entry is applied.
   void note_swap(DestinationId destination) { swapping_.insert(destination); }  // which is changing
   bool is_swapping_any() const { return !swapping_.empty(); }
-  bool borrows(FlowId spare) const { return loans_.contains(spare); }
-  bool takes_spare(FlowId spare) const { return borrows(spare) || spares_.contains(spare); }  // on any node
+  bool takes_spare(FlowId spare) const { return spares_.contains(spare); }
+
+  // While an entry that changes a spare's input is under way, nobody can say which stream a route to it
+  // means.
+  void note_inputs(const SalvoRequest& request, int entries);
+  bool changes_input(const std::string& key) const { return inputs_.contains(key); }
 
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
@@ -37,7 +41,7 @@ class UnderWay {
   Reservations& reservations_;
   std::vector<std::uint32_t> takes_;  // by destination
   std::set<DestinationId> swapping_;
-  std::multiset<FlowId> loans_;
+  std::map<std::string, int> inputs_;  // by key
   std::multiset<FlowId> spares_;
   std::map<DestinationId, int> locking_;  // kNoDestination stands for all third parties
 };

@@ -1,8 +1,6 @@
 #include "registry/planning/undo.h"
 
 #include "control/digest.h"
-#include "plant/describe.h"
-#include "registry/planning/sources.h"
 #include "registry/state/as_run.h"
 
 namespace fabric::registry {
@@ -16,13 +14,15 @@ struct LastChange {
   Flows before;  // kKeepFlow where nobody can say what played
   Flows after;
   bool certain = true;  // that `before` played
+  StreamTags tags;      // of `before`
 };
 
 // Takes that are still on the timeline count as their node says that they went.
 LastChange last_change_of(const Context& context, DestinationId id, FrameNumber last_due) {
   const Timeline& timeline = context.state.timeline(id);
-  LastChange last{timeline.last_salvo, timeline.before_last, timeline.base};
+  LastChange last{timeline.last_salvo, timeline.before_last, timeline.base, true, timeline.tags_before_last};
   Flows played = timeline.base;
+  StreamTags tags = timeline.tags;
   const auto may_have_cut = [&](const Withdrawal& each) {
     return each.due <= due_at(context.plant.destinations[id], last_due + 1);
   };
@@ -44,11 +44,14 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
       continue;
     RouteResult run{.levels = level_changes(played, take.flows)};
     if (has_aired(reported.state)) conclude(run, reported);
-    last = {take.key, played, played, !restarted && (certain || reported.state == TakeState::cut)};
+    last = {take.key, played, played, !restarted && (certain || reported.state == TakeState::cut), tags};
     for (const LevelChange& change : run.levels) {
       last.before[change.level] = change.from;
       last.after[change.level] = change.to;
-      if (change.aired) played[change.level] = change.to;
+      if (change.from != played[change.level]) last.tags.set(change.level, kLostStream);
+      if (!change.aired) continue;
+      played[change.level] = change.to;
+      tags.set(change.level, take.tags[change.level]);
     }
     certain = certain && is_over(reported.state);  // one that has missed may yet cut before the next
     restarted = restarted || reported.state == TakeState::resumed;
@@ -61,18 +64,6 @@ bool sets_level(const State& state, const Record& salvo, const RouteResult& cut,
   if (const Take* take = state.timeline(cut.destination).find(salvo.entry))
     return take->flows[level] != kKeepFlow;
   return cut.levels.empty() || std::ranges::count(cut.levels, level, &LevelChange::level) != 0;
-}
-
-// A source that names its sender means the same thing, however that sender's stream has changed.
-std::string check_streams(const Context& context, const Record& undone, const Route& flows) {
-  for (const FlowId flow : flows) {
-    if (!has_new_stream(context, flow, undone.entry, undone.result.asked, undone.result.time)) continue;
-    if (const std::string& sender = context.plant.source_of(flow).sender;
-        sender.empty() || sender == kAnySender)
-      return fmt::format("skipped: {} has been given another stream since",
-                         describe_flow(context.plant, flow));
-  }
-  return {};
 }
 
 // Returns why the destination is to be left alone, or else fills in the route.
@@ -102,16 +93,13 @@ std::string undo_route(const Context& context, const Record& undone, const Route
     if (same ? sets_level(context.state, undone, cut, level) : last.before[level] != last.after[level])
       route.flows[level] = last.before[level];
   }
-  return check_streams(context, undone, route.flows);
+  route.tags = last.tags;
+  return {};
 }
 
 std::string undo_relayed(const Context& context, const Record& undone, RouteRequest& route) {
   if (context.annex == nullptr) return "skipped: it is a third party's";
-  if (std::string cause = context.annex->undo(undone.key, route); !cause.empty()) return cause;
-  std::string cause =
-      check_streams(context, undone, {context.annex->check(route, false).value_or(Relay{}).flow});
-  if (!cause.empty()) route.asked.clear();
-  return cause;
+  return context.annex->undo(undone.key, route);
 }
 
 bool can_undo(const RouteResult& route) {

@@ -1,5 +1,6 @@
 #include "registry/state/settings.h"
 
+#include "control/input_stream.h"
 #include "control/timing.h"
 
 namespace fabric::registry {
@@ -46,6 +47,10 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
 
   auto& values = *setting.mutable_values();
+  // An input keeps the date on which it was given its stream, through any change of its label or colour.
+  const bool same_stream =
+      is_input(setting) && !values.empty() && tag_of(values[0].content()) == tag_of(change.value());
+  const std::int64_t asked = same_stream ? values[0].asked() : epoch_ns(result.asked);
   if (is_input(setting)) values.Clear();
   const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
   // A receiver may be showing the activation before its last, and a new one may fail or be cancelled.
@@ -57,7 +62,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
   {
-    value.set_asked(epoch_ns(result.asked));
+    value.set_asked(asked);
     value.set_at_once(at_once);
     value.set_entry(revision);
   }

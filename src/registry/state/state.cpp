@@ -3,6 +3,7 @@
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/input_stream.h"
 #include "control/timing.h"
 #include "registry/state/translation.h"
 
@@ -63,6 +64,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
     history_.put(std::move(record));
   }
   for (auto& [name, node] : unheard_) translation.translate(node);
+  tag_routes(input_tags(), changed);
   return changed;
 }
 
@@ -136,6 +138,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
   Changed changed;
   changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
+  auto tagged = entry.tags().begin();
   for (const RouteResult& route : record.result.routes) prefetch_for(route.destination);
   for (const RouteResult& route : record.result.routes) {
     if (route.state != TakeState::accepted) continue;
@@ -163,6 +166,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
     flows = flows.subspan(levels);
+    if (tagged != entry.tags().end() && tagged->route() == take.route) take.tags = decode(tagged++->tags());
     schedule_.edit(route.destination, [&](Timeline& added_to) {
       insert_in_order(added_to, std::move(take), record.result.time);
       added_to.revision = revision_;
@@ -175,8 +179,15 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
     if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))
       note_override(record.result, record.result.routes[overridden.route()], *lock);
   }
-  for (const auto& change : entry.settings())
+  TagsByKey inputs;
+  for (const auto& change : entry.settings()) {
+    if (is_input(change.key())) {
+      const StreamTag had = tag_of(find_setting(settings_.of(change.node()).by_key, change.key()));
+      inputs[change.key()] = had != kUntagged ? had : tag_of(change.value());
+    }
     settings_.change(change, record.key, record.result, revision_, entry.immediate());
+  }
+  tag_routes(inputs, changed);
   return changed;
 }
 

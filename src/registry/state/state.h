@@ -4,6 +4,7 @@
 #include <set>
 
 #include "registry/log/log.h"
+#include "registry/state/input_flows.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
@@ -43,6 +44,7 @@ class State {
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
   void set_settings(Settings settings, PlantTime now);
+  void tag_routes();  // any that were made outside the log get the streams that their spares have now
   void skip_revision() { ++revision_; }  // so that what is edited next is newer than the last entry
 
   log::SnapshotPieces snapshot();
@@ -86,6 +88,10 @@ class State {
   Changed add_takes(const pb::SalvoEntry& entry, Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
+
+  // In state_streams.cpp.
+  TagsByKey input_tags() const;
+  void tag_routes(const TagsByKey& inputs, Changed& changed);
 
   // Each returns any refusal.
   std::string apply_save(const ask::Save& save, const SalvoResult& result);

@@ -90,6 +90,7 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
     changed.push_back(id);
   }
   if (entry.clears_settings()) clear_settings(*before, true, decode_time(entry.result().asked()));
+  tag_routes(input_tags(), changed);
   forget_drains();
   return {};
 }

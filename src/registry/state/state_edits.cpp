@@ -1,6 +1,7 @@
 // Locks, saved salvos, drains and changes to the plant. Their verdicts are reached here, in the log's order,
 // so two that race cannot both win.
 #include "control/codec.h"
+#include "control/input_stream.h"
 #include "registry/state/state.h"
 
 namespace fabric::registry {
@@ -44,6 +45,7 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
   saved.set_revision(revision_);
   saved.set_who(result.who);
   saved.set_time(epoch_ns(result.asked));
+  for (const auto& [key, tag] : input_tags()) saved.add_streams(pairing_of(key, tag));
   Library library = *library_;
   refusal = library.put(std::move(saved));
   if (refusal.empty()) set_library(std::move(library));

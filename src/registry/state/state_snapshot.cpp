@@ -17,6 +17,7 @@ void write_unsent(const Timeline& timeline, pb::Piece& piece) {
   if (timeline.failed) unsent.set_failed_on(timeline.failed_on.value);
   unsent.set_last_salvo(timeline.last_salvo);
   append_flows(*unsent.mutable_before_last(), timeline.before_last);
+  encode(timeline.tags_before_last, *unsent.mutable_tags_before_last());
 }
 
 std::vector<Timeline> read_timelines(const pb::Piece& piece) {
@@ -28,6 +29,7 @@ std::vector<Timeline> read_timelines(const pb::Piece& piece) {
     timeline.failed_on = decode_frame(unsent.failed_on());
     timeline.last_salvo = unsent.last_salvo();
     timeline.before_last = decode_flows(unsent.before_last());
+    timeline.tags_before_last = decode(unsent.tags_before_last());
   }
   return timelines;
 }

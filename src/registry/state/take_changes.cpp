@@ -111,6 +111,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
   if (entry.destinations_size() != entry.entries_size() || entry.reported_size() != entry.reports_size())
     throw FormatError();
   Flows played;                    // the base, without what this entry has folded into it that never aired
+  StreamTags tags;                 // of that
   std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
   for (const DestinationId destination : entry.destinations()) schedule_.prefetch_for(destination);
   for (const DestinationId destination : entry.destinations()) schedule_.prefetch_takes(destination);
@@ -134,6 +135,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     if (changed_.empty() || changed_.back() != destination) {
       changed_.push_back(destination);
       played = timeline.base;
+      tags = timeline.tags;
       unsure.reset();
     }
     const bool skipped = reported.state == TakeState::skipped;
@@ -155,12 +157,15 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       route->levels = put_back_levels(timeline.base);
     }
     Flows before = played;
+    StreamTags tags_before = tags;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;
       if (!change.aired && is_one_of(reported.state, {TakeState::unknown, TakeState::resumed}))
         unsure[change.level] = true;
       if (!change.aired) continue;
       if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
+      if (change.from != played[change.level]) tags_before.set(change.level, kLostStream);
+      tags.set(change.level, (take.repair ? timeline.tags : take.tags)[change.level]);
       before[change.level] = change.from;
       unsure[change.level] = false;
       played[change.level] = change.to;
@@ -171,10 +176,12 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
         folded.failed = folded.failed && first.frame <= folded.failed_on;
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
+        folded.tags_before_last = std::move(tags_before);
       }
       // A node that has just restarted may have left a closing take out.
       if (has_report || first.closing) folded.revision = revision_;
       overlay(folded.base, first.flows);
+      overlay(folded.tags, first);
       const PlantTime due = schedule_.due(destination, first.frame);
       folded.cut = cut_after(folded.cut, due);
       folded.takes.erase(folded.takes.begin());

@@ -26,6 +26,14 @@ PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
   return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }
 
+StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
+  StreamTags moved;
+  for (int i = 0; !tags.empty() && i < to.levels_size(); ++i) {
+    if (const auto level = find_level(from, to.levels(i).name())) moved.set(i, tags[*level]);
+  }
+  return moved;
+}
+
 // The first frame of the new shape that is due no sooner than `frame` was.
 FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
   return first_frame_due(due_in(from, frame), {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
@@ -106,10 +114,13 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   const Shape& to = after_.shapes(after_.destinations(new_destination).shape());
   Timeline out = timeline;
   out.base = translate(timeline.base, from, to, kNoFlow);
+  out.tags = move_tags(timeline.tags, from, to);
+  out.tags_before_last = move_tags(timeline.tags_before_last, from, to);
   if (out.last_salvo != 0)
     out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
   for (Take& take : out.takes) {
     take.flows = translate(take.flows, from, to, kKeepFlow);
+    take.tags = move_tags(take.tags, from, to);
     take.place = convert(take.place, from, to);
     take.frame = convert(take.frame, from, to);
   }

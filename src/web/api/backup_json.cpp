@@ -104,9 +104,10 @@ Backup read_backup(std::string_view body, const Names& names) {
     throw BadRequest("no route of this backup fits this plant");
   if (const auto* locks = object->if_contains("locks"))
     read_locks(*locks, names, backup.rest, backup.skipped);
-  if (const auto* saved = object->if_contains("saved")) backup.rest.library = read_library(*saved);
   if (const auto* settings = object->if_contains("settings"))
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
+  if (const auto* saved = object->if_contains("saved"))
+    backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
   return backup;
 }
 

@@ -29,6 +29,6 @@ std::vector<DestinationId> read_destinations(std::string_view key, const boost::
 // From a backup. Locks on destinations that are gone are noted in `skipped`.
 void read_locks(const boost::json::value& list, const Names& names, registry::Restored& into,
                 std::vector<std::string>& skipped);
-registry::Library read_library(const boost::json::value& list);
+registry::Library read_library(const boost::json::value& list, std::span<const pb::Setting> settings);
 
 }  // namespace fabric::api

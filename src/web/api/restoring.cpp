@@ -13,7 +13,7 @@ using SettingName = std::pair<std::string, std::string>;  // its node and key
 class Restoring {
  public:
   Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
-      : plant_(plant), held_(held), now_(now), backup_(backup) {
+      : plant_(plant), held_(held), backup_(backup) {
     for (const SettingPtr& setting : held.settings) {
       auto values =
           standing_values(*setting, [now](const auto& value) { return value.time() <= epoch_ns(now); });
@@ -98,8 +98,6 @@ class Restoring {
       setting.set_node(name.first);
       setting.set_key(name.second);
       for (const pb::Setting::Value* value : in_force_.at(name)) *setting.add_values() = *value;
-      // To the backup's saved salvos it is a new stream.
-      if (is_input(setting)) setting.mutable_values(0)->set_time(epoch_ns(now_));
     }
   }
 
@@ -147,7 +145,6 @@ class Restoring {
 
   const Plant& plant_;
   const registry::Salvaged& held_;
-  PlantTime now_;
   Backup& backup_;
   std::map<SettingName, std::vector<const pb::Setting::Value*>> in_force_;
   std::map<SettingName, std::string_view> backed_up_;

@@ -3,6 +3,7 @@
 
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/input_stream.h"
 #include "web/api/backup_json.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
@@ -157,6 +158,19 @@ void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
       reply);
 }
 
+// A backup of 0.6.0 or before does not list them. There an input that is older than the save is the same.
+void read_streams(const boost::json::value* listed, std::span<const pb::Setting> settings, pb::Saved& saved) {
+  if (listed != nullptr) {
+    for (const boost::json::value& each : Field(*listed, "streams").array())
+      saved.add_streams(Field(each, "streams[]").count());
+    return;
+  }
+  for (const pb::Setting& setting : settings) {
+    if (is_input(setting) && setting.values(0).time() <= saved.time())
+      saved.add_streams(pairing_of(setting.key(), tag_of(setting.values(0).content())));
+  }
+}
+
 }  // namespace
 
 JsonText& write_saved(JsonText& json, const pb::Saved& saved) {
@@ -170,14 +184,18 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
   json.open('[');
   for (const auto& [name, saved] : library.salvos()) {
     write_saved(json.open('{'), *saved);
-    if (with_routes) json.key("routes").raw(saved->routes());
+    if (with_routes) {
+      json.key("routes").raw(saved->routes()).key("streams").open('[');
+      for (const std::uint32_t pairing : saved->streams()) json.number(pairing);
+      json.close(']');
+    }
     if (with_routes && saved->keeps_levels()) json.key("keeps_levels").flag(true);
     json.close('}');
   }
   return json.close(']');
 }
 
-registry::Library read_library(const boost::json::value& list) {
+registry::Library read_library(const boost::json::value& list, std::span<const pb::Setting> settings) {
   constexpr std::uint64_t kLastRevision = 1ULL << 50U;  // the log counts on from it
   registry::Library library;
   for (const boost::json::value& item : Field(list, "saved").array()) {
@@ -194,6 +212,7 @@ registry::Library read_library(const boost::json::value& list) {
     saved.set_revision(std::clamp<std::uint64_t>(each["revision"].count(), 1, kLastRevision));
     saved.set_who(text("who"));
     saved.set_time(read_time_ns("time", text("time")));
+    read_streams(item.as_object().if_contains("streams"), settings, saved);
     if (const std::string refusal = library.put(std::move(saved)); !refusal.empty())
       throw BadRequest(refusal);
   }

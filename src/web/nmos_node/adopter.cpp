@@ -160,6 +160,9 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   }
   for (auto& [flow, connection] : chosen) {
     connection.set_sought(source.sender);
+    const pb::Connection& kept = kept_by(source, flow);
+    const std::string& first_group = kept.first_group().empty() ? kept.group() : kept.first_group();
+    if (first_group != connection.group()) connection.set_first_group(first_group);
     // The SDP is kept only for its colour. Any other edit of it must not look like a new stream.
     const pb::Connection& stored = mirror.input(flow);
     if (!is_spare_picture(mirror.plant().flows[flow]) || colour_of(connection) == colour_of(stored))

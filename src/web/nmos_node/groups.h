@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "control/connection.pb.h"
 #include "plant/plant.h"
-#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::nmos_node {
 

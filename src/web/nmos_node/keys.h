@@ -1,10 +1,10 @@
 // The names of a node's settings, and what their values mean.
 #pragma once
 
+#include "control/connection.pb.h"
 #include "control/setting.h"
 #include "node/edge/inputs.h"
 #include "web/nmos/resources.h"
-#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::nmos_node {
 

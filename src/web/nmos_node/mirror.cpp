@@ -108,6 +108,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   current_ = update.current;
   locked_ = update.locked;
   lent_ = update.lent;
+  busy_ = update.busy;
   leaders_ = update.leaders;
   std::set<End*> touched;
   for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);

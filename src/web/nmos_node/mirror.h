@@ -78,6 +78,7 @@ class Mirror {
   const pb::Connection& input(FlowId spare) const;
   bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
   bool is_lent(FlowId spare) const { return std::ranges::count(lent_, spare) != 0; }
+  bool is_busy(FlowId spare) const { return std::ranges::count(busy_, spare) != 0; }
   bool plays(FlowId flow) const;
   bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
   FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
@@ -119,6 +120,7 @@ class Mirror {
   mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
   SettingsByKey delays_;
   std::vector<FlowId> lent_;
+  std::vector<FlowId> busy_;
   Leaders leaders_;
   Agent::Groups others_groups_;
   KeptGroups kept_groups_;

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "control/codec.h"
+#include "control/input_stream.h"
 #include "plant/networks.h"
 #include "web/nmos_node/keys.h"
 
@@ -52,7 +53,6 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
   const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
   std::erase_if(delays_, removed);
   std::erase_if(spares_, removed);
-  std::erase_if(last_streams_, removed);
   std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
   uses_.clear();
   for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
@@ -128,8 +128,9 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use == Use::delay) set_delay(flow, values);
     if (use != Use::input) continue;
     if (const SettingPtr sender = setting(sender_key(*plant_, flow))) set_sender(flow, *sender, now);
-    spares_[flow] = binding_of(input_of(found, plant_->flows[flow].format), *node_);
-    std::erase_if(spares_[flow], [&](const edge::LegAddress& leg) {
+    spares_[flow].tag = tag_of(found);
+    spares_[flow].binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
+    std::erase_if(spares_[flow].binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
       const bool own = address == address_of_leg(*node_, 0) || address == address_of_leg(*node_, 1);
       return !own && !may_reach(*plant_, address);
@@ -174,22 +175,21 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
 }
 
 // A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
-// A restore can give a spare another stream before a destination has been put back off it. Until then it
-// has none: takes count on its last having stopped at the restore.
-edge::Binding Panel::stream_for(FlowId flow, const edge::Binding& stored) {
-  const bool astray = is_played_astray(flow);
-  edge::Binding& last = last_streams_[flow];
-  if (astray && !last.empty() && last != stored) return {};
-  if (!astray && !is_wanted(flow) && plant_->source_of(flow).sender.empty()) return {};
-  if (agent_.is_informed()) last = stored;  // a restore's settings can come a moment before its routes
-  return stored;
+void Panel::bind(FlowId flow, Spare& spare) {
+  if (spare.captured != spare.tag) {
+    // The next stream may come to the same port, and nothing of the last may leave with its tag.
+    if (std::exchange(spare.captured, spare.tag) != kUntagged) edges_.inputs().bind(flow, {});
+    capture_.set_tag(flow, spare.tag);
+  }
+  const bool listens = !plant_->is_open_spare(flow) || is_wanted(flow);
+  edges_.inputs().bind(flow, listens ? spare.binding : edge::Binding());
 }
 
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
-  for (const auto& [flow, binding] : spares_) {
+  for (auto& [flow, spare] : spares_) {
     try {
-      edges_.inputs().bind(flow, stream_for(flow, binding));
+      bind(flow, spare);
     } catch (const std::system_error&) {
       ++binds_failed_;
       next_binding_ = now + kBindAgain;
@@ -236,7 +236,7 @@ void Panel::keep_spares_in_step(PlantTime now) {
   const auto is_picture = [&](FlowId flow) { return plant_->flows[flow].format.essence == Essence::video; };
   const Leaders leaders = pair_spares(routes, edges_.inputs().leaders(), is_picture);
   if (std::exchange(leaders_, leaders) != leaders) publish_due_ = true;
-  for (const auto& [flow, binding] : spares_) {
+  for (const auto& [flow, spare] : spares_) {
     if (!is_open(flow)) continue;
     const FlowId leader = leader_of(leaders, flow);
     const std::span on_air = std::span(routes).first(playing);
@@ -254,18 +254,8 @@ bool Panel::is_wanted(FlowId flow) const {
     for (std::size_t take = 0; take < takes.size(); ++take) {
       if (!crosspoint.has_fired(take) && has_flow(takes[take].flows)) return true;
     }
-    return crosspoint.active() != nullptr && has_flow(crosspoint.expected());
-  });
-}
-
-bool Panel::is_played_astray(FlowId flow) const {
-  return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
-    const Crosspoint& crosspoint = agent_.crosspoint(destination);
-    const Flows put_back = put_back_of(crosspoint);
-    for (std::size_t level = 0; level < put_back.size(); ++level) {
-      if (put_back[level] != kKeepFlow && (*crosspoint.active())[level] == flow) return true;
-    }
-    return false;
+    return crosspoint.active() != nullptr &&
+           (has_flow(*crosspoint.active()) || has_flow(crosspoint.expected()));
   });
 }
 
@@ -286,6 +276,7 @@ void Panel::publish(PlantTime now) {
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
   update.locked = locked_;
   update.lent = agent_.lent();
+  update.busy = agent_.busy();
   update.others_groups = agent_.others_groups();
   update.leaders = leaders_;
   update.plant = keep_alive(*plant_);

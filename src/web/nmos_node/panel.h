@@ -36,6 +36,7 @@ struct Update {
   std::vector<DestinationView> destinations;
   SettingsByKey settings;              // null where one is gone
   std::vector<FlowId> lent;            // always all of them
+  std::vector<FlowId> busy;            // likewise
   Agent::Groups others_groups;         // likewise
   Leaders leaders;                     // likewise
   std::shared_ptr<const Plant> plant;  // as keep_alive gives it
@@ -80,6 +81,12 @@ class Panel final : private AgentWatcher {
  private:
   enum class Use : std::uint8_t { sender, input, delay };
 
+  struct Spare {
+    edge::Binding binding;  // by its setting
+    StreamTag tag = kUntagged;
+    StreamTag captured = kUntagged;  // the tag of what its buffers hold
+  };
+
   void on_setting(const std::string& key) override { changed_settings_.insert(key); }
   void on_takes(DestinationId destination) override;
   void on_loans() override;
@@ -89,9 +96,8 @@ class Panel final : private AgentWatcher {
   void set_delay(FlowId flow, const pb::Setting& setting);
   void bind_spares(PlantTime now);
   void keep_spares_in_step(PlantTime now);
-  edge::Binding stream_for(FlowId flow, const edge::Binding& stored);
+  void bind(FlowId flow, Spare& spare);
   bool is_wanted(FlowId flow) const;
-  bool is_played_astray(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();
   void publish(PlantTime now);
@@ -109,8 +115,7 @@ class Panel final : private AgentWatcher {
   std::optional<DelayCopy> delay_copy_;
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
-  std::map<FlowId, edge::Binding> spares_;
-  std::map<FlowId, edge::Binding> last_streams_;  // that they have listened to
+  std::map<FlowId, Spare> spares_;
   Leaders leaders_;
   PlantTime next_binding_ = PlantTime::max();
   std::uint64_t binds_failed_ = 0;

@@ -1,5 +1,7 @@
 #include "web/nmos_node/salvo_builder.h"
 
+#include "control/input_stream.h"
+
 namespace fabric::nmos_node {
 
 constexpr Nanos kJoinTime = 60ms;  // for the entry to come back, and the stream to start
@@ -26,7 +28,9 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
 
   // A receiver is connected whether or not its stream has begun.
   request.force = request.forces_only_spares = true;
-  if (!choice.stored)  // the age of an input tells an undo, or a saved salvo, that its stream is the same
+  const std::string input = (choice.stored ? mirror_.input(choice.flow) : connection).SerializeAsString();
+  request.routes[route->second].tags.set(end.receiver.level, tag_of(input));
+  if (!choice.stored)
     request.settings.push_back(
         {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
   if (choice.running) {

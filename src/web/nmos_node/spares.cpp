@@ -11,7 +11,7 @@ namespace fabric::nmos_node {
 namespace {
 
 // Lower is better. A stream that others play apart from `beside` would have to move, to be in step with it.
-enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, running_apart, none };
+enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, running_apart, busy, none };
 
 bool is_free(Service& service, FlowId flow) {
   return !service.claimed.contains(flow) && !service.mirror().plays(flow) && !service.mirror().awaits(flow);
@@ -29,6 +29,7 @@ Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, Destinat
     return beside != kNoFlow && mirror.plays_only_apart(flow, beside, own) ? Fit::running_apart
                                                                            : Fit::running;
   if (mirror.awaits(flow)) return same ? Fit::coming : Fit::none;
+  if (mirror.is_busy(flow) && !same) return Fit::busy;
   if (beside != kNoFlow && id == mirror.plant().flow_sources[beside]) return Fit::beside;
   return std::ranges::all_of(source.flows, std::bind_front(is_free, std::ref(service)))
              ? Fit::whole_source_free

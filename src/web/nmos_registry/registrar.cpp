@@ -2,6 +2,7 @@
 
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/planning/spare_streams.h"
 #include "web/nmos_registry/receiver_rows.h"
 
 namespace fabric::nmos {
@@ -316,7 +317,8 @@ void Registrar::count(const CounterSink& sink) const {
 }
 
 std::optional<registry::Relay> Registrar::check(const RouteRequest& route, bool force) const {
-  return check_order(ledger_, *names_, route, force, context_.time());
+  return check_order(ledger_, *names_, route, force, context_.time(),
+                     std::bind_front(registry::stream_of, std::cref(context_)));
 }
 
 std::string Registrar::check_groups(const SettingChange& change) {
@@ -324,7 +326,8 @@ std::string Registrar::check_groups(const SettingChange& change) {
 }
 
 std::string Registrar::undo(SalvoKey salvo, RouteRequest& route) const {
-  return undo_order(ledger_, *names_, salvo, route, context_.time());
+  return undo_order(ledger_, *names_, salvo, route, context_.time(),
+                    std::bind_front(registry::stream_of, std::cref(context_)));
 }
 
 bool Registrar::borrows(FlowId spare) const {

@@ -181,22 +181,25 @@ bool can_take(const OwnNames& names, const FindRecord& find, const stored::Resou
 }
 
 std::optional<registry::Relay> check_order(const Ledger& ledger, const OwnNames& names,
-                                           const RouteRequest& route, bool force, PlantTime now) try {
+                                           const RouteRequest& route, bool force, PlantTime now,
+                                           const StreamOf& stream_of) try {
   const Record receiver = ledger.named(Kind::receiver, route.name);
   if (!receiver) return std::nullopt;
   stored::Order order = make_order(ledger, names, *receiver, route);
   order.set_forced(force);
+  const FlowId flow = flow_of(names, order, receiver->essence());
+  if (order.spare() && stream_of) order.set_stream(stream_of(flow));
   return registry::Relay{.earliest = earliest_for(receiver->routing(), now),
                          .order = order.SerializeAsString(),
                          .id = receiver->id(),
-                         .flow = flow_of(names, order, receiver->essence())};
+                         .flow = flow};
 } catch (const Refused& refused) {
   return registry::Relay{.refusal = refused.what()};
 }
 
 // Only on the device's word, since another controller may have switched it before the take, or since.
 std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey salvo, RouteRequest& route,
-                       PlantTime now) try {
+                       PlantTime now, const StreamOf& stream_of) try {
   const Record receiver = ledger.named(Kind::receiver, route.name);
   if (!receiver) return "skipped: it is no longer registered under that name";
   const stored::Routing& routing = receiver->routing();
@@ -217,6 +220,10 @@ std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey sal
           json::serialize(json::object{{"source", source.empty() ? json::value() : json::value(source)}})};
   if (make_order(ledger, names, *receiver, back).sender() != routing.before().sender())
     return fmt::format("skipped: \"{}\" is now the name of another sender", source);
+  const StreamTag carried =
+      stream_of ? stream_of(flow_of(names, routing.before(), receiver->essence())) : kUntagged;
+  if (carried != kUntagged && carried != routing.before().stream())
+    return fmt::format("skipped: \"{}\" has been given another stream since", source);
   route.asked = back.asked;
   return {};
 } catch (const Refused& refused) {

@@ -28,9 +28,12 @@ inline constexpr const char* kDeparted = "the receiver is no longer registered";
 std::string renew(const registry::Context& context, const Ledger& ledger, const OwnNames& names,
                   stored::Order& order);
 
+using StreamOf = std::function<StreamTag(FlowId spare)>;
+
 // Nothing unless the route's destination is a registered receiver.
 std::optional<registry::Relay> check_order(const Ledger& ledger, const OwnNames& names,
-                                           const RouteRequest& route, bool force, PlantTime now);
+                                           const RouteRequest& route, bool force, PlantTime now,
+                                           const StreamOf& stream_of = {});
 
 // Whether a route could give it that sender, or none.
 bool can_take(const OwnNames& names, const FindRecord& find, const stored::Resource& receiver,
@@ -38,7 +41,7 @@ bool can_take(const OwnNames& names, const FindRecord& find, const stored::Resou
 
 // Returns why a salvo's take of the receiver `route.name` is not to be undone, or else fills in the route.
 std::string undo_order(const Ledger& ledger, const OwnNames& names, SalvoKey salvo, RouteRequest& route,
-                       PlantTime now);
+                       PlantTime now, const StreamOf& stream_of = {});
 
 // The flow of the plant that an order needs, or kNoFlow.
 FlowId flow_of(const OwnNames& names, const stored::Order& order, const std::string& essence);

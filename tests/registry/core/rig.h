@@ -4,6 +4,7 @@
 
 #include "app/roles/node_role.h"
 #include "app/roles/replica_role.h"
+#include "lab/sim/process.h"
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
 
@@ -68,6 +69,16 @@ class Rig {
 
   void deliver(ProcessId from, ProcessId to, const std::string& message) {
     on(to, [=, this](LocalTime now) { running_[to].role->on_control(now, from, message); });
+  }
+
+  // To any node that listens on that port.
+  void send_rtp(std::uint16_t port, const std::vector<std::uint8_t>& packet, EdgePeer from = {}) {
+    for (ProcessId id = 0; id < running_.size(); ++id) {
+      if (sim.process(id) == nullptr || !sim.process(id)->listening_on().contains(port)) continue;
+      on(id, [=, this, socket = sim.process(id)->listening_on().at(port)](LocalTime now) {
+        running_[id].role->on_edge(now, socket, packet, from);
+      });
+    }
   }
 
   // Runs the plant until `call(now, done)`, made on that process, has called back.

@@ -124,6 +124,11 @@ class Spares : public testing::Test, protected Rig {
                    .settings = {{"out1", key, stream, 0}}});
   }
 
+  void leave() {
+    submit({.id = "leave", .routes = {route("mon1", "cam1")}});
+    run(1s);
+  }
+
   std::string stream() {
     run(1s);
     return agent(process("out1")).settings().at(key)->values().rbegin()->content();
@@ -153,7 +158,8 @@ TEST_F(Spares, ThatWereReleasedTakeNoOtherSenderWhileRouted) {
 TEST_F(Spares, AreNotReboundWhileAnotherNodeHasATakeWaiting) {
   bind("one");
   submit({.id = "far", .frame = frame_in(60s), .force = true, .routes = {route("far1", "spare")}});
-  EXPECT_THAT(bind("two")->routes.at(0).reason, testing::HasSubstr("another node"));
+  leave();
+  EXPECT_THAT(bind("two")->routes.at(0).reason, testing::HasSubstr("another destination"));
   EXPECT_EQ(stream(), "one");
   EXPECT_THAT(agent(process("out1")).lent(),
               testing::UnorderedElementsAreArray(route("far1", "spare").flows));
@@ -166,6 +172,7 @@ TEST_F(Spares, AreNotReboundWhileAnotherNodeHasATakeWaiting) {
 
 TEST_F(Spares, KeepTheirStreamThroughACancel) {
   bind("one");
+  leave();
   bind("two", frame_in(60s));
   EXPECT_EQ(cancel("two")->outcome, Outcome::accepted);
   EXPECT_EQ(stream(), "two");

@@ -1,37 +1,40 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
-#include "tests/known_issue.h"
-#include "tests/registry/core/rig.h"
+#include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
 namespace {
 
-class SpareStreams : public testing::Test, protected Rig {
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class SpareStreams : public testing::Test, protected SpareRig {
  protected:
   SpareStreams()
-      : Rig(R"(
-    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
+      : SpareRig(R"(
+    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true },
+              { name = "guest", node = "out1", sender = "*" }]
     destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" },
                    { name = "slow", node = "out1", route = "cam1", link_offset = "1s" },
-                   { name = "far", node = "out2", route = "cam1" }]
+                   { name = "far", node = "out2", route = "cam1" },
+                   { name = "booth", node = "out2", route = "guest" }]
   )") {
     start();
-    connect("mon1", "one");
+    connect("mon1", 1);
   }
 
-  RouteResult connect(const std::string& destination, const std::string& stream, Nanos then = 2s) {
-    const RouteRequest to = route(destination, "spare");
-    const Answer answer = submit({.id = stream,
-                                  .force = true,
-                                  .routes = {to},
-                                  .settings = {{"out1", input_key(plant, to.flows[0]), stream, 0}}});
+  RouteResult connect(const std::string& destination, int stream, Nanos then = 2s) {
+    const Answer answer = submit(activation(destination, "spare", stream));
     run(then);
     return answer->routes.at(0);
   }
 
-  void cut_off(ProcessId node) {
-    tap = [node](ProcessId from, ProcessId to, std::string_view) { return from != node && to != node; };
+  void leave(const std::string& destination, Nanos then = 1s) {
+    submit({.id = "leave " + std::to_string(++left_), .who = "ada", .routes = {sound(destination, "cam1")}});
+    run(then);
   }
 
   // The destination's node is left cut off.
@@ -48,15 +51,16 @@ class SpareStreams : public testing::Test, protected Rig {
     cut_off(process("out2"));
     RouteRequest other = route("far", "cam1");
     std::ranges::fill(other.flows, kNoFlow);
-    submit({.id = "both", .require_all = true, .routes = {route("mon1", "cam1"), other}});
+    submit({.id = "both", .require_all = true, .routes = {sound("mon1", "cam1"), other}});
   }
 
+  // Neither waits for its answer.
+  void send(const SalvoRequest& request) {
+    on(leader(),
+       [=, this, id = leader()](LocalTime now) { registry(id).submit(now, request, [](const Answer&) {}); });
+  }
   void lock_far() {
-    on(leader(), [this, id = leader()](LocalTime now) {
-      const SalvoRequest lock{
-          .id = "lock", .routes = {{plant.destination_ids.at("far")}}, .intent = ask::Lock{}};
-      registry(id).submit(now, lock, [](const Answer&) {});
-    });
+    send({.id = "lock", .routes = {{plant.destination_ids.at("far")}}, .intent = ask::Lock{}});
   }
 
   void run_until_playing(const std::string& destination, const std::string& sources) {
@@ -64,8 +68,11 @@ class SpareStreams : public testing::Test, protected Rig {
     EXPECT_EQ(playing(destination), sources);
   }
 
-  SettingPtr spare_input() {
-    return agent(process("out1")).settings().at(input_key(plant, route("mon1", "spare").flows[0]));
+  void give_guest(const std::string& group, int stream) {
+    pb::Connection device = connection_to(stream);
+    device.set_group(group);
+    EXPECT_EQ(submit({.id = group, .settings = {input("guest", device)}})->outcome, Outcome::accepted);
+    run(2s);
   }
 
   RouteResult try_to(const Intent& intent, std::vector<RouteRequest> routes = {}) {
@@ -73,62 +80,92 @@ class SpareStreams : public testing::Test, protected Rig {
                {.force = true, .dry_run = true, .who = "ada", .routes = std::move(routes), .intent = intent})
         ->routes.at(0);
   }
+
+  int left_ = 0;
 };
 
 TEST_F(SpareStreams, AnUndoSkipsOneThatHasAnotherStream) {
-  submit({.id = "mistake", .who = "ada", .routes = {route("mon1", "cam1")}});
-  run(2s);
-  EXPECT_EQ(try_to(ask::Undo{"mistake"}).state, TakeState::accepted);
-  connect("mon2", "two");
-  const RouteResult undone = try_to(ask::Undo{"mistake"});
+  leave("mon1", 2s);
+  EXPECT_EQ(try_to(ask::Undo{}).state, TakeState::accepted);
+  connect("mon2", 2);
+  const RouteResult undone = try_to(ask::Undo{});
   EXPECT_EQ(undone.state, TakeState::rejected);
-  EXPECT_THAT(undone.reason, testing::HasSubstr("another stream"));
+  EXPECT_THAT(undone.reason, HasSubstr("another stream"));
 }
 
-TEST_F(SpareStreams, ASavedSalvoIsRefusedOneThatHasAnotherStream) {
+TEST_F(SpareStreams, ASavedSalvoIsRefusedOneForAsLongAsItHasAnotherStream) {
   submit({.id = "save", .intent = ask::Save{.name = "show", .routes = "[]", .count = 1}});
   const ask::Fire fire{.name = "show", .revision = registry(follower()).library()->find("show")->revision()};
-  EXPECT_EQ(try_to(fire, {route("mon1", "spare")}).state, TakeState::accepted);
-  connect("mon2", "two");
-  const RouteResult fired = try_to(fire, {route("mon1", "spare")});
+  EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::accepted);
+  leave("mon1");
+  connect("mon2", 2);
+  const RouteResult fired = try_to(fire, {sound("mon1", "spare")});
   EXPECT_EQ(fired.state, TakeState::rejected);
-  EXPECT_THAT(fired.reason, testing::HasSubstr("another stream"));
+  EXPECT_THAT(fired.reason, HasSubstr("another stream"));
+  leave("mon2");
+  connect("mon2", 1);
+  EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::accepted);
 }
 
 TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
+  leave("mon1");
   const FrameNumber captured_before = frame_in(1s);
-  connect("mon1", "two", 200ms);
+  connect("mon1", 2, 200ms);
   const auto soon = submit({.id = "soon",
                             .frame = frame_in(500ms),
                             .force = true,
-                            .routes = {route("slow", "spare"), route("mon2", "cam1")}});
-  EXPECT_THAT(soon->routes.at(0).reason, testing::HasSubstr("only just"));
+                            .routes = {sound("slow", "spare"), route("mon2", "cam1")}});
+  EXPECT_THAT(soon->routes.at(0).reason, HasSubstr("only just"));
   EXPECT_NE(soon->routes.at(1).state, TakeState::rejected);
-  const auto taken = submit({.id = "second", .force = true, .routes = {route("slow", "spare")}});
+  const auto taken = submit({.id = "second", .force = true, .routes = {sound("slow", "spare")}});
   EXPECT_EQ(taken->outcome, Outcome::accepted);
   EXPECT_GT(taken->frame, captured_before);
+  run(3s);
+  EXPECT_THAT(heard["slow"].streams, ElementsAre(2));
+}
+
+TEST_F(SpareStreams, OneThatPlaysIsGivenNoOther) {
+  EXPECT_THAT(connect("mon2", 2).reason, HasSubstr("another destination"));
+  EXPECT_EQ(heard["mon1"].last, 1);
+}
+
+TEST_F(SpareStreams, AnActivationWaitsForTheTakeThatHasJustLeftOneToBeSettled) {
+  leave("mon1", 0s);
+  run_until_playing("mon1", "cam1 cam1");
+  const RouteResult connected = connect("mon2", 2);
+  EXPECT_EQ(connected.state, TakeState::accepted) << connected.reason;
+  EXPECT_THAT(heard["mon2"].streams, ElementsAre(2));
+  EXPECT_EQ(heard["mon2"].marked, 0);
+}
+
+TEST_F(SpareStreams, ATakeThatRacesAnActivationMeansTheNewStream) {
+  leave("mon1");
+  send(activation("mon2", "spare", 2));
+  send({.id = "racing", .force = true, .routes = {sound("far", "spare")}});
+  run(2s);
+  EXPECT_EQ(heard["far"].last, 2);
 }
 
 TEST_F(SpareStreams, OneKeepsItsStreamWhileAnotherNodeMayFireACancelledTakeOfIt) {
-  cancel_unheard(route("far", "spare"));
-  EXPECT_THAT(connect("mon2", "two").reason, testing::HasSubstr("another node"));
-  EXPECT_THAT(agent(process("out1")).lent(), testing::Not(testing::IsEmpty()));
+  leave("mon1");
+  cancel_unheard(sound("far", "spare"));
+  EXPECT_THAT(connect("mon2", 2).reason, HasSubstr("may yet play"));
+  EXPECT_THAT(agent(process("out1")).lent(), Contains(sound_of("spare")));
   tap = {};
   run(3s);
-  EXPECT_EQ(connect("mon2", "three").state, TakeState::accepted);
+  EXPECT_EQ(connect("mon2", 3).state, TakeState::accepted);
 }
 
 TEST_F(SpareStreams, OneKeepsItsStreamUntilADestinationHasBeenPutBackOnIt) {
-  cancel_unheard(route("mon1", "cam1"));
+  cancel_unheard(sound("mon1", "cam1"));
   run(2s);
   tap = {};
   for (int tries = 0; playing("mon1") == "cam1 cam1"; ++tries) {
     ASSERT_LT(tries, 1000);
-    const RouteResult tried = connect("mon2", "next" + std::to_string(tries), 0s);
-    ASSERT_TRUE(tried.state != TakeState::accepted || playing("mon1") == "spare spare");
-    run(20ms);
+    ASSERT_NE(connect("mon2", 2, 20ms).state, TakeState::accepted);
   }
-  EXPECT_EQ(playing("mon1"), "spare spare");
+  run(1s);
+  EXPECT_EQ(heard["mon1"].last, 1);
 }
 
 TEST_F(SpareStreams, OneKeepsItsStreamWhileTheSalvoThatLeftItMayBeWithdrawnWhole) {
@@ -136,81 +173,104 @@ TEST_F(SpareStreams, OneKeepsItsStreamWhileTheSalvoThatLeftItMayBeWithdrawnWhole
   lock_far();
   run_until_playing("mon1", "cam1 cam1");
   run(200ms);
-  EXPECT_THAT(connect("mon2", "two", 4s).reason, testing::HasSubstr("put back"));
-  EXPECT_EQ(playing("mon1"), "spare spare");
-  EXPECT_EQ(spare_input()->values(0).content(), "one");
-  submit({.id = "leave", .routes = {route("mon1", "cam1")}});
-  run(1s);
-  EXPECT_EQ(connect("mon2", "three").state, TakeState::accepted);
+  EXPECT_EQ(connect("mon2", 2, 4s).state, TakeState::rejected);
+  EXPECT_EQ(heard["mon1"].last, 1);
+  leave("mon1");
+  EXPECT_EQ(connect("mon2", 3).state, TakeState::accepted);
 }
 
-TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamIfALockComesJustAfterTheSalvoThatLeftItHasCut) {
-  const test::KnownIssue issue(
-      R"(playing("mon1") == "spare spare" && spare_input()->values(0).content() == "two")");
+TEST_F(SpareStreams, OneKeepsItsStreamIfALockComesJustAfterTheSalvoThatLeftItHasCut) {
   leave_beside_an_unheard_take();
   run_until_playing("mon1", "cam1 cam1");
-  connect("mon2", "two", 0s);
+  send(activation("mon2", "spare", 2));
+  run(10ms);
   lock_far();
   run(4s);
-  EXPECT_FALSE(playing("mon1") == "spare spare" && spare_input()->values(0).content() == "two");
+  EXPECT_THAT(heard["mon1"].streams, ElementsAre(1));
+  EXPECT_EQ(heard["mon1"].last, 1);
 }
 
-TEST_F(SpareStreams, KnownIssueOneKeepsItsStreamUntilAnotherNodeHasBeenPutBackOffIt) {
-  const test::KnownIssue issue(R"(tried.state == TakeState::accepted && playing("far") == "spare spare")");
-  cancel_unheard(route("far", "spare"));
+TEST_F(SpareStreams, ANodeThatFiredACancelledTakeOfOnePlaysNoneOfItsNextStream) {
+  leave("mon1");
+  cancel_unheard(sound("far", "spare"));
   run(2s);
-  tap = {};
-  for (int tries = 0; tries < 1000 && playing("far") == "spare spare"; ++tries) {
-    const RouteResult tried = connect("mon2", "next" + std::to_string(tries), 0s);
-    ASSERT_FALSE(tried.state == TakeState::accepted && playing("far") == "spare spare");
-    run(20ms);
-  }
+  ASSERT_EQ(heard["far"].last, 1);
+
+  // Its node confirms the cancel, and is cut off again before it can be put back.
+  tap = [this](ProcessId, ProcessId to, std::string_view message) {
+    pb::Control control;
+    return to != process("out2") || !control.ParseFromString(std::string(message)) || !control.has_push() ||
+           agent(to).crosspoint(plant.destination_ids.at("far")).timeline().withdrawn.empty();
+  };
+  run(1s);
+  ASSERT_EQ(connect("mon2", 2).state, TakeState::accepted);
+  ASSERT_EQ(playing("far"), "cam1 spare");
+  EXPECT_THAT(heard["far"].streams, ElementsAre(1));
+  EXPECT_GT(heard["far"].other_stream, 0);
 }
 
-TEST_F(SpareStreams, KnownIssueARestoreCutsToOneOnlyOnceItsNodeHasHeardOfItsStream) {
-  const test::KnownIssue issue(
-      R"(playing("far") == "spare spare" && spare_input()->values(0).content() == "two")");
-  submit({.id = "there", .force = true, .routes = {route("far", "spare")}});
+TEST_F(SpareStreams, ARestoredRouteIsMarkedUntilTheSparesNodeHasHeardOfItsStream) {
+  submit({.id = "there", .force = true, .routes = {sound("far", "spare")}});
   run(2s);
-  registry::Restored backup{.settings = std::vector{*spare_input()}};
-  on(leader(), [&, id = leader()](LocalTime now) { backup.routes = registry(id).held_routes(now).routes; });
-  submit({.id = "back", .routes = {route("far", "cam1")}});
-  run(2s);
-  connect("mon1", "two");
+  const registry::Restored before = backup();
+  leave("far");
+  leave("mon1");
+  connect("mon1", 2);
   cut_off(process("out1"));
-  on(leader(), [&, id = leader()](LocalTime now) { registry(id).start_epoch(now, &backup, [](bool) {}); });
+  restore(before);
+  run(5s);
+  EXPECT_EQ(playing("far"), "cam1 spare");
+  EXPECT_GT(heard["far"].other_stream, 0);
+  EXPECT_EQ(heard["mon1"].last, 2);
+  tap = {};
   run(4s);
-  EXPECT_FALSE(playing("far") == "spare spare" && spare_input()->values(0).content() == "two");
+  EXPECT_EQ(heard["far"].last, 1);
+  EXPECT_THAT(heard["far"].streams, ElementsAre(1));
+}
+
+TEST_F(SpareStreams, ANodeThatMissesARestorePlaysNoneOfTheStreamThatItBrings) {
+  const registry::Restored before = backup();
+  leave("mon1");
+  connect("mon2", 2);
+  submit({.id = "there", .force = true, .routes = {sound("far", "spare")}});
+  run(2s);
+  cut_off(process("out2"));
+  restore(before);
+  run(4s);
+  EXPECT_EQ(heard["mon1"].last, 1);
+  EXPECT_THAT(heard["far"].streams, ElementsAre(2));
+  EXPECT_GT(heard["far"].other_stream, 0);
 }
 
 TEST_F(SpareStreams, ATakeJustAfterARestoreWaitsForTheLastStreamToPass) {
-  const pb::Setting first = *spare_input();
-  connect("mon1", "two");
-  on(leader(), [&, id = leader()](LocalTime now) {
-    const registry::Restored backup{.routes = registry(id).held_routes(now).routes,
-                                    .settings = std::vector{first}};
-    registry(id).start_epoch(now, &backup, [](bool) {});
-  });
+  const registry::Restored before = backup();
+  leave("mon1");
+  connect("mon1", 2);
+  restore(before);
   const FrameNumber captured_before = frame_in(1s);
   run(500ms);
-  const auto taken = submit({.id = "soon", .force = true, .routes = {route("slow", "spare")}});
+  const auto taken = submit({.id = "soon", .force = true, .routes = {sound("slow", "spare")}});
   EXPECT_EQ(taken->outcome, Outcome::accepted) << taken->reason;
   EXPECT_GT(taken->frame, captured_before);
 }
 
 TEST_F(SpareStreams, ATakeThatWakesOneWaitsForItsAudioDelayToo) {
-  submit({.id = "leave", .routes = {route("mon1", "cam1")}});
-  SalvoRequest delay{.id = "delay", .settings = {{"out1", setting_key::delay("spare"), "24000"}}};
-  const RouteRequest to = route("mon1", "spare");
-  for (const FlowId flow : to.flows) {
-    if (is_flow(flow)) delay.settings.push_back({"out1", input_key(plant, flow), "two"});
-  }
-  submit(delay);
+  leave("mon1");
+  submit({.id = "delay", .settings = {{"out1", setting_key::delay("spare"), "24000"}}});
   run(2s);
   const FrameNumber too_soon = frame_in(900ms);
-  const auto taken = submit({.id = "wake", .routes = {route("mon1", "spare")}});
+  const auto taken = submit({.id = "wake", .routes = {sound("mon1", "spare")}});
   EXPECT_EQ(taken->outcome, Outcome::accepted) << taken->routes.at(0).reason;
   EXPECT_GT(taken->frame, too_soon);
+}
+
+TEST_F(SpareStreams, AFirstRouteToAnUnnamedSenderMeansTheFirstDeviceAndNoOther) {
+  give_guest("first", 2);
+  EXPECT_EQ(heard["booth"].last, 2);
+  leave("booth");
+  submit({.id = "release", .settings = {input("guest", {})}});
+  give_guest("next", 3);
+  EXPECT_THAT(try_to(ask::Undo{}).reason, HasSubstr("another stream"));
 }
 
 }  // namespace

@@ -1,9 +1,8 @@
 // A source that takes a registered sender has its input rewritten whenever that sender is edited.
 #include <gmock/gmock.h>
 
-#include "tests/known_issue.h"
+#include "control/connection.pb.h"
 #include "tests/registry/core/rig.h"
-#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::test {
 namespace {
@@ -56,15 +55,13 @@ TEST_F(TakenSenders, AnUndoSkipsAnUnnamedOneThatIsAnotherDevice) {
   EXPECT_THAT(undo_to_edited("guest").reason, testing::HasSubstr("another stream"));
 }
 
-TEST_F(TakenSenders, KnownIssueAnUndoGoesBackToAnUnnamedOneThatHasChangedItsColour) {
-  const test::KnownIssue issue("undone.state");
+TEST_F(TakenSenders, AnUndoGoesBackToAnUnnamedOneThatHasChangedItsColour) {
   recolour();
   const RouteResult undone = undo_to_edited("guest");
   EXPECT_EQ(undone.state, TakeState::accepted) << undone.reason;
 }
 
-TEST_F(TakenSenders, KnownIssueANewLabelRefusesNoTakeOfAnUnnamedOne) {
-  const test::KnownIssue issue("taken.state");
+TEST_F(TakenSenders, ANewLabelRefusesNoTakeOfAnUnnamedOne) {
   const auto try_soon = [&] {
     const RouteRequest to = route("slow", "guest");
     return submit({.frame = frame_in(500ms), .force = true, .dry_run = true, .routes = {to}})->routes.at(0);

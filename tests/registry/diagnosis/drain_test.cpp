@@ -1,7 +1,7 @@
 #include "registry/diagnosis/drain.h"
 
+#include "control/connection.pb.h"
 #include "tests/registry/diagnosis/two_planes.h"
-#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::test {
 namespace {

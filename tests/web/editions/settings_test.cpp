@@ -1,6 +1,6 @@
 // What restores, drains and changes to the plant do about nodes' settings, in virtual time.
+#include "control/connection.pb.h"
 #include "tests/web/editions/apply.h"
-#include "web/nmos_node/connection.pb.h"
 
 namespace fabric::test {
 namespace {
