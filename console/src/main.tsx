@@ -13,6 +13,7 @@ import { SessionContext } from "./parts/hooks";
 import "./styles/base.css";
 import "./styles/parts.css";
 import "./styles/views.css";
+import "./styles/narrow.css";
 
 const root = createRoot(document.getElementById("console") ?? document.body);
 const replicas = new Replicas();

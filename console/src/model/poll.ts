@@ -25,6 +25,13 @@ export class Poll<Body> {
     return steady() - this.asked < LIFE_MS ? this.latest : undefined;
   }
 
+  /** What to show in place of an empty list. Only a quorum's recent answer shows that it is empty. */
+  emptyText(text: string): string {
+    return this.current !== undefined && this.latest === this.confirmed
+      ? text
+      : "The registry has not confirmed this list, so it may be incomplete.";
+  }
+
   async refresh(): Promise<void> {
     const asked = steady();
     const answer = await this.replicas.ask<Body>(this.path);

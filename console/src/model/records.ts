@@ -7,12 +7,14 @@ import {
   apiPath,
   deliver,
   newId,
+  settle,
   summarise,
   type Change,
   type Sent,
   type Summary,
   type Verdict,
 } from "./salvos";
+import { lastPress } from "./time";
 import { count } from "./words";
 
 export interface Lock {
@@ -54,6 +56,10 @@ export class Records {
     return this.lockIndex.get(locks)?.get(destination);
   }
 
+  emptyText(text: string): string {
+    return this.recent.emptyText(text);
+  }
+
   get scheduled(): Summary[] {
     return this.waiting.last ?? [];
   }
@@ -77,7 +83,13 @@ export class Records {
   }
 
   async change(title: string, change: Change): Promise<Verdict> {
-    const sent: Sent = { id: newId(), title, routes: change.body?.routes ?? [], sendings: 0 };
+    const sent: Sent = {
+      id: newId(),
+      title,
+      routes: change.body?.routes ?? [],
+      sendings: 0,
+      pressed: lastPress(),
+    };
     if (!change.body?.dry_run) {
       this.sent = [sent, ...this.sent].slice(0, KEPT);
       this.shown = sent.id;
@@ -87,6 +99,16 @@ export class Records {
     this.refresh();
     changed();
     return sent.verdict;
+  }
+
+  async settle(id: string): Promise<Verdict> {
+    const sent = this.find(id);
+    if (!sent) throw new Error(`this page has not sent ${id}`);
+    const verdict = await settle(this.replicas, sent);
+    sent.verdict = verdict;
+    this.refresh();
+    changed();
+    return verdict;
   }
 
   /** Resolves to the reason, if the salvo may still cut, or may have. */

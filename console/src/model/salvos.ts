@@ -82,6 +82,7 @@ export interface Sent {
   title: string;
   routes: Route[];
   sendings: number;
+  pressed: number; // by steady()
   verdict?: Verdict;
 }
 
@@ -92,6 +93,8 @@ export interface Change {
 }
 
 const RESEND_FOR_MS = 5000; // a take that comes much later than its button would surprise the operator
+const LOOK_UP_MS = 4000; // a replica takes up to 2.5 s to be sure that a change is nowhere
+const TIME_ERROR_MS = 1200; // the page reckons plant time from an answer, which may have taken this long
 const SLOW_MS = 60; // by then the other replicas are replacing a leader that has frozen
 
 export const apiPath = (...segments: string[]): string =>
@@ -126,12 +129,13 @@ export async function deliver(
   { method = "POST", path, body }: Change,
 ): Promise<Verdict> {
   const { id } = sent;
-  let reason = "no replica answered";
+  const until = sent.pressed + RESEND_FOR_MS;
+  let reason = steady() < until ? "no replica answered" : "the page was held up, so nothing was sent";
   let mayAct = false;
   // Or a sending that the network or a frozen replica holds up could act after this has given up.
   const now = replicas.plantTime();
-  const deadline = now && now + RESEND_FOR_MS;
-  for (const began = steady(); steady() - began < RESEND_FOR_MS;) {
+  const deadline = now && now + until - steady();
+  while (steady() < until) {
     const url = replicas.current;
     sent.sendings += 1;
     const [answer, ...others] = await askOneOrTwo(replicas.all, (url) =>
@@ -151,6 +155,19 @@ export async function deliver(
     await sleep(100);
   }
   return { id, outcome: mayAct ? "unknown" : "rejected", routes: [], reason };
+}
+
+/** Asks until a quorum says what became of a change that had no answer. */
+export async function settle(replicas: Replicas, { id, pressed }: Sent): Promise<Verdict> {
+  for (;;) {
+    const expired = steady() > pressed + RESEND_FOR_MS + TIME_ERROR_MS; // or a sending may yet arrive
+    const answer = await replicas.ask<Verdict>(apiPath("salvos", id), { timeout: LOOK_UP_MS });
+    const outcome = answer && answer.status < 500 ? answer.body.outcome : undefined;
+    if (answer && (outcome === "accepted" || outcome === "rejected")) return answer.body;
+    if (expired && outcome === "not_found")
+      return { id, outcome: "rejected", routes: [], reason: "it never reached the registry" };
+    await sleep(200);
+  }
 }
 
 /** When all or nothing is asked, hundreds of good routes may be rejected, and must not bury the bad one. */

@@ -102,14 +102,16 @@ export class Session {
     };
   }
 
-  /** Tells the operator of anything but plain success. */
-  async change(title: string, change: Change): Promise<Verdict> {
+  /** Tells the operator of anything but plain success. If it resolves to `unknown`, `settled` is called later. */
+  async change(title: string, change: Change, settled?: (verdict: Verdict) => void): Promise<Verdict> {
     this.tell("");
     const verdict = this.feed.outdated ? NOT_SENT : await this.records.change(title, change);
     const text = complaint(verdict) ?? warnings(verdict);
     const made = verdict.outcome !== "rejected" && !change.body?.dry_run;
     if (made && (change.body?.frame ?? change.body?.timecode)) this.desk.withdrawals.watch(verdict.id);
-    if (text && made && (verdict.outcome === "unknown" || verdict.action === "lock")) {
+    if (text && made && verdict.outcome === "unknown") {
+      void this.settle(title, text, verdict.id).then(settled);
+    } else if (text && made && verdict.action === "lock") {
       this.notices.insist(`${title}. ${text}`);
     } else if (text) {
       this.tell(text);
@@ -133,6 +135,15 @@ export class Session {
     this.monitored = [...new Set(destinations)].slice(-MOST_MONITORS);
     localStorage.setItem(this.monitorsKey, this.monitored.map((each) => each.name).join("\n"));
     changed();
+  }
+
+  private async settle(title: string, doubt: string, id: string): Promise<Verdict> {
+    this.notices.insist(`${title}. ${doubt}`);
+    const verdict = await this.records.settle(id);
+    const outcome = verdict.outcome === "accepted" ? "It did happen." : "It did not happen.";
+    this.notices.dismiss(`${title}. ${doubt}`);
+    this.notices.insist(`${title}. ${outcome} ${complaint(verdict) ?? ""}`.trim());
+    return verdict;
   }
 
   private async watchForWithdrawals(): Promise<void> {

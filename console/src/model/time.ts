@@ -13,6 +13,16 @@ export function steady(): number {
   return performance.now() + slept;
 }
 
+let pressed = 0;
+
+/** Takes the event's own time, since a page that is held up hears of a key or click only afterwards. */
+export function notePress(timeStamp: number): void {
+  pressed = steady() - (performance.now() - timeStamp);
+}
+
+/** By steady(): when the operator last pressed a key or clicked. Every change is asked for by one of those. */
+export const lastPress = (): number => pressed;
+
 export const sleep = (ms: number): Promise<void> => new Promise((wake) => setTimeout(wake, ms));
 
 /** From SECONDS:NANOSECONDS. */

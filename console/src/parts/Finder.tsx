@@ -5,6 +5,7 @@ import { searchable } from "../model/words";
 
 export interface Finder<Item> {
   found: Item[];
+  search: string; // differs whenever what is asked for does
   finds: (name: string) => boolean; // for what is not among the items, and has no site
   tileWidth: number; // that fits the longest name
   controls: React.JSX.Element;
@@ -12,15 +13,28 @@ export interface Finder<Item> {
   setQuery: (query: string) => void;
 }
 
-/** The item of exactly that name, or else the first found. With nothing typed, none is anybody's choice. */
-export function bestMatch<Item extends { name: string }>(found: Item[], query: string): Item | undefined {
+const numbersIn = (text: string): string[] => text.match(/\d+/g) ?? [];
+const lettersOf = (text: string): string => searchable(text).replace(/[^\p{L}\p{N}]/gu, "");
+
+/** The closest of those found, and the first of equals. With nothing typed, none is anybody's choice. */
+export function bestMatch<Item extends { name: string; label?: string }>(
+  found: Item[],
+  query: string,
+): Item | undefined {
   const typed = query.trim();
   if (!typed) return undefined;
-  return (
-    found.find(({ name }) => name.normalize() === typed.normalize()) ??
-    found.find(({ name }) => searchable(name) === searchable(typed)) ??
-    found[0]
-  );
+  const likenesses = [
+    (text: string) => text.normalize() === typed.normalize(),
+    (text: string) => searchable(text) === searchable(typed),
+    (text: string) => lettersOf(text) === lettersOf(typed),
+    // 1 is not the start of 12, as "cam" is of "camera".
+    (text: string) => numbersIn(typed).every((number) => numbersIn(text).some((each) => +each === +number)),
+  ];
+  for (const isLike of likenesses) {
+    const item = found.find(({ name }) => isLike(name)) ?? found.find(({ label }) => label && isLike(label));
+    if (item) return item;
+  }
+  return found[0];
 }
 
 export const isEnter = (event: KeyboardEvent): boolean =>
@@ -77,6 +91,7 @@ export function useFinder<Item extends Endpoint>(
   const finds = (name: string) => search([{ words: searchable(name), site: "" }], query, site).length > 0;
   return {
     found,
+    search: `${site}\n${query}`,
     finds,
     tileWidth: Math.max(140, Math.min(300, 48 + longest * 9)),
     controls,

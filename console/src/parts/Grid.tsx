@@ -1,5 +1,5 @@
 // A list or a grid of any length, of which only the part in view exists in the page.
-import { useId, useState, type KeyboardEvent, type MouseEvent, type ReactNode } from "react";
+import { useId, useLayoutEffect, useState, type KeyboardEvent, type MouseEvent, type ReactNode } from "react";
 import { classes, useSize } from "./hooks";
 
 export type Gesture = KeyboardEvent | MouseEvent;
@@ -10,6 +10,7 @@ interface Props<Item> {
   height: number;
   width?: number; // the least for a cell; without it there is one column
   empty: string;
+  search?: string; // a new one starts at the top
   draw: (item: Item) => ReactNode;
   selected?: (item: Item) => boolean;
   pick?: (item: Item, gesture: Gesture) => void;
@@ -21,6 +22,7 @@ export function Grid<Item>({
   height,
   width,
   empty,
+  search,
   draw,
   selected,
   pick,
@@ -35,6 +37,14 @@ export function Grid<Item>({
   const rowsInView = Math.ceil(boxHeight / height);
   const firstRow = Math.max(0, Math.min(Math.floor(scrolled / height), rows - rowsInView) - 2);
   const first = firstRow * columns;
+
+  const cursorTop = Math.floor(cursor / columns) * height;
+  const cursorInView = cursorTop + height > scrolled && cursorTop < scrolled + boxHeight;
+  useLayoutEffect(() => {
+    setCursor(0);
+    setScrolled(0);
+    box.current?.scrollTo({ top: 0 });
+  }, [box, search]);
 
   function moveTo(index: number): void {
     const target = Math.max(0, Math.min(index, items.length - 1));
@@ -58,8 +68,9 @@ export function Grid<Item>({
     const item = items[cursor];
     if (event.target !== event.currentTarget || event.ctrlKey || event.metaKey) return;
     if (event.key in steps) moveTo(cursor + steps[event.key as keyof typeof steps]);
-    else if ((event.key === "Enter" || event.key === " ") && item !== undefined) pick?.(item, event);
-    else return;
+    else if ((event.key !== "Enter" && event.key !== " ") || item === undefined) return;
+    else if (cursorInView) pick?.(item, event);
+    else moveTo(cursor); // nobody chooses what they cannot see
     event.preventDefault();
   }
 

@@ -5,7 +5,7 @@ import type { Cue } from "../model/cue";
 import type { Change, Verdict } from "../model/salvos";
 import type { Session } from "../model/session";
 import { count } from "../model/words";
-import { useKeys, useSession } from "./hooks";
+import { isField, useKeys, useSession } from "./hooks";
 import { markOf, overrideOf } from "./Locks";
 
 interface Props {
@@ -70,12 +70,18 @@ export function Take(props: Props): React.JSX.Element {
       force: cue.force,
       override: override && overrideOf(locks),
     };
-    const verdict = await session.change(title, { ...change, body });
-    const accepted = verdict.outcome === "accepted";
+    function conclude(verdict: Verdict): void {
+      heard(verdict, verdict.outcome === "accepted" && !dry_run);
+      // Routes that may have aired must leave the preset before the next press, or they would air again.
+      cue.set({ [busy]: verdict.outcome === "unknown" && !dry_run });
+    }
+    // The keys of the next take would otherwise go into the field.
+    if (!dry_run && document.activeElement && isField(document.activeElement))
+      (document.activeElement as HTMLElement).blur();
+    const verdict = await session.change(title, { ...change, body }, conclude);
+    conclude(verdict);
     const findings = verdict.routes.filter((route) => route.reason).length;
-    heard(verdict, accepted && !dry_run);
-    cue.set({ [busy]: false });
-    if (accepted && dry_run)
+    if (verdict.outcome === "accepted" && dry_run)
       session.tell(`Checked ${count(verdict.routes.length, "route")}: ${count(findings, "finding")}.`);
   }
   useKeys({

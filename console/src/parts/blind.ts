@@ -1,22 +1,24 @@
 // Drops input that was given blind: while the page was covered, or to a field that has gone from under the
 // typing. Otherwise the rest of a word would act as shortcuts, and a click on the cover as a take.
+import { notePress } from "../model/time";
 import { isField } from "./hooks";
 
 const PAUSE_MS = 2000; // without a key, after which the operator has looked at the screen again
 
 let coverFalls = Infinity;
-let lastCover = { from: Infinity, until: Infinity };
+let lastLifted = -Infinity;
 
 /** Says when, by performance.now(), the cover will next fall. If it had fallen, it is lifted now. */
 export function expectCover(at: number): void {
   const now = performance.now();
-  if (coverFalls < now) lastCover = { from: coverFalls, until: now };
+  if (coverFalls < now) lastLifted = now;
   coverFalls = at;
 }
 
-// A stopped page hears of an event only afterwards, so it goes by the event's own time.
+// A stopped page hears of an event only afterwards. If the cover fell at any time between the two, the operator
+// saw that the page had stopped, and has made other plans.
 const wasCovered = ({ timeStamp }: Event): boolean =>
-  timeStamp >= coverFalls || (timeStamp >= lastCover.from && timeStamp <= lastCover.until);
+  performance.now() >= coverFalls || timeStamp <= lastLifted;
 
 export function ignoreBlindInput(tell: (text: string) => void): void {
   let typing: { at: number; field?: Element } | undefined; // it has no field once it is being dropped
@@ -36,12 +38,17 @@ export function ignoreBlindInput(tell: (text: string) => void): void {
       );
       return;
     }
+    notePress(at);
     const field = event.target as Element;
     typing = isField(field) && !["Enter", "Escape", "Tab"].includes(event.key) ? { at, field } : undefined;
   };
   const click = (event: MouseEvent) => {
-    if (wasCovered(event)) drop(event, "The page had stopped, so it ignored your click.");
-    else typing = undefined;
+    if (wasCovered(event)) {
+      drop(event, "The page had stopped, so it ignored your click.");
+      return;
+    }
+    notePress(event.timeStamp);
+    typing = undefined;
   };
   addEventListener("keydown", press, { capture: true });
   addEventListener("click", click, { capture: true });

@@ -47,7 +47,7 @@ export function AsRun(): React.JSX.Element {
   const finder = useFinder("destinations", plant.destinations, setOnly);
   useKeys({ d: () => finder.input.current?.focus(), Escape: () => setOnly(undefined) });
   const filter = only ? `&destination=${encodeURIComponent(only.name)}` : "";
-  const lines = usePoll<Line[]>(`${apiPath("as-run")}?limit=${MOST_LINES}${filter}`, 2000).last ?? [];
+  const log = usePoll<Line[]>(`${apiPath("as-run")}?limit=${MOST_LINES}${filter}`, 2000);
   function show({ salvo }: Line): void {
     records.shown = salvo;
     location.hash = "salvos";
@@ -68,9 +68,9 @@ export function AsRun(): React.JSX.Element {
         <Headings columns="log" names={HEADINGS} />
         <Grid
           label="As-run log"
-          items={lines}
+          items={log.last ?? []}
           height={28}
-          empty="Nothing is on record."
+          empty={log.emptyText("Nothing is on record.")}
           pick={show}
           draw={(line) => <LogLine line={line} />}
         />

@@ -28,6 +28,12 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
       : session.tell("Pick the destinations to monitor first.");
   useKeys({ d: () => finder.input.current?.focus(), "Ctrl+a": () => preset.select(finder.found), m: watch });
 
+  const inSight = useMemo(
+    () => finder.found.filter((each) => preset.selected.has(each)).length,
+    [finder.found, preset.selected],
+  );
+  const hidden = preset.selected.size - inSight;
+
   function pick(destination: Destination, gesture: Gesture): void {
     const key = "key" in gesture ? gesture.key : "";
     const ends = [anchor.current ?? destination, destination].map((each) => finder.found.indexOf(each));
@@ -55,6 +61,7 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
       <Grid
         label="Destinations"
         items={finder.found}
+        search={finder.search}
         height={64}
         width={finder.tileWidth}
         empty="No destination matches."
@@ -64,7 +71,8 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
       />
       <footer>
         <span className="grow">
-          {preset.selected.size.toLocaleString("en")} of {finder.found.length.toLocaleString("en")} selected
+          {inSight.toLocaleString("en")} of {finder.found.length.toLocaleString("en")} selected
+          {hidden > 0 && <b className="warn">, and {hidden.toLocaleString("en")} that the search hides</b>}
         </span>
         <button onClick={() => preset.select(finder.found)}>All</button>
         <button disabled={preset.selected.size === 0} onClick={watch}>
@@ -156,6 +164,7 @@ export function Panel(): React.JSX.Element {
         <Grid
           label="Sources"
           items={sources.found}
+          search={sources.search}
           height={64}
           width={sources.tileWidth}
           empty="No source matches."

@@ -136,7 +136,7 @@ export function SalvoView(): React.JSX.Element {
           label="Recent salvos"
           items={records.salvos}
           height={48}
-          empty="Nothing has been taken yet."
+          empty={records.emptyText("Nothing has been taken yet.")}
           selected={({ id }) => id === shown}
           pick={show}
           draw={(salvo) => (

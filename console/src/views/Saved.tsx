@@ -116,7 +116,7 @@ export function Saved(): React.JSX.Element {
             value={query}
             onChange={(event) => {
               setQuery(event.target.value);
-              shelf.unpick();
+              if (event.target.value) shelf.unpick(); // Escape empties the box, and that is no search
             }}
             onKeyDown={(event) => {
               const best = isEnter(event) && bestMatch(found, query);
@@ -128,7 +128,8 @@ export function Saved(): React.JSX.Element {
           label="Named salvos"
           items={found}
           height={48}
-          empty="None here. Save a preset from the panel, or the current routes below."
+          search={query}
+          empty={list.emptyText("None here. Save a preset from the panel, or the current routes below.")}
           selected={(each) => each === named}
           pick={(each) => shelf.pick(each)}
           draw={(each) => (

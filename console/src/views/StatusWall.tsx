@@ -148,6 +148,7 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         <Grid
           label="Status"
           items={[...shown, ...others]}
+          search={finder.search}
           height={28}
           empty="No destination matches."
           selected={(each) => "id" in each && preset.selected.has(each)}

@@ -10,5 +10,6 @@ console_suites(in_chromium.py Panel Operations Failures Demo Credentials Edition
 console_suites(only_what_was_chosen.py GivenUp Gestures Cues Cancels)
 console_suites(as_shown.py Presets Overrides Blind Map Revoked FractionalRate)
 console_suites(ease_of_use.py Typing LongNames FastPictures)
+console_suites(in_a_hurry.py HeldUp Keyboard Searching)
 console_suites(what_happened.py Troubles ThirdParties NoQuorum Log)
 set_property(TEST console.HostClocks APPEND PROPERTY ENVIRONMENT "MOCK_KERNEL=$<TARGET_FILE:mock_kernel>")

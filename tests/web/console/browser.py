@@ -38,6 +38,9 @@ class Browser:
         for flag in FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
         self.driver: Any = webdriver.Chrome(service=Service("chromedriver"), options=options)
+        self.resize(width, height)
+
+    def resize(self, width: int, height: int) -> None:
         size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
 
@@ -75,6 +78,15 @@ class Browser:
         """
         self.see(selector, text)
         return list(self.run(script, selector, text))
+
+    def is_in_sight(self, selector: str) -> bool:
+        script = """
+        const element = document.querySelector(arguments[0]);
+        const { left, right, top, bottom } = element.getBoundingClientRect();
+        return [[left + 9, top + 9], [right - 9, bottom - 9]].every(([x, y]) =>
+          element.contains(document.elementFromPoint(x, y)));
+        """
+        return bool(self.run(script, selector))
 
     def click_at(self, point: list[float], nth: int = 1) -> None:
         """Whatever is there. The second click of a double-click has `nth` 2, and a second tap has 1."""

@@ -51,7 +51,7 @@ class GivenUp(WithSaved):
         """
         self.page.run(hold)
         self.page.take()
-        self.page.see(".notice", "may or may not happen")
+        self.page.see(".notice", "It did not happen")
         deliver = """
         const [done] = arguments;
         setTimeout(() => realFetch(...held).then((reply) => done(reply.status)), 2000);
