@@ -19,6 +19,10 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
   command.add_option("--join", options.join,
                      "On a host that is new to a running plant: the URL of any of its processes");
+  command
+      .add_flag("--new-plant", options.new_plant,
+                "On an empty host: start a new plant though some of its hosts have yet to answer")
+      ->excludes("--join");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }

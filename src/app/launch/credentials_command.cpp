@@ -29,6 +29,10 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
         "revoking the old authority needs a certificate from the new one: add --renew");
   if (options.revoke && !options.renew) security::check_revocable(options.folder);
   std::string done;
+  if (security::move_authority_key_out(options.folder)) {
+    done += fmt::format("Moved authority.key to {}: delete any copy that a host has. ",
+                        security::authority_key_of(options.folder).string());
+  }
   if (options.replaced.contains("authority")) {
     security::replace_authority(options.folder);
     done += "Made a new authority: clients need the new authority.pem before the certificate is renewed. ";
@@ -48,7 +52,7 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
   } else if (!options.replaced.empty()) {
     done += "What was replaced is accepted until --revoke. ";
   }
-  return done + "Copy the folder to each host, without authority.key. Nothing needs a restart.";
+  return done + "Copy the folder to each host. Nothing needs a restart.";
 }
 
 void run_credentials(const CredentialsOptions& options) {
@@ -58,10 +62,11 @@ void run_credentials(const CredentialsOptions& options) {
   if (options.renew || options.revoke || !options.replaced.empty())
     return herald.news("changed", change_credentials(plant, options), {{"folder", folder}});
   security::create_credentials(plant, folder);
-  herald.news(
-      "created",
-      "Created " + folder + ". Copy it to each host, without authority.key, and pass it to --credentials.",
-      {{"folder", folder}});
+  herald.news("created",
+              fmt::format("Created {}. Copy it to each host, and pass it to --credentials. Keep {} off the "
+                          "hosts: it renews their certificate.",
+                          folder, security::authority_key_of(folder).string()),
+              {{"folder", folder}});
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "app/launch/edition.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
@@ -19,6 +21,42 @@ namespace fs = std::filesystem;
 
 fs::path note_path(const fs::path& dir, const std::string& name) { return dir / ("last-run." + name); }
 fs::path note_path(const ProcessOptions& options) { return note_path(options.plant.dir, options.name); }
+
+// A note that is put aside is named for the boot in which that was done: last-run@BOOT.NAME.
+constexpr std::string_view kNote = "last-run";
+
+std::string aside_prefix() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return fmt::format("{}@{}", kNote, boot);
+}
+
+fs::path aside_path(const fs::path& note) {
+  return note.parent_path() / (aside_prefix() + note.filename().string().substr(kNote.size()));
+}
+
+void put_aside(const fs::path& note) {
+  std::error_code no_note;
+  fs::rename(note, aside_path(note), no_note);
+}
+
+void write_note(const fs::path& note, const std::string& text) {
+  security::write_durably(note, text, fs::perms{0644}, note.parent_path());
+  fs::remove(aside_path(note));
+}
+
+// Any process that starts may do this, and several at once.
+void bring_back_notes_of_earlier_boots(const fs::path& dir) {
+  const std::string prefix = aside_prefix();
+  std::error_code ignored;
+  for (const auto& file : fs::directory_iterator(dir, ignored)) {
+    const std::string name = file.path().filename();
+    if (name.size() < prefix.size() || name.starts_with(prefix) ||
+        !name.starts_with(fmt::format("{}@", kNote)))
+      continue;
+    fs::rename(file, dir / fmt::format("{}{}", kNote, name.substr(prefix.size())), ignored);
+  }
+}
 
 // Those of the edition that the file stands for. None if it is half written, or gone.
 std::vector<std::uint64_t> digests_of_file(PlantOptions options) try {
@@ -84,7 +122,7 @@ void share_crash_among_replicas(const ProcessOptions& options) try {
     }
   }
   if (!any_crashed) return;
-  for (const fs::path& note : missing) security::write_durably(note, kept, fs::perms{0644}, dir);
+  for (const fs::path& note : missing) write_note(note, kept);
 } catch (const std::exception& error) {
   spdlog::warn("cannot tell how the other replicas stopped: {}", error.what());
 }
@@ -93,11 +131,13 @@ void share_crash_among_replicas(const ProcessOptions& options) try {
 
 std::shared_ptr<Plant> edition_before_crash(const ProcessOptions& options) {
   if (options.plant.as_kept || options.take_over) return nullptr;
+  bring_back_notes_of_earlier_boots(options.plant.dir);
   if (options.role == Role::registry) share_crash_among_replicas(options);
   std::shared_ptr<Plant> plant = in_place_of_edits(options.plant, note_path(options), true);
   if (plant) {
     spdlog::warn(
-        "it{} did not stop cleanly, so it ignores the edits to {}. To run them, stop it, delete {}, "
+        "it{} did not stop cleanly, or the host has rebooted, so it ignores the edits to {}. To run them, "
+        "stop it, delete {}, "
         "and start it again",
         options.role == Role::registry ? ", or a replica beside it," : "", options.plant.plant_file.string(),
         note_path(options.plant.dir, "*").string());
@@ -108,8 +148,8 @@ std::shared_ptr<Plant> edition_before_crash(const ProcessOptions& options) {
 void note_run(const ProcessOptions& options, const Plant& plant) try {
   const fs::path note = note_path(options);
   const std::string record = record_of(plant);
-  if (fs::exists(note) ? read_text_file(note) != record : !options.plant.as_kept)
-    security::write_durably(note, record, fs::perms{0644}, options.plant.dir);
+  if (fs::exists(note) ? read_text_file(note) != record : !options.plant.as_kept) write_note(note, record);
+  fs::remove(aside_path(note));  // it would be of an earlier run
 } catch (const std::exception& error) {
   spdlog::warn("cannot note which edition it runs: {}", error.what());
 }
@@ -117,13 +157,10 @@ void note_run(const ProcessOptions& options, const Plant& plant) try {
 void note_clean_stop(const ProcessOptions& options) {
   std::error_code ignored;
   if (fs::exists(note_path(options), ignored) && !is_name_occupied(options.plant.dir, options.name))
-    fs::remove(note_path(options), ignored);
+    put_aside(note_path(options));
 }
 
-void note_replica_stop(const ProcessOptions& options) {
-  std::error_code ignored;
-  fs::remove(note_path(options), ignored);
-}
+void note_replica_stop(const ProcessOptions& options) { put_aside(note_path(options)); }
 
 UpNote::UpNote(PlantOptions options)
     : options_(std::move(options)),
@@ -133,13 +170,15 @@ UpNote::UpNote(PlantOptions options)
 bool UpNote::is_written() const { return fs::exists(path_) && read_text_file(path_) == text_; }
 
 std::shared_ptr<Plant> UpNote::edition_before_crash(bool ask) {
+  bring_back_notes_of_earlier_boots(options_.dir);
   if (!is_written()) return nullptr;
   std::shared_ptr<Plant> plant =
       options_.as_kept ? nullptr : in_place_of_edits(options_, edition_path(options_.dir), ask);
   ignores_edits_ = plant || options_.as_kept;
   if (plant && !is_occupied_by_up(options_.dir)) {
     const std::string warning = fmt::format(
-        "The last run did not stop cleanly, so the edits to {} are ignored. To run them, use `fabric apply`, "
+        "The last run did not stop cleanly, or the host has rebooted, so the edits to {} are ignored. To run "
+        "them, use `fabric apply`, "
         "or stop this and start it again. If this fails to start, delete {} first",
         options_.plant_file.string(), path_.string());
     Herald(options_.json).trouble("edits_ignored", warning);
@@ -147,15 +186,12 @@ std::shared_ptr<Plant> UpNote::edition_before_crash(bool ask) {
   return plant;
 }
 
-void UpNote::write() const { security::write_durably(path_, text_, fs::perms{0644}, options_.dir); }
+void UpNote::write() const { write_note(path_, text_); }
 
 void UpNote::on_failed_start() const {
   if (!ignores_edits_ && is_written()) on_clean_stop();
 }
 
-void UpNote::on_clean_stop() const {
-  std::error_code ignored;
-  fs::remove(path_, ignored);
-}
+void UpNote::on_clean_stop() const { put_aside(path_); }
 
 }  // namespace fabric::launch

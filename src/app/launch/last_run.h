@@ -1,12 +1,13 @@
-// A note of the edition that a process runs, which only a clean stop removes. After a crash or a power cut
-// nobody chose to start the process, so what its file says by then must not count.
+// A note of the edition that a process runs. A clean stop puts it aside, until the host reboots. After a
+// crash, a power cut or a reboot nobody chose to start the process, so what its file says by then must not
+// count.
 #pragma once
 
 #include "app/launch/process.h"
 
 namespace fabric::launch {
 
-// What to run in place of the file. Null after a clean stop, or if the file has not been edited.
+// What to run in place of the file. Null after a clean stop in this boot, or if the file has not been edited.
 std::shared_ptr<Plant> edition_before_crash(const ProcessOptions& options);
 
 void note_run(const ProcessOptions& options, const Plant& plant);

@@ -30,12 +30,6 @@ bool has_missed_its_file(const Standing& own, const Lineage& theirs) {
          (theirs.confirmed || theirs.made > own.last_restart);
 }
 
-// Its quorum does not show that the plant was restarted on a file which this host has run, or runs now.
-bool may_be_a_second_plant(const Standing& own, const Lineage& theirs) {
-  if (theirs.digests == own.edition.digests) return theirs.untried && theirs.name == own.name;
-  return theirs.untried && std::ranges::count(own.edition.digests, theirs.digests.front()) != 0;
-}
-
 }  // namespace
 
 bool must_move(const Standing& own, const Lineage& theirs) {
@@ -66,6 +60,10 @@ PlantTime last_restart(const std::filesystem::path& dir) {
   return PlantTime{Nanos{time}};
 }
 
+void note_not_new(const std::filesystem::path& dir) {
+  if (last_restart(dir) == PlantTime{}) keep_restart(dir, PlantTime{1ns});  // before any edition was made
+}
+
 Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& credentials)
     : options_(std::move(options)),
       tls_(credentials.has_value()),
@@ -76,9 +74,7 @@ Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& cr
 void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
   if (theirs.digests.size() > 1 && theirs.made < own.last_restart) keep_restart(options_.dir, theirs.made);
   if (theirs.digests.size() == 1 && !joined_) keep_restart(options_.dir, *theirs.confirmed);
-  // It knows of no restart, but is no longer a new host.
-  if (theirs.digests.size() > 1 && own.last_restart == PlantTime{})
-    keep_restart(options_.dir, PlantTime{1ns});
+  if (theirs.digests.size() > 1) note_not_new(options_.dir);
   joined_ = true;
   others_ = {};
 }
@@ -112,10 +108,7 @@ Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing
                ? std::optional(std::pair(theirs->confirmed.has_value(), theirs->made))
                : std::nullopt;
   };
-  std::vector<std::optional<Lineage>> answers = ask_for_lineages(urls, access_);
-  for (std::optional<Lineage>& theirs : answers) {
-    if (theirs && may_be_a_second_plant(own, *theirs)) theirs->confirmed.reset();
-  }
+  const std::vector<std::optional<Lineage>> answers = ask_for_lineages(urls, access_);
   const auto best = std::ranges::max_element(answers, {}, weight);
   if (best == answers.end() || !weight(*best)) return {};
   const Lineage& theirs = **best;

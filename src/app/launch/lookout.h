@@ -27,6 +27,9 @@ bool keeps_a_replica(const Plant& running, const Plant& later);
 // ended. Zero until the host has joined a plant.
 PlantTime last_restart(const std::filesystem::path& dir);
 
+// For a host that has joined a plant but knows of no restart, or that is told to found one.
+void note_not_new(const std::filesystem::path& dir);
+
 class Lookout {
  public:
   // Which later editions of its own the caller wants, beside any that it must move to.

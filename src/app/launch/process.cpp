@@ -249,6 +249,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const runtime::Descriptor edition_in_use = use_edition(options.plant.dir, plant, self);
+  if (options.plant.new_plant) note_not_new(options.plant.dir);
   Urls urls(plant, options.plant.base_port, credentials.has_value());
   const auto url_of = [&](ProcessId id) { return urls.of(id); };
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);

@@ -20,6 +20,7 @@ struct PlantOptions {
   bool test_signal = false;
   bool json = false;                  // for all that is printed or logged
   bool as_kept = false;               // run the edition that `dir` holds, whatever the file says by now
+  bool new_plant = false;             // found it though some of its hosts have never answered
   std::string join;                   // the URL of a process that has the edition to start on
   std::filesystem::path credentials;  // needed to listen beyond loopback
 };

@@ -37,6 +37,10 @@ constexpr auto kPauseWhenEmpty = 500ms;  // between looks, with no process runni
 constexpr auto kTimeToSucceed = 1s;
 constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 
+constexpr const char* kNewPlantHint =
+    ". A new plant plays once each of its hosts has answered. To do without some, start the replicas' hosts "
+    "with --new-plant";
+
 fs::path listing_path(const PlantOptions& options) { return options.dir / "plant.json"; }
 fs::path early_listing_path(const PlantOptions& options) { return options.dir / "starting.json"; }
 
@@ -102,6 +106,7 @@ class Supervisor {
     keep_edition(options_.dir, *plant_, true);
     note.write();
     if (!spans_hosts_) fs::remove(restart_path(options_.dir));  // no lookout would keep it true
+    if (options_.new_plant) note_not_new(options_.dir);
     estimate_ = estimate(*plant_);
     check_buffers();
     cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
@@ -131,7 +136,7 @@ class Supervisor {
       }
       if (readiness.stage == Readiness::playing) return true;
       if ((turn + 1 - here_.front()) % turns_to_tell == 0)
-        herald_.trouble("waiting", "Waiting: " + readiness.awaited);
+        herald_.trouble("waiting", "Waiting: " + readiness.awaited + (is_new_host() ? kNewPlantHint : ""));
       if (patience.lasts(readiness.stage, true_now())) continue;
       if (readiness.stage == Readiness::starting)
         throw std::runtime_error("the plant did not start: " + readiness.awaited);
@@ -182,6 +187,8 @@ class Supervisor {
   void report(const Children::Ending& ending) const {
     herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
   }
+
+  bool is_new_host() const { return spans_hosts_ && last_restart(options_.dir) == PlantTime{}; }
 
   bool answers(ProcessId id) const {
     http::BlockingClient client(url_of(id), access_as(security::Rank::viewer, credentials_));

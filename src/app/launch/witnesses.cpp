@@ -26,7 +26,6 @@ std::optional<Lineage> read_lineage(const std::string& text) try {
   for (const boost::json::value& digest : body.at("digests").as_array())
     lineage.digests.push_back(std::stoull(value_to<std::string>(digest), nullptr, 16));
   if (!body.at("confirmed_ns").is_null()) lineage.confirmed = time("confirmed_ns");
-  if (const auto* untried = body.as_object().if_contains("untried")) lineage.untried = untried->as_bool();
   return lineage.digests.empty() ? std::nullopt : std::optional(lineage);
 } catch (const std::exception&) {
   return std::nullopt;
@@ -43,7 +42,7 @@ std::vector<std::optional<Lineage>> ask_for_lineages(std::span<const std::string
   for (std::size_t i = 0; i < urls.size(); ++i) {
     const auto done = [&, i](const http::Result& result) {
       if (is_answer(result)) answers[i] = read_lineage(result.response->body);
-      awaited = answers[i] && answers[i]->confirmed && !answers[i]->untried ? 0 : awaited - 1;
+      awaited = answers[i] && answers[i]->confirmed ? 0 : awaited - 1;
     };
     clients.emplace_back(context, urls[i], access).send({"GET", api::kLineagePath}, done, kTimeToAnswer);
   }

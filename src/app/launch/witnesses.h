@@ -15,7 +15,6 @@ struct Lineage {
   PlantTime recovered;                 // by force, or restored, when that last happened
   std::optional<PlantTime> confirmed;  // by a quorum; only a replica can say
   std::string name;
-  bool untried = false;  // it began empty on a first edition, and has yet to hear a node
 };
 
 // Asks all at once, until one has a quorum's word or half a second has passed. Under another file, a port may

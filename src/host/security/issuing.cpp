@@ -33,8 +33,9 @@ std::string text_in(const fs::path& file) {
 // The processes must be able to read it, whoever runs this. So a file that is replaced keeps its owner and
 // permissions, and a new one gets those of a secret that they read.
 void write_private(const fs::path& file, const std::string& text) {
-  const fs::path model =
-      exists(file) || file.filename() == kAuthorityKey ? file : file.parent_path() / kLinkKey;
+  const fs::path model = exists(file) || file.filename().string().ends_with(kAuthorityKey)
+                             ? file
+                             : file.parent_path() / kLinkKey;
   write_durably(file, text,
                 exists(model) ? status(model).permissions() : fs::perms::owner_read | fs::perms::owner_write,
                 model);
@@ -49,7 +50,26 @@ void list_only_current_tokens(const fs::path& folder) {
 
 }  // namespace
 
+fs::path authority_key_of(const fs::path& folder) {
+  const fs::path whole = weakly_canonical(absolute(folder) / "");
+  return fs::path(whole.has_filename() ? whole : whole.parent_path()).concat(".").concat(kAuthorityKey);
+}
+
+bool move_authority_key_out(const fs::path& folder) {
+  if (!exists(folder / kAuthorityKey)) return false;
+  if (exists(authority_key_of(folder))) {
+    throw std::runtime_error(
+        fmt::format("there are two authority keys, {} and {}: remove the one that is not in use",
+                    (folder / kAuthorityKey).string(), authority_key_of(folder).string()));
+  }
+  rename(folder / kAuthorityKey, authority_key_of(folder));
+  return true;
+}
+
 void create_credentials(const Plant& plant, const fs::path& folder) {
+  if (!exists(folder) && exists(authority_key_of(folder)))
+    throw std::runtime_error(
+        fmt::format("{} is another authority's key: move it away", authority_key_of(folder).string()));
   if (mkdir(folder.c_str(), S_IRWXU) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot create " + folder.string());
   }
@@ -62,14 +82,14 @@ void create_credentials(const Plant& plant, const fs::path& folder) {
 }
 
 void renew_certificate(const Plant& plant, const fs::path& folder) {
-  if (!exists(folder / kAuthorityKey)) {
+  if (!exists(authority_key_of(folder))) {
     throw std::runtime_error(
-        fmt::format("{} has no {}: use the folder that has, or begin with --replace authority",
-                    folder.string(), kAuthorityKey));
+        fmt::format("there is no {}: put the authority's key there, or begin with --replace authority",
+                    authority_key_of(folder).string()));
   }
   std::set<std::string> addresses{"127.0.0.1"};
   for (const Process& process : plant.processes) addresses.insert(process.address);
-  const Issued made = issue_certificate(folder / kAuthority, folder / kAuthorityKey, addresses);
+  const Issued made = issue_certificate(folder / kAuthority, authority_key_of(folder), addresses);
   write_private(folder / kKey, made.key);
   write_private(folder / kCertificate, made.certificate);
 }
@@ -77,7 +97,7 @@ void renew_certificate(const Plant& plant, const fs::path& folder) {
 void replace_authority(const fs::path& folder) {
   const Issued made = issue_authority();
   write_private(folder / kAuthority, made.certificate + text_in(folder / kAuthority));
-  write_private(folder / kAuthorityKey, made.key);
+  write_private(authority_key_of(folder), made.key);
 }
 
 void replace_token(const fs::path& folder, Rank rank, bool overlap) {

@@ -5,7 +5,14 @@
 
 namespace fabric::security {
 
-// The certificate names every address in the plant. Throws if the folder exists, so that no secret is lost.
+// Whoever has the authority's key can pass for any host, so it lies beside the folder that hosts are given.
+std::filesystem::path authority_key_of(const std::filesystem::path& folder);
+
+// Releases up to 0.6.0 kept it inside. Returns whether it was there.
+bool move_authority_key_out(const std::filesystem::path& folder);
+
+// The certificate names every address in the plant. Throws if the folder or its key exists, so that no secret
+// is lost.
 void create_credentials(const Plant& plant, const std::filesystem::path& folder);
 
 // A new certificate from the newest authority, for the plant's addresses of now.

@@ -8,6 +8,7 @@
 #include "plant/prune.h"
 #include "plant/record.h"
 #include "plant/timing.h"
+#include "registry/core/founding.h"
 
 namespace fabric::registry {
 namespace {
@@ -117,7 +118,8 @@ LocalTime Replica::poll() {
   // Once for a whole run of old entries, which come over many wake-ups.
   if (!std::exchange(replayed_, false)) follow_replay();
   follow_edition();
-  if (!behind_) leader_.store_catalog();
+  if (!behind_ && (context.state.revision() > 0 || hosts_awaited(context, last_restart).empty()))
+    leader_.store_catalog();
   if (stalls_ != nullptr && context.steady() >= next_stalls_) {
     next_stalls_ = context.steady() + timing::kReportPeriod;
     context.lateness.hear_stalls(context.steady(), context.self, stalls_->longest(context.now));

@@ -7,6 +7,7 @@
 
 #include "control/timing.h"
 #include "plant/record.h"
+#include "registry/core/founding.h"
 #include "registry/core/recovery.h"
 #include "web/api/field.h"
 #include "web/api/plant_text.h"
@@ -158,7 +159,7 @@ web::Response write_file(const Plant& plant) {
 
 // `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
 web::Response write_lineage(const Plant& plant, const std::string& name, PlantTime recovered,
-                            std::optional<PlantTime> confirmed_at, bool untried = false) {
+                            std::optional<PlantTime> confirmed_at) {
   const Edition& edition = plant.edition;
   JsonText json;
   json.open('{').key("name").text(name).key("digests").open('[');
@@ -166,21 +167,7 @@ web::Response write_lineage(const Plant& plant, const std::string& name, PlantTi
   json.close(']').key("made_ns").number(epoch_ns(edition.made));
   json.key("recovered_ns").number(epoch_ns(recovered)).key("confirmed_ns");
   confirmed_at ? json.number(epoch_ns(*confirmed_at)) : json.null();
-  return json.key("untried").flag(untried).close('}').finish();
-}
-
-// A new host that could ask nobody takes its file for a first edition, and may have a quorum by itself. Until
-// it has had a node, it has nothing on air and knows no better than any host that has run that file.
-bool is_untried(const registry::Context& context, const Hooks& hooks) {
-  const Plant& plant = context.plant;
-  if (plant.edition.number() > 0 || !hooks.last_restart) return false;
-  bool has_nodes = false;
-  for (const ProcessId id : present(plant.processes)) {
-    if (plant.processes[id].role != Role::node) continue;
-    if (context.evidence.of(id).proved != SteadyTime{}) return false;
-    has_nodes = true;
-  }
-  return has_nodes && hooks.last_restart() == PlantTime{};
+  return json.close('}').finish();
 }
 
 // Nothing until the log has one for this file.
@@ -195,12 +182,13 @@ std::optional<std::string> agreed_name(const registry::Context& context) {
 void show_lineage(const Front& front, const Hooks& hooks, const Call& /*call*/, const web::Reply& reply) {
   front.io.post([front, hooks, reply](LocalTime now) {
     const registry::Context& context = front.registry.wake(now);
-    const auto answer = [&context, untried = is_untried(context, hooks), reply](bool confirmed) {
+    const auto answer = [&context, founded = registry::hosts_awaited(context, hooks.last_restart).empty(),
+                         reply](bool confirmed) {
       const std::optional<std::string> name = agreed_name(context);
-      confirmed = confirmed && name && !registry::nodes_are_estranged(context);
+      confirmed = confirmed && founded && name && !registry::nodes_are_estranged(context);
       reply(web::Ready{write_lineage(context.plant, confirmed ? *name : context.plant.name,
                                      registry::start_of_epoch(context.log->epoch()),
-                                     confirmed ? std::optional(context.time()) : std::nullopt, untried)});
+                                     confirmed ? std::optional(context.time()) : std::nullopt)});
     };
     context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)
                                                                          : answer(false);

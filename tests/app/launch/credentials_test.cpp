@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/core/detail/base64.hpp>
 
+#include "host/security/issuing.h"
 #include "host/security/pem.h"
 #include "tests/app/launch/plant_fixture.h"
 
@@ -106,9 +107,23 @@ TEST_F(Credentials, StayTheirOwnersWhenRootChangesThem) {
   }
 }
 
+TEST_F(Credentials, TheFolderThatHostsAreGivenHasNoAuthorityKey) {
+  const fs::path key = secrets.string() + ".authority.key";
+  EXPECT_FALSE(exists(secrets / "authority.key"));
+  EXPECT_EQ(status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+
+  rename(key, secrets / "authority.key");  // as 0.6.0 left it
+  ASSERT_EQ(finish(start({"credentials", plant_file, secrets / "", "--renew"})), 0);
+  EXPECT_FALSE(exists(secrets / "authority.key"));
+  EXPECT_TRUE(exists(key));
+
+  remove_all(secrets);
+  EXPECT_NE(finish(start({"credentials", plant_file, secrets})), 0);
+}
+
 TEST_F(Credentials, APlantStartsAndPlaysWithACertificateThatHasLapsed) {
   const security::KeyPair authority =
-      security::read_key_pair(secrets / "authority.pem", secrets / "authority.key");
+      security::read_key_pair(secrets / "authority.pem", security::authority_key_of(secrets));
   const security::KeyPair own = security::read_key_pair(secrets / "plant.pem", secrets / "plant.key");
   X509_gmtime_adj(X509_getm_notAfter(own.certificate()), -3600);
   X509_sign(own.certificate(), authority.key.get(), EVP_sha256());

@@ -10,13 +10,11 @@ import socket
 import subprocess
 import tempfile
 import unittest
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Optional
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
-from known_issue import known_issue
 from running_plant import FABRIC, PATIENCE_S, claim_ports, wait_until
 
 PLANT = """
@@ -46,12 +44,6 @@ def with_cam0(text: str) -> str:
 
 def with_one_replica(text: str) -> str:
     return re.sub(r', { name = "r[23]"[^}]*}', "", text).replace("r2,r3,", "")
-
-
-def unanswered_calls(port: int) -> int:
-    """The connections that a listener on loopback has yet to accept."""
-    row = rf"0100007F:{port:04X} 00000000:0000 0A \w+:(\w+)"
-    return sum(int(count, 16) for count in re.findall(row, Path("/proc/net/tcp").read_text()))
 
 
 class Hosts(unittest.TestCase):
@@ -225,19 +217,11 @@ class MissedChange(Hosts):
         self.up("main")
         wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
 
-    def form_a_quorum(self, has_node: bool = False) -> None:
-        self.must("lock", "mon1", "--reason", "it has a quorum")
-        wait_until(lambda: self.get("/api/v1/admin/plant/lineage").get("confirmed_ns"), "it says so")
-        if has_node:
-            wait_until((self.folder / "away/edition.since").exists, "it takes its own quorum's word")
-            return
-        port = self.port + 3 * list(ROLES).index("hub")
-        with ExitStack() as silent_hub:
-            if "main" not in self.running:
-                silent_hub.enter_context(socket.create_server(("127.0.0.1", port)))
-            # Each time, it asks its replicas and then the hub. The first time may have begun earlier.
-            before = unanswered_calls(port)
-            wait_until(lambda: unanswered_calls(port) >= before + 2, "it has heard that, and asks on")
+    def form_a_quorum(self) -> None:
+        """It has a leader, but founds no second plant."""
+        wait_until(lambda: self.get("/api/v1/admin/log").get("leader"), "a replica leads")
+        self.assertNotEqual(self.fabric("lock", "mon1", "--reason", "it has a quorum").returncode, 0)
+        self.assertIsNone(self.get("/api/v1/admin/plant/lineage")["confirmed_ns"])
 
     def test_so_does_an_empty_one_with_all_replicas_and_a_router(self) -> None:
         self.replace_while_off("r1", "r2", "r3")
@@ -245,7 +229,11 @@ class MissedChange(Hosts):
         self.up("main")
         wait_until(lambda: self.edition_of("r2") == 1, "it runs the plant's edition")
         self.await_live("mon1", "cam1")
-        self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon1"])
+
+    def test_one_that_is_told_that_the_plant_is_new_does_without_the_others(self) -> None:
+        self.file.write_text(on_host("away", "out"))
+        self.launch("main", "main", "up", "--host", "main", "--new-plant")
+        self.must("lock", "mon1", "--reason", "it is founded")
 
     def test_so_it_does_after_a_restore(self) -> None:
         self.change_with_a_van("r1", "r2", "r3")
@@ -256,7 +244,6 @@ class MissedChange(Hosts):
         shutil.rmtree(self.folder / "away")
         self.up("away")
         self.form_a_quorum()
-        self.must("unlock", "mon1")
         self.must("restore", backup, "--confirm")
         self.up("main")
         self.await_live("mon1", "cam0")
@@ -272,7 +259,7 @@ class MissedChange(Hosts):
             os.kill(pid, signal.SIGSTOP)
         try:
             self.up("away")
-            self.form_a_quorum(has_node="in" in names)
+            self.form_a_quorum()
         finally:
             for pid in rest:
                 os.kill(pid, signal.SIGCONT)
@@ -285,8 +272,7 @@ class MissedChange(Hosts):
         self.await_live("mon2", "cam0")
         self.assertNotIn("starts again", self.said("main"))
 
-    @known_issue("it runs the plant's edition")
-    def test_known_issue_one_that_has_a_node_too_never_joins(self) -> None:
+    def test_so_does_one_that_has_a_node_too(self) -> None:
         self.replace_while_out_of_reach("r1", "r2", "r3", "in")
 
 
@@ -631,6 +617,33 @@ class PowerCut(Hosts):
         self.stop("main")
         self.up("main")
         self.assertEqual(self.sources(), ["cam1"])
+
+    def reboot(self) -> None:
+        """After a clean stop. The notes that it left are then of another boot than the present one."""
+        self.stop(*self.running)
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        for note in (self.folder / "main").glob(f"*{boot}*"):
+            note.rename(note.with_name(note.name.replace(boot, "0" * len(boot))))
+
+    def test_nor_after_a_reboot(self) -> None:
+        self.start(with_one_replica(PLANT), "main")
+        self.file.write_text(self.file.read_text().replace("cam{1..2}", "cam1"))
+        self.reboot()
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
+        self.stop("main")
+        self.up("main")
+        self.assertEqual(self.sources(), ["cam1"])
+
+    def test_nor_do_processes_that_a_reboot_starts_one_by_one(self) -> None:
+        self.file.write_text(PLANT)
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        self.file.write_text(PLANT.replace("cam{1..2}", "cam1"))
+        self.reboot()
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        self.assertEqual(self.sources(), ["cam1", "cam2"])
 
     def test_nor_after_a_start_that_failed(self) -> None:
         self.cut_up_after_a_refused_edit()

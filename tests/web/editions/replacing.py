@@ -59,7 +59,7 @@ class OnAir(WithFile):
         return run.stdout + run.stderr
 
     def hand_out(self, to: Path) -> None:
-        shutil.copytree(self.keys, to, ignore=shutil.ignore_patterns("authority.key"), dirs_exist_ok=True)
+        shutil.copytree(self.keys, to, dirs_exist_ok=True)
 
     def list_replicas(self, folder: Path) -> None:
         for each in json.loads((folder / "plant.json").read_text())["processes"]:

@@ -1,0 +1,18 @@
+#include "registry/core/founding.h"
+
+namespace fabric::registry {
+
+std::set<std::string> hosts_awaited(const Context& context, const std::function<PlantTime()>& last_restart) {
+  const Plant& plant = context.plant;
+  if (plant.edition.number() > 0 || !last_restart) return {};
+  std::set<std::string> awaited;
+  for (const Process& process : plant.processes) awaited.insert(process.host);
+  for (const ProcessId id : present(plant.processes)) {
+    if (id == context.self || context.evidence.of(id).proved != SteadyTime{})
+      awaited.erase(plant.processes[id].host);
+  }
+  if (!awaited.empty() && last_restart() != PlantTime{}) awaited.clear();
+  return awaited;
+}
+
+}  // namespace fabric::registry
