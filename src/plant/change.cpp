@@ -32,6 +32,7 @@ Flow without_tuning(Flow flow) {
   flow.input_buffer = 0ns;
   if (flow.input) flow.input.emplace();
   flow.second_input.reset();
+  flow.sync_by_arrival = true;
   flow.colour = {};
   return flow;
 }

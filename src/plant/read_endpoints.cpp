@@ -61,8 +61,9 @@ class EndpointReader {
   }
 
   void add_sources(const Fields& entry) {
-    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer",
-                              "split_audio", "spare", "sender", "standby", "locked_within"});
+    allow_with_levels(
+        entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer", "split_audio",
+                "spare", "sender", "standby", "locked_within", "sync_by_arrival"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
@@ -136,6 +137,7 @@ class EndpointReader {
     if (flow.spare && flow.input) entry.fail(level.name, "a spare input is given its address later");
     if (entry.has("sender") && level.fields.has("node"))
       level.fields.fail("node", "the levels of a source with a sender share its node");
+    flow.sync_by_arrival = entry.flag("sync_by_arrival", true);
     if (locked) {
       if (!flow.spare && !flow.input) entry.fail("locked_within", "it is for foreign streams only");
       flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);
@@ -175,6 +177,7 @@ class EndpointReader {
           level.fields.fail(key,
                             fmt::format("port {} is used twice (RTCP takes the port after RTP's)", port));
       }
+      if (level.sent_twice && level.second_edge == level.edge) break;
     }
   }
 

@@ -91,6 +91,7 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
     level.format = format;
     level.colour = colorimetry_of(*media);
     level.edge = media->address;
+    level.sent_twice = media->sent_twice;
     level.second_edge = second_leg(sections, *media, level.fields.has("input") ? nullptr : &plant);
     if (level.fields.has("input")) return;
     for (const auto& leg : {level.edge, level.second_edge}) {
@@ -138,6 +139,7 @@ void read_edge(std::string_view key, LevelSpec& level) {
     if (level.fields.has("burst")) leg.burst_ms = level.fields.duration("burst", 0ms, 16ms, 0ms) / 1ms;
   }
   if (level.second_edge) level.second_edge->plane = Plane::blue;
+  if (!level.second_edge && level.sent_twice) level.second_edge = level.edge;
 }
 
 // The largest RTP packet that every media link carries.

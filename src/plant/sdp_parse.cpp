@@ -69,6 +69,7 @@ void read_attribute(std::string_view line, Section& section) {
   const std::string name = lower(written);
   if (name == "source-filter") section.filters.push_back(words(value));
   if (name == "group") section.groups.push_back(words(value));
+  if (name == "ssrc-group" && value.starts_with("DUP ")) media.sent_twice = true;
   if (name != "rtpmap" && name != "fmtp") {
     media.attributes.emplace(name, value);
     return;

@@ -51,6 +51,7 @@ struct LevelSpec {
   std::optional<EdgeAddress> edge;
   std::optional<EdgeAddress> second_edge;
   Colorimetry colour = {};
+  bool sent_twice = false;  // to `edge`, as its SDP says
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.

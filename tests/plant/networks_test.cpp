@@ -81,6 +81,15 @@ TEST(Networks, AnSdpGivesItsSecondLegUnlessThatIsForAnotherHost) {
   EXPECT_EQ(second_leg("203.0.113.9"), "none");
 }
 
+TEST(Networks, ADelayedDuplicateIsASecondLegOnTheSamePort) {
+  const std::string sdp =
+      "v=0\nm=audio 5000 RTP/AVP 97\nc=IN IP4 239.1.1.1\na=rtpmap:97 L24/48000/2\na=ssrc-group:DUP 1 2\n";
+  for (const char* keys : {"sdp = 'mic.sdp'", "sdp = 'mic.sdp', input = '192.0.2.1:6000'"}) {
+    const Flow flow = plant_with(kTwoNetworks, keys, sdp).flows[0];
+    EXPECT_TRUE(flow.input && flow.second_input == flow.input) << keys;
+  }
+}
+
 TEST(Networks, MistakesAreNamed) {
   EXPECT_THAT([] { plant_with(R"(red = "192.0.2.1")", ""); }, refused("expected a table"));
   EXPECT_THAT([] { plant_with(R"(red.address = "239.1.1.1")", ""); }, refused("multicast"));

@@ -16,6 +16,7 @@ enum class InputFault : std::uint8_t {
   wrong_type,         // the payload type that it sends
   unreadable,         // its packets are not of the level's essence
   filtered,           // the IPv4 address that its packets come from, which no leg states
+  unrelated,          // to its picture, but by arrival, which its source does not accept
   early,              // by how many milliseconds
   late,               // how many milliseconds of input buffer it needed
   lossy,              // every leg loses packets

@@ -4,17 +4,28 @@
 #include <optional>
 #include <vector>
 
-#include "base/time/instant.h"
 #include "base/wire/rtp.h"
+#include "node/edge/times.h"
 
 namespace fabric::edge {
 
 struct Arrival {
   PlantTime time;
   wire::RtpPacket packet;  // its timestamp is less the leg's offset from the epoch
-  Nanos skew{0};           // how much sooner the faster leg would have brought it
-  bool fills = false;      // a gap that the other leg has left behind
+  bool second_field = false;
+  Nanos skew{0};       // how much sooner the faster leg would have brought it
+  bool fills = false;  // a gap that the other leg has left behind
 };
+
+bool is_second_field(const Format& format, Bytes payload);
+
+// A locked sender's declaration, checked as far as one packet allows.
+struct LockCheck {
+  Nanos age{0};  // of its timestamp
+  bool impossible = false;
+  bool doubtful = false;
+};
+LockCheck check_lock(const Flow& flow, const Arrival& arrival);
 
 // A packet that changes nothing until the next agrees with it.
 class HeldPacket {

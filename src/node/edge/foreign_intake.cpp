@@ -106,22 +106,13 @@ bool ForeignStream::has_right_format(const Piece& piece) {
   return format_passes_;
 }
 
-// A locked sender's declaration is checked as far as its packets allow.
 bool ForeignStream::keeps_plant_time(Piece& piece, bool own) {
-  if (!flow_.locked_within) return true;
-  const std::int64_t stamped = on_plant_time(flow_, piece.packet.header.timestamp, piece.time);
-  const Nanos age = piece.time.time_since_epoch() - time_of(stamped);
-  // A sender of whole frames has the second field as soon as the first.
-  const Nanos earliness = -age - *flow_.locked_within - (piece.second_field ? frame() / 2 : 0ns);
-  if (earliness > kImpossiblyEarly || age > flow_.input_buffer + kFarJump) {
-    ++(age < 0ns ? counts_.early : counts_.late);
-    if (own) troubles_.note(piece.time, age < 0ns ? InputFault::early : InputFault::late, abs(age));
-    return false;
-  }
-  // Senders round their timestamps by up to a tick, which is half a sample.
-  piece.doubtful = earliness > kDoubtfullyEarly ||
-                   (framed() && !piece.second_field && std::abs(steps_.off_grid(stamped)) > 1);
-  return true;
+  const auto [age, impossible, doubtful] = check_lock(flow_, piece);
+  piece.doubtful = doubtful;
+  if (!impossible) return true;
+  ++(age < 0ns ? counts_.early : counts_.late);
+  if (own) troubles_.note(piece.time, age < 0ns ? InputFault::early : InputFault::late, abs(age));
+  return false;
 }
 
 void ForeignStream::forget_content() {

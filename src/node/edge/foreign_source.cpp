@@ -74,6 +74,8 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
     const PlantTime target =
         flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
+    if (!flow.sync_by_arrival && !flow.locked_within && sync.is_by_arrival())
+      stream->hold_back_unrelated(now);
     if (stays_apart(now, member, *leader, target)) continue;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&

@@ -107,6 +107,11 @@ void ForeignStream::hold_back(PlantTime now, Nanos apart) {
   troubles_.note(now, apart > 0ns ? InputFault::late : InputFault::early, abs(apart));
 }
 
+void ForeignStream::hold_back_unrelated(PlantTime now) {
+  held_back_ = true;
+  troubles_.note(now, InputFault::unrelated);
+}
+
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.
 void ForeignStream::plan_read(PlantTime now, Nanos longest) {
   read_by_ = now;

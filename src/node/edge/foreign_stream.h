@@ -69,6 +69,7 @@ class ForeignStream final : public Input {
   // It does not play while a stream that must not move is too far from it: so much earlier, or later if
   // negative.
   void hold_back(PlantTime now, Nanos apart);
+  void hold_back_unrelated(PlantTime now);  // likewise, while only arrival places it
   void release() { held_back_ = false; }
 
   // How long after its place on the timeline content came, at best, in the last window.

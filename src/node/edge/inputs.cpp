@@ -99,7 +99,9 @@ void Inputs::add(const Plant& plant, FlowId id) {
     foreign.source->add(*foreign.stream);
   }
   const Binding binding = flow.spare ? foreign.binding : stated_binding(plant, flow);
-  if (binding != foreign.binding || flow.input_buffer != foreign.stream->flow().input_buffer)
+  const Flow& before = foreign.stream->flow();
+  if (binding != foreign.binding || flow.input_buffer != before.input_buffer ||
+      flow.sync_by_arrival != before.sync_by_arrival)
     open(foreign, flow, binding);
 }
 

@@ -22,8 +22,15 @@ Legs::Admitted Legs::admit(PlantTime now, std::size_t leg, Bytes bytes, EdgePeer
     if (packet && !playing.active) troubles.note(now, InputFault::wrong_type, packet->header.payload_type);
     return {};
   }
-  Admitted admitted{.leg = leg, .arrival = {now, *packet}};
+  Admitted admitted{.leg = leg, .arrival = {now, *packet, is_second_field(flow_->format, packet->payload)}};
   admitted.arrival.packet.header.timestamp -= legs_[leg].address().epoch_timestamp;
+  // A locked leg whose clock has gone wrong is as good as dead, and must not keep its twin's packets out.
+  if (twins_.proven() && !legs_[1 - leg].is_silent(now)) {
+    if (const LockCheck lock = check_lock(*flow_, admitted.arrival); lock.impossible) {
+      ++(lock.age < 0ns ? counts_->early : counts_->late);
+      return {};
+    }
+  }
 
   // The leader's sender changes only when the stream starts on another.
   Leg::Heard heard = legs_[leg].hear(admitted.arrival, from);

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/wire/anc.h"
 #include "base/wire/video.h"
 #include "node/edge/buffers.h"
 
@@ -13,13 +12,6 @@ namespace fabric::edge {
 namespace {
 
 constexpr int kSureOfPhase = 3;  // frames
-
-bool is_second_field(const Format& format, Bytes payload) {
-  if (format.essence == Essence::data)
-    return wire::parse_anc(payload).value_or(wire::AncPayload{}).field == wire::AncField::second;
-  return format.interlaced && wire::row_headers_end(payload) != 0 &&
-         wire::RowHeader(&payload[wire::kSequenceBytes]).second_field;
-}
 
 // Where a packet's rows lie in their picture. They are sent in order, one field after the other.
 struct Rows {
@@ -46,7 +38,7 @@ StepBridge::StepBridge(const Flow& flow)
 
 Piece StepBridge::read(const Arrival& arrival) const {
   const Format& format = flow_->format;
-  Piece piece{arrival, is_second_field(format, arrival.packet.payload)};
+  Piece piece{arrival};
   // Some senders set the marker on other packets than a picture's last.
   const Rows rows =
       format.essence == Essence::video ? rows_of(format, arrival.packet.payload) : Rows{0, true};
@@ -118,11 +110,6 @@ void StepBridge::count_across_gap(Piece& piece) const {
       numbers_run_on ||
       misfit < std::min({abs(piece.earliness), abs(piece.earliness - time_of(piece.jump)), patience(*flow_)});
   if (piece.counted) piece.jump = step;
-}
-
-std::int64_t StepBridge::off_grid(std::int64_t ticks) const {
-  const Rate rate = flow_->format.rate;
-  return ticks - frame_ticks(frame_of(RtpTicks{ticks}, rate), rate).value;
 }
 
 bool StepBridge::is_plausible(const Piece& piece) const {

@@ -13,7 +13,6 @@ namespace fabric::edge {
 
 // A packet, with what its stream makes of it.
 struct Piece : Arrival {
-  bool second_field = false;
   bool ends_field = false;  // of a picture or data
 
   Place place;
@@ -69,7 +68,6 @@ class StepBridge {
   std::int64_t ticks_of(std::uint32_t timestamp) const {
     return unwrap(timestamp - first_timestamp_, RtpTicks{last_ticks_}).value;
   }
-  std::int64_t off_grid(std::int64_t ticks) const;  // plant time's frame grid, or the stream's own
   std::uint32_t first_timestamp() const { return first_timestamp_; }
   std::int64_t last_ticks() const { return last_ticks_; }
   std::int64_t phase_ticks() const { return phase_ticks_; }
@@ -113,6 +111,7 @@ class StepBridge {
   bool locked() const { return flow_->locked_within.has_value(); }
   Nanos frame() const { return frame_time(*flow_); }
   Nanos time_of(std::int64_t ticks) const { return edge::time_of(*flow_, ticks); }
+  std::int64_t off_grid(std::int64_t ticks) const { return edge::off_grid(*flow_, ticks); }
   PlantTime usual_origin() const { return usual_origin_.value_or(arrival_origin_); }
 
   const Flow* flow_;

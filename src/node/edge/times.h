@@ -61,6 +61,11 @@ inline std::int64_t ticks_in(const Flow& flow, Nanos time) {
   return scale_floor(time.count(), clock_rate(flow.format.essence), kNanosPerSecond);
 }
 
+// From the nearest frame, of plant time or of a stream's own count.
+inline std::int64_t off_grid(const Flow& flow, std::int64_t ticks) {
+  return ticks - frame_ticks(frame_of(RtpTicks{ticks}, flow.format.rate), flow.format.rate).value;
+}
+
 // The timestamp, as ticks since the epoch.
 inline std::int64_t on_plant_time(const Flow& flow, std::uint32_t timestamp, PlantTime near) {
   return unwrap(timestamp, RtpTicks{ticks_in(flow, near.time_since_epoch())}).value;

@@ -64,7 +64,10 @@ bool Twins::History::add(std::int64_t number, const Copy& copy) {
 Twins::Comparison Twins::compare(std::size_t leg, std::int64_t number, const Arrival& arrival) {
   const Copy copy{arrival.time, arrival.packet.header.timestamp,
                   digest_of(flow_->format.essence, arrival.packet.payload), true};
-  if (histories_[leg].add(number, copy) && !match_) search(leg, number, copy);
+  const bool begins = histories_[leg].add(number, copy);
+  histories_[leg].ssrc = arrival.packet.header.ssrc;
+  if (!proven()) try_one_numbering(leg, number, copy);
+  if (begins && !match_) search(leg, number, copy);
   if (!match_) return {};
   const Offset offset = to_other(leg);
   const Copy* other = histories_[1 - leg].find(number + offset.numbers);
@@ -72,8 +75,42 @@ Twins::Comparison Twins::compare(std::size_t leg, std::int64_t number, const Arr
   const Verdict verdict = other->digest != copy.digest                        ? Verdict::different
                           : other->timestamp != copy.timestamp + offset.ticks ? Verdict::restamped
                                                                               : Verdict::same;
-  if (verdict == Verdict::same) agree(*match_, leg == 0 ? number : number + offset.numbers, copy);
+  if (verdict == Verdict::same) {
+    match_->agreed_to = std::max(match_->agreed_to, leg == 0 ? number : number + offset.numbers);
+    agree(*match_, copy);
+  }
   return {verdict, copy.arrived - other->arrived, other->used};
+}
+
+// As ST 2022-7 has it. Legs that lose in turn share no packet, but each runs on from the other. With one SSRC
+// that makes them one sender at once, as it would at a new address.
+void Twins::try_one_numbering(std::size_t leg, std::int64_t number, const Copy& copy) {
+  const History& others = histories_[1 - leg];
+  const std::int64_t newest = others.first + std::ssize(others.copies) - 1;
+  const std::int64_t theirs =
+      newest + wrapped_lead(static_cast<std::uint16_t>(number), static_cast<std::uint16_t>(newest));
+  const Offset offset{theirs - number};
+  if (match_ && (to_other(leg).numbers != offset.numbers || to_other(leg).ticks != 0)) return;
+  if (const Copy* same = others.find(theirs)) {
+    if (match_ || same->timestamp != copy.timestamp) return;
+    if (same->digest == copy.digest) match(leg, number, offset);
+    parted_ = parted_ || same->digest != copy.digest;
+    return;
+  }
+  const Copy* before = others.find(theirs - 1);
+  if (parted_ || before == nullptr || histories_[leg].find(number - 1) != nullptr) return;
+  const Nanos advance = time_of(*flow_, wrapped_lead(copy.timestamp, before->timestamp));
+  const bool is_the_same = advance == 0ns && before->digest == copy.digest;  // under another number
+  if (is_the_same || advance < 0ns || advance > frame_time(*flow_) + kRounding) return;
+  Match& found = match_ ? *match_ : match(leg, number, offset);
+  found.proven = histories_[0].ssrc == histories_[1].ssrc;
+  agree(found, copy);
+}
+
+Twins::Match& Twins::match(std::size_t leg, std::int64_t number, Offset to_other) {
+  return match_.emplace(leg == 0
+                            ? Match{to_other, number - 1}
+                            : Match{{-to_other.numbers, -to_other.ticks}, number + to_other.numbers - 1});
 }
 
 // The same payload under another timestamp is a match only if it has come once in a second, since bars, tone
@@ -98,14 +135,11 @@ void Twins::search(std::size_t leg, std::int64_t number, const Copy& copy) {
                          copy.arrived - others.copies.front().arrived >= kFarJump;
     found = telling ? std::optional(offset) : std::nullopt;
   }
-  if (!found) return;
-  match_ =
-      leg == 0 ? Match{*found, number} : Match{{-found->numbers, -found->ticks}, number + found->numbers};
+  if (found) match(leg, number, *found);
 }
 
 // Silence is alike from any two senders, so it clears no doubt.
-void Twins::agree(Match& match, std::int64_t number, const Copy& copy) {
-  match.agreed_to = std::max(match.agreed_to, number);
+void Twins::agree(Match& match, const Copy& copy) {
   if (match.proven || (parted_ && copy.digest == 0)) return;
   match.agreed_since = match.agreed_since.value_or(copy.arrived);
   match.proven =

@@ -62,6 +62,7 @@ class Twins {
     std::deque<Copy> copies;
     std::deque<std::int64_t> beginnings;  // the numbers at which the timestamp changed
     std::optional<std::int64_t> used_to;
+    std::uint32_t ssrc = 0;
     PlantTime searched;
 
     const Copy* find(std::int64_t number) const;
@@ -74,8 +75,10 @@ class Twins {
     bool proven = false;
   };
 
+  void try_one_numbering(std::size_t leg, std::int64_t number, const Copy& copy);
   void search(std::size_t leg, std::int64_t number, const Copy& copy);
-  void agree(Match& match, std::int64_t number, const Copy& copy);
+  Match& match(std::size_t leg, std::int64_t number, Offset to_other);
+  void agree(Match& match, const Copy& copy);
 
   const Flow* flow_;
   std::array<History, 2> histories_;  // by leg

@@ -85,6 +85,10 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
                       detail >> 24 & 0xFF, detail >> 16 & 0xFF, detail >> 8 & 0xFF, detail & 0xFF),
           "if that is its sender, as behind a NAT, put that address in the SDP's source filter or the "
           "receiver's source_ip"};
+    case InputFault::unrelated:
+      return {"has neither timestamps nor RTCP reports that relate it to its picture, so it is muted",
+              "have its sender stamp both from one clock or send RTCP, or set sync_by_arrival = true in the "
+              "plant file"};
     case InputFault::early:
     case InputFault::late:
       return mistimed(flow, trouble.fault == InputFault::early,

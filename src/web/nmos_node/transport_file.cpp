@@ -21,14 +21,14 @@ struct Copy {
   Plane plane = Plane::red;  // by its place in the file
 };
 
-// Two senders under ssrc-group:DUP are two copies.
+// Under ssrc-group:DUP there are two copies: one from each of two senders, or a delayed duplicate from one.
 void add_copies(const SdpMedia& media, Plane plane, std::vector<Copy>& copies) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
   copies.push_back({media.address, media.senders.empty() ? "" : media.senders.front(), plane});
-  const auto group = media.attributes.find("ssrc-group");
-  if (media.senders.size() > 1 && group != media.attributes.end() && group->second.starts_with("DUP "))
-    copies.push_back({media.address, media.senders[1], Plane::blue});
+  if (media.sent_twice)
+    copies.push_back(
+        {media.address, media.senders.size() > 1 ? media.senders[1] : copies.back().source, Plane::blue});
 }
 
 // A section with port 0 is turned off (RFC 3264, 5.1), and need not describe anything.

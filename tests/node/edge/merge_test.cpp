@@ -13,7 +13,8 @@ class DrawnLegs {
 
   void send(Studio& studio, bool locked) {
     const Nanos step = (below(2) * 2 - 1) * (3 + below(1 << (4 + below(8)))) * 1ms;
-    const std::int64_t which = locked && step > 0ns ? 3 : below(4);
+    const std::int64_t which =
+        locked && (step > 0ns || step < -900ms) ? 3 : below(4);  // which a lock refuses
     const Nanos at = 2s + below(1000) * 1ms;
     studio.both({.until = at});
     studio.video({.from = at, .clock = which == 0 || which == 2 ? step : 0ns});
@@ -135,6 +136,27 @@ TEST(Legs, WithTheSameContentUnderOtherTimestampsProtectEachOther) {
   }
 }
 
+TEST(Legs, ThatLoseInTurnAndShareNoPacketCarryTheStreamTogether) {
+  for (const int run : {1, 3, 50, 700}) {
+    for (int variant = 0; variant < (run < 50 ? 4 : 2); ++variant) {
+      SCOPED_TRACE(testing::Message() << run << " packets, variant " << variant);
+      Studio studio;
+      bind_two_legs(studio);
+      studio.both({});
+      send_second(studio, {.delay = variant % 2 * 20ms, .ssrc = 1U + variant / 2});
+      std::erase_if(studio.arrivals, [&](const auto& each) {
+        return (wire::rtp_sequence(each.second.second.data()) / run % 2 == 0) ==
+               (each.second.first < kSecond);
+      });
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(5s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+      EXPECT_TRUE(studio.edges.input(1)->unprotected(studio.now));
+    }
+  }
+}
+
 TEST(Legs, AFasterTwinWhoseContentPartsAirsNoneOfIt) {
   for (Nanos at = 2s; at < 2080ms; at += 7ms) {
     SCOPED_TRACE(at / 1ms);
@@ -148,6 +170,24 @@ TEST(Legs, AFasterTwinWhoseContentPartsAirsNoneOfIt) {
     expect_nothing_wrong(frames);
     EXPECT_LE(marked(frames), 2);
     EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::unlike_legs, 2}));
+  }
+}
+
+TEST(Legs, ALockedTwinCarriesOnIfTheOthersClockGoesWrong) {
+  for (const EdgeSocket wrong : {EdgeSocket{0}, kSecond}) {
+    for (const Nanos clock : {10ms, 37'000ms, -37'000ms}) {
+      SCOPED_TRACE(testing::Message() << wrong << ", " << clock / 1ms << " ms");
+      Studio studio(kLocked);
+      bind_two_legs(studio);
+      send_second(studio, {.until = 2s, .paced = false}, wrong);
+      send_second(studio, {.from = 2s, .clock = clock, .paced = false}, wrong);
+      send_second(studio, {.delay = 5ms, .ssrc = 9, .paced = false}, kSecond - wrong);
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(5s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+      EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::weak_leg, wrong == 0 ? 1 : 2}));
+    }
   }
 }
 

@@ -379,5 +379,18 @@ TEST(LipSync, APictureWithUnrelatedTimestampsAndNoReportsIsAssumedToArriveInStep
   }
 }
 
+TEST(LipSync, ASourceMayAskForSoundToBeMutedUntilMoreThanArrivalPlacesIt) {
+  Studio studio(", sync_by_arrival = false");
+  const Stretch picture{.offset = kRandom, .delay = 150ms};
+  studio.video(picture);
+  studio.audio({});
+  studio.report(Essence::video, picture, 3s);
+  studio.report(Essence::audio, {}, 3s);
+  for (const Played& frame : studio.play(3s)) ASSERT_FALSE(frame.clean());
+  EXPECT_EQ(studio.trouble(1).fault, InputFault::unrelated);
+  expect_nothing_wrong(studio.play(4s));
+  EXPECT_EQ(marked(studio.play(5s)), 0);
+}
+
 }  // namespace
 }  // namespace fabric::scripted
