@@ -29,6 +29,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Jumps, queues and steps](clock-jumps.md)
 - [Clocks that step together](clock-testimony.md)
 - [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs)
+- [Long gaps, and first round trips on disk](clock-gaps.md)
+- [What no measurement can check](unmeasurable.md)
 - [Needless mutes](needless-mutes.md)
 - [Using a host's disciplined clock](host-clocks.md)
 
@@ -58,6 +60,7 @@ Each page records a design decision: the problem, the options with their figures
 - [A registry that went back in time](gone-back.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)
+- [Changes beside a process that is cut off or behind](laggards.md)
 - [Marked frames when the replicas return](returning-replicas.md)
 
 ## Interfaces

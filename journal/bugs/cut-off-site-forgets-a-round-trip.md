@@ -22,4 +22,4 @@ The figure is also lost if the neighbours that keep it restart within about 0.1 
 In both cases every message that the two ends get is what they would get if the link had been that asymmetric from the start, so no measurement can tell. Only a copy on disk, or at clocks further off, could.
 Neither was built. Routers keep no figures on disk, and one that did would leave no way to have a recabled link measured afresh by restarting. Further copies do nothing for a site that is cut off.
 
-**Tests.** `drills.site-restarts-in-a-cut`. `drills.KnownIssue.keeper-restarts-with-both-ends` and `site-restarts-cut-off` are expected to fail.
+**Tests.** `drills.site-restarts-in-a-cut`. What was left is closed by [a copy on disk](../clock-gaps.md), which replaced the neighbours' copies.

@@ -12,7 +12,7 @@ The manual states these. Each could pass for an excuse, so here is why no fix is
 | A third party's `active` is its own word, and other controllers pass a lock | The fabric neither sees its output nor stands between it and other callers. Its status is always `unverified`. |
 | A dead registered node gets 12 s more after each restart or loss of the quorum | No heartbeat can be taken meanwhile, so a node that went on sending and one that died look alike. To drop both would lose a live one's registration. |
 | Two clock steps under 4 us can add up, and noise can hide a step from one message | Their stamps are those of [noise with no step](what-no-exchange-can-see.md#steps-that-noise-hides). |
-| A path that grows one way by twice a step, at the same moment, hides that step | Its stamps are those of a path that grew alike both ways, which must play. `Asymmetry.KnownIssueThatComesWithAStepOfHalfItsSizeIsNotSeen` is expected to fail. |
+| A path that grows one way by twice a step, at the same moment, hides that step | Its stamps are those of a path that grew alike both ways, which must play. `Asymmetry.LimitThatComesWithAStepOfHalfItsSizeIsNotSeen` is expected to fail. |
 
 These could be changed, but give no wrong answer and lose nothing that was confirmed.
 

@@ -20,7 +20,7 @@ tells what it has recalled at once. It still takes the other end's figure, which
 **What failed.** In the first attempt an end kept taking the other's figure until one of its own measurements had met it. That also took over a wrong figure, and played misaligned (`drills.ends-restart-outer-first`).
 To pass on a figure that has only been told would have mended the first row, and not the second.
 
-**Left.** No process stores the figures, so a plant that starts whole measures afresh. That is [asymmetry from the start](../../docs/clocks.md#what-the-bound-assumes).
+**Since then.** Each end [keeps its figures on disk](../clock-gaps.md), and neighbours keep none.
 
 **Tests.** `drills.ends-restart-in-turn`, `ends-restart-in-a-cut`, `ends-restart-together`, `restart-in-a-reroute`, `seed-810008465` and `seed-1100086481`,
 `HiddenDelay.IsRememberedByNeighboursIfBothEndsRestart` and `ARouterWithManyLinks`.

@@ -57,4 +57,4 @@ And to have an end say for a round trip that it had met such a gap. That caught 
 | the same, with one plane cut | 100 | 578 | 609 |
 
 **Open.** Six of the 500 still play a frame misaligned. One is that drill. In one, a paused router learns of the loss only after it has sent again, and we take it that word has then passed. In one, noise spoils the middle of three late messages, while the other plane is paused.
-Three were not traced. `drills.KnownIssue.venue-blips-in-a-cut-and-a-pause` and `venue-blips-in-an-outward-cut-and-a-pause` are expected to fail.
+Three were not traced. `drills.Limit.venue-blips-in-a-cut-and-a-pause` and `venue-blips-in-an-outward-cut-and-a-pause` are expected to fail.

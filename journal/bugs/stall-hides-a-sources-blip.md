@@ -9,4 +9,4 @@ forward, misaligns three frames in twenty steps. A stall of 2 ms does not, nor d
 
 **No fix was tried.** A source could withhold its word for any frame that it stamped just before a stall. On a busy host that would mute sound often.
 
-**Test.** `drills.KnownIssue.source-blips-as-it-stalls`.
+**Test.** `drills.Limit.source-blips-as-it-stalls`.

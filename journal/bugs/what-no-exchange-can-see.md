@@ -10,7 +10,7 @@ round trip that the plant file forbids, or a host clock. All three are used alre
 
 The one safe rule is to count the whole round trip as asymmetry, which is what a real link gets unless it states `max_asymmetry`. That mutes every two-clock route over more than about 3 km of fibre.
 
-`Asymmetry.KnownIssueThatWasAlwaysThereIsNotSeen` is expected to fail.
+`Asymmetry.LimitThatWasAlwaysThereIsNotSeen` is expected to fail.
 
 ## A step that comes back between two messages
 
@@ -22,7 +22,7 @@ Of 500 that lasted 2 ms, 41 did. Links to a site with tight outputs now [exchang
 While every plane is stalled no message passes at all. We tried muting each frame whose word has such a gap. With stalls of up to 24 ms for 5% of the time, that muted 31% of a two-venue plant's frames, of which none had been
 marked or misaligned. It was not kept.
 
-`drills.KnownIssue.shortest-blips` is expected to fail.
+`drills.Limit.shortest-blips` is expected to fail.
 
 ## Steps that noise hides
 

@@ -43,4 +43,4 @@ message. No rule can mark that frame without marking those of a site that has no
 
 A plain RTP output cannot wait past its due time, so it needs a link offset of 8 ms.
 
-**Tests.** `drills.room-steps-whole`, `room-steps-unheard`, `room-leaps-on-one-plane` and `room-loses-its-uplinks`. `drills.KnownIssue.room-steps-alone` is expected to fail.
+**Tests.** `drills.room-steps-whole`, `room-steps-unheard`, `room-leaps-on-one-plane` and `room-loses-its-uplinks`. `drills.Limit.room-steps-alone` is expected to fail.

@@ -25,4 +25,4 @@ parts meet they cannot both have grown and be near the true time. To let the lat
 is a year ahead would then move the whole plant, and bring every scheduled take due.
 
 **Tests.** `drills.site-starts-apart`, `plays-at-a-wrong-date`, `restarts-twice-at-a-wrong-date` and `replica-at-a-wrong-date`, and `WrongDate.ANewRingHasBlankFramesThatThePlantsCanFollow`.
-`WrongDate.KnownIssueOfTheRegistryItselfSendsNumbersBack` is expected to fail.
+`WrongDate.LimitOfTheRegistryItselfSendsNumbersBack` is expected to fail.

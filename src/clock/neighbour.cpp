@@ -175,6 +175,12 @@ void Neighbour::look_for_outage(LocalTime now, const ptp::Sync& sync, bool follo
     step_detector_.on_outage({gap_.from, now});
 }
 
+// After a pause it passes on media that has waited, before the messages that would show the gap are read.
+bool Neighbour::had_long_gap(LocalTime now) const {
+  return step_detector_.had_long_gap(now, unwatched_at_) ||
+         (asked_ > unwatched_at_ && now - asked_ > kLongestGap);
+}
+
 bool Neighbour::missed_both_ways(LocalTime now) const {
   const Nanos lately = answer_time_ + 3 * kShortestBlip;
   const bool gap = abs(now - step_detector_.gap_ended()) < lately ||

@@ -67,7 +67,7 @@ class Neighbour {
   bool missed_both_ways(LocalTime now) const;
 
   // Lately it could not have shown even a long blip. While either end asked seldom, no proof rested on it.
-  bool had_long_gap(LocalTime now) const { return step_detector_.had_long_gap(now, unwatched_at_); }
+  bool had_long_gap(LocalTime now) const;
 
   // Starts measuring afresh.
   void restart();

@@ -69,7 +69,7 @@ bool StepDetector::can_judge(LocalTime now, const LinkFilter& link) {
   if (objects(now)) objects_until_ = LocalTime::max();
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
-  steady_ = now;
+  steady_ = judged_since_ = now;
   excesses_ = {};
   shift_.reset();
   doubts_.clear();
@@ -110,7 +110,8 @@ void StepDetector::on_crossing(LocalTime now, const LinkFilter& link, Direction 
   // One way alone is not enough, since a path that grows by just the blip keeps that way on time. Messages
   // that a longer path holds up are not missing.
   const Nanos unanswered = in.at - out.at - to_nanos(std::max({in.excess, out.excess, 0.0}));
-  if (std::max({at - before.at, unanswered, steady - steady_}) > kLongestGap)
+  judged_since_ = std::min(judged_since_, now);
+  if (at > judged_since_ && std::max({at - before.at, unanswered, steady - steady_}) > kLongestGap)
     long_gap_ = {std::min({before.at, out.at, steady_}), now};
   steady_ = std::max(std::min(steady_, now), steady);
   doubt_this_clock(now, link, direction, before, on_time || alike);

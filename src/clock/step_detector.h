@@ -145,8 +145,9 @@ class StepDetector {
 
   const Assumptions& assumed_;
   std::array<Way, 2> ways_;
-  LocalTime through_;  // by inward messages
-  LocalTime steady_;   // by either direction
+  LocalTime through_;       // by inward messages
+  LocalTime steady_;        // by either direction
+  LocalTime judged_since_;  // messages from before it are still coming in on a long link
   LocalTime on_time_at_;
   LocalTime gap_ended_;
   LocalTime steady_out_;  // when the latest outward message left that was on time

@@ -140,24 +140,22 @@ TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
 }
 
 // Every stamp is what it would be with an even path, and a far oscillator that was 40 us ahead.
-TEST(Asymmetry, KnownIssueThatWasAlwaysThereIsNotSeen) {
-  const test::KnownIssue issue("network.run(5s).leaked");
+TEST(Asymmetry, LimitThatWasAlwaysThereIsNotSeen) {
   Network network(two_sites("2ms", 0));
   network.allowance = 16ms;
   lengthen(network, 40us, -40us);
   network.run_until_locked();
-  EXPECT_EQ(network.run(5s).leaked, 0U);
+  EXPECT_GT(network.run(5s).leaked, 0U);
 }
 
 // Every stamp is what it would be if the path had grown by 40 us each way, and no clock had stepped.
-TEST(Asymmetry, KnownIssueThatComesWithAStepOfHalfItsSizeIsNotSeen) {
-  const test::KnownIssue issue("network.run(5s).leaked");
+TEST(Asymmetry, LimitThatComesWithAStepOfHalfItsSizeIsNotSeen) {
   Network network(two_sites("2ms", 0));
   network.allowance = 16ms;
   settle(network, 5s);
   lengthen(network, 0us, 80us);
   for (const char* name : {"away", "camera"}) network[name].step(network.now(), 40us);
-  EXPECT_EQ(network.run(5s).leaked, 0U);
+  EXPECT_GT(network.run(5s).leaked, 0U);
 }
 
 }  // namespace

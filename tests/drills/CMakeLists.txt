@@ -8,15 +8,19 @@ foreach(drill ${drills})
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${drill} --simulate)
 endforeach()
 
-# Each of these shows a bug that is still open, and names the violation in a comment.
-file(GLOB known CONFIGURE_DEPENDS known/*.toml)
-foreach(drill ${known})
-  cmake_path(GET drill STEM name)
-  add_test(NAME drills.KnownIssue.${name} COMMAND fabric-lab drill ${drill} --simulate)
-  file(STRINGS ${drill} expected REGEX "^# Expected: ")
-  string(REPLACE "# Expected: " "" expected ${expected})
-  set_tests_properties(drills.KnownIssue.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED.*${expected}")
-endforeach()
+# Each drill of the folder must fail, with the violation that it names in a comment.
+function(failing_drills folder kind)
+  file(GLOB drills CONFIGURE_DEPENDS ${folder}/*.toml)
+  foreach(drill ${drills})
+    cmake_path(GET drill STEM name)
+    add_test(NAME drills.${kind}.${name} COMMAND fabric-lab drill ${drill} --simulate)
+    file(STRINGS ${drill} expected REGEX "^# Expected: ")
+    string(REPLACE "# Expected: " "" expected ${expected})
+    set_tests_properties(drills.${kind}.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED.*${expected}")
+  endforeach()
+endfunction()
+failing_drills(known KnownIssue)  # bugs that are still open
+failing_drills(limits Limit)      # plants that break an assumption of docs/guarantees.md
 
 # Simulations run over ten times slower under sanitizers, so there CI leaves out all but the short ones.
 function(label_drills)

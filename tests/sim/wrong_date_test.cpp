@@ -3,7 +3,6 @@
 #include "base/media/ring_layout.h"
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
-#include "tests/known_issue.h"
 
 namespace fabric::lab {
 namespace {
@@ -74,12 +73,14 @@ TEST_F(WrongDate, ANewRingHasBlankFramesThatThePlantsCanFollow) {
 
 // Both parts have played by their own dates, so one must go back, or write nothing for as long as they
 // differ.
-TEST_F(WrongDate, KnownIssueOfTheRegistryItselfSendsNumbersBack) {
-  const test::KnownIssue issue("std::ranges::adjacent_find(frames_, std::greater_equal()) == frames_.end()");
+TEST_F(WrongDate, LimitOfTheRegistryItselfSendsNumbersBack) {
   build("room", "40s");
   run({"core", "studio"}, 4s);
   run({"reg", "room", "gallery"}, 8s);
   run({"border"}, 6s);
+  const auto back = std::ranges::adjacent_find(frames_, std::greater_equal());
+  ASSERT_TRUE(back != frames_.end());
+  frames_.erase(frames_.begin(), std::next(back));
   expect_growth_to_the_plants_frame();
 }
 

@@ -1,0 +1,23 @@
+# What no measurement can check
+
+[The guarantees](../docs/guarantees.md#assumptions) list some assumptions. Each was a known issue, and we asked of each whether a fact was being thrown away. Two were:
+[a long gap, and a link's first round trip](clock-gaps.md). For each of the rest there are two plants that give every process the same messages and readings.
+One is sound and is promised to play, and the other is not. Any rule treats them alike, so it can only be wrong in one or mute in both.
+
+| Assumption | The sound plant | Its twin | What muting both would cost |
+|---|---|---|---|
+| A link is as symmetric as declared. | Any link. | The way out is longer by x, the way back shorter by x, and the far oscillator is set by x to match. An exchange gives only delay plus offset and delay less offset, so no stamp differs. | Every two-clock route over more than about 3 km of fibre. A real link that states no `max_asymmetry` does get that. |
+| A change that looks alike both ways is so. | A reroute adds x each way. | One way grows by 2x as the far clock steps by x. | Two-clock sound after every reroute, until the link is measured afresh. |
+| No path changes by just a step, as the clock steps. | One way grows by 2x for a moment, as in a queue. | Both ways grow by x, and the far clock steps by x. One way is then on time and the other late, as in the queue. | A frame for each late message, which is one in 200. Lateness that lasts is acted on, so only the first frame or so is wrong. |
+| A step that comes back lasts 8 ms. | A calm plant. | An oscillator steps and comes back between two messages, so it is never read while it is out. | All two-clock sound: any rate of messages has gaps. |
+| It lasts 40 ms in a stall or a cut. | A host stalls for 20 ms. | The same, with a blip inside the stall. | 29% to 31% of frames, under stalls of up to 24 ms for 5% of the time. Gaps of over 40 ms are muted. |
+| Noise does not hide a step. | A message is on time. | A step makes it early by x, and noise delays it by x. | To allow for two steps of 4 us, bounds could sum to only 12.8 us, and three would defeat that. |
+| Clocks that step together are one. | A site that is cut off plays on. | All of its oscillators step at one instant. They agree before and after, and there is no other to ask. | A cut-off site's own two-clock sound, for the whole cut, though it is promised to keep playing. |
+| The registry's date is right. | A room with the registry and the right date starts while the rest is switched off. | Its date is 40 s ahead, and the rest is running but out of reach. | A room could not start by itself. Once both parts have played, one must go back, stay dead for as long as they differ, or drag the whole plant to the wrong date. |
+
+Two of these are choices as well as limits. A gap of 8 to 40 ms can be seen, though a blip in it cannot, and we play across it because stalls are common and such blips are not. A late message can be seen too.
+The search draws a reroute of exactly a step's size only beside a pause: without one, 1 of 5,000 seeds played one frame out of step, between two clocks of the venue that stepped.
+It is kept as `drills.Limit.venue-steps-as-its-path-grows`.
+
+Each test fails if its limit goes away or changes its symptom. The trials behind the figures are in [what no exchange can see](bugs/what-no-exchange-can-see.md),
+[a stall that hides a blip](bugs/stall-hides-a-sources-blip.md), [a blip in a reroute](bugs/blip-in-a-reroute.md) and [the wrong date](bugs/wrong-date-stops-output.md).
