@@ -492,7 +492,6 @@ paths:
                   made_ns: {type: integer}
                   recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}
                   confirmed_ns: {type: [integer, "null"], description: When a quorum confirmed the edition}
-                  untried: {type: boolean, description: "The replica's host has yet to run a plant with any node"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/log:
     get:

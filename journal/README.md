@@ -54,12 +54,14 @@ Each page records a design decision: the problem, the options with their figures
 - [Status that showed green and should not have](degraded-and-protection.md)
 - [`both` on evidence](proving-planes.md)
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
+- [Old entries replay in a frozen copy](frozen-migration.md)
 - [Failing over within a few frames](failover.md)
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)
 - [A registry that went back in time](gone-back.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)
+- [What a start may decide by itself](starting-unattended.md)
 - [Changes beside a process that is cut off or behind](laggards.md)
 - [Marked frames when the replicas return](returning-replicas.md)
 

@@ -60,3 +60,11 @@ keep locks across a closed tab, but two windows on one desk would still share. I
 The packet has one flag for the place in a group of frames, and a group at 100 a second has four. Spare bits could carry the
 rest, but other tools decode the test signal, and the judge compares every bit. The page takes the place from the output's frame
 number instead. That is exact for the plant's own sources; a foreign timecode whose groups start elsewhere can be up to a group out.
+
+## Presses that come late, and takes with no answer
+
+- A take's five seconds began in its handler, so a click that waited 20 s for a stopped page aired 20 s late. They now begin at the event's own time. An event is also dropped if the cover fell at any time
+  before it was handled, which is a shorter rule than the one it replaced.
+- A take that was `unknown` stayed in the preset, and aired again with the next. Removing it at once would have made the operator set up a retry by hand. Letting Take work meanwhile left a window just as
+  the quorum returns. So Take waits while the page asks: both need a quorum, so that costs one look-up.
+- `not_found` is believed only 1.2 s after the deadline, since the page's idea of plant time can be ahead by as long as an answer takes.

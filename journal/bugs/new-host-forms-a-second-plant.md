@@ -1,6 +1,6 @@
 # A new host with a quorum of its own forms a second plant
 
-Found by a model that read the manual's limits, and shown by another. It is fixed unless the host has a node, and that case is **open**.
+Found by a model that read the manual's limits, and shown by another. The fix below left out a host that has a node, and [has been replaced](../starting-unattended.md).
 
 **How it shows.** An empty machine with all the replicas and a router starts on an edited file, while the rest of the plant is out of reach. It accepts changes, and never joins the rest.
 

@@ -5,6 +5,8 @@ namespace fabric::registry {
 std::set<std::string> hosts_awaited(const Context& context, const std::function<PlantTime()>& last_restart) {
   const Plant& plant = context.plant;
   if (plant.edition.number() > 0 || !last_restart) return {};
+  // A log has its first entry only once they have answered, unless a restore began it.
+  if (context.state.revision() > 0 && context.log->epoch() == 0) return {};
   std::set<std::string> awaited;
   for (const Process& process : plant.processes) awaited.insert(process.host);
   for (const ProcessId id : present(plant.processes)) {

@@ -786,7 +786,9 @@ class InputPorts(Hosts):
 class Supervising(Hosts):
     def test_a_host_that_waits_for_another_outlives_the_end_of_a_process(self) -> None:
         text = PLANT.replace('{ name = "out" }]', '{ name = "out" }, { name = "booth", host = "off" }]')
-        self.start(text.replace("in,out}", "in,out,booth}"), "main")
+        self.file.write_text(text.replace("in,out}", "in,out,booth}"))
+        self.launch("main", "main", "up", "--host", "main", "--new-plant")
+        self.await_live("mon1", "cam1")
         self.must("restart", "in", "--dir", str(self.folder / "main"))
         wait_until(lambda: "has handed over" in self.said("main"), "`up` follows the successor")
         os.kill(self.pid_of("r3"), signal.SIGKILL)
