@@ -75,8 +75,18 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
 
 // With every link up, so that all replicas find the same.
 Nanos Replica::round_trip() const {
-  const Paths whole(own_plant);
+  Paths whole(own_plant);
+  whole.set_measurements({.deviations = deviations_});
   return std::max(log::Options().round_trip, Transit(own_plant, whole).longest_round_trip());
+}
+
+// With timeouts that are shorter than the real round trip, no election ever ends.
+void Replica::follow_links() {
+  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
+  if (deviations_ == paths_.measurements().deviations) return;
+  const Nanos before = round_trip();
+  deviations_ = paths_.measurements().deviations;
+  if (const Nanos now = round_trip(); now != before) context.log->set_round_trip(now);
 }
 
 void Replica::take_edition(const Plant& plant) {
@@ -115,6 +125,7 @@ void Replica::wake(LocalTime now) {
 }
 
 LocalTime Replica::poll() {
+  follow_links();
   // Once for a whole run of old entries, which come over many wake-ups.
   if (!std::exchange(replayed_, false)) follow_replay();
   follow_edition();

@@ -65,6 +65,7 @@ class Replica final : public log::Application {
   void warn_of_strangers();
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
+  void follow_links();
   log::Roster kept_replicas() const;  // of this edition's, by the log's
   bool begin_leaving();
   bool awaits_leavers();
@@ -93,6 +94,8 @@ class Replica final : public log::Application {
   void tally(const pb::Entry& entry, std::size_t changed);
 
   const Paths& paths_;
+  std::vector<Nanos> deviations_ = paths_.measurements().deviations;  // by which the log is timed
+  std::uint64_t paths_version_ = 0;
   Heartbeat heartbeat_;
   Rush rush_;
   UnderWay under_way_{own_plant, context.reservations};

@@ -91,6 +91,7 @@ class Log {
   // The replicas that should vote, and the longest round trip between two of them. A leader gives each
   // newcomer its vote once it has caught up, and takes away that of any other.
   virtual void set_roster(Roster roster, Nanos round_trip) = 0;
+  virtual void set_round_trip(Nanos round_trip) = 0;
   virtual std::size_t voters() const = 0;       // during a change, of the larger set
   virtual bool has_vote(Replica id) const = 0;  // until an entry that ends it is known to be committed
 

@@ -16,6 +16,7 @@ class Raft final : public Log {
   void on_message(LocalTime now, Replica from, std::string_view bytes) override;
   void on_hang_up(LocalTime now, Replica from) override;
   void set_roster(Roster roster, Nanos round_trip) override;
+  void set_round_trip(Nanos round_trip) override { pulse_.declare(round_trip); }
   std::size_t voters() const override { return std::max(seats().voters.size(), seats().before.size()); }
   bool has_vote(Replica id) const override;
   LocalTime poll(LocalTime now) override;
