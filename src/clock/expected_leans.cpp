@@ -48,9 +48,8 @@ Paths paths_with_expected_leans(const Plant& plant) {
   Paths paths(plant);
   const Nanos loosest_host = Assumptions(plant).loosest_host;
   for (ProcessId id = 0; id < bounds.size(); ++id) {
-    const Process& process = plant.processes[id];
     const Nanos lean = lean_for(bounds[id].value_or(0ns) - loosest_host);
-    paths.set_lean(id, {process.flows.empty() ? 0ns : lean, process.destinations.empty() ? 0ns : lean});
+    if (plant.processes[id].role == Role::node) paths.set_lean(id, {lean, lean});
   }
   return paths;
 }

@@ -8,7 +8,7 @@ namespace fabric::clock {
 // With every link up and as long as it is stated to be. A running plant measures this instead.
 Paths paths_with_expected_leans(const Plant& plant);
 
-// The lean of a clock that may be out by this much, beyond what is stated for any host's.
+// The lean of a clock that may be out by this much more than any host's is stated to be.
 Nanos lean_for(Nanos unsure);
 
 }  // namespace fabric::clock

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/io/sabotage.h"
+#include "clock/expected_leans.h"
 
 namespace fabric::clock {
 namespace {
@@ -359,8 +360,7 @@ Follower::Guesswork Follower::guesswork(LocalTime now) const {
   const Estimate<BaseTime>& course = flywheel_.line();
   const double off_middle = to_double(course.value_at(now) - timescale_.base.value_at(now));
   const auto beyond_a_guess = [&](double to_edge) {
-    const Nanos unsure = to_nanos(std::min(to_edge, course.error)) - assumed_.loosest_host;
-    return std::max(std::min(2 * (unsure - kGuess), unsure), 0ns);
+    return lean_for(to_nanos(std::min(to_edge, course.error)) - assumed_.loosest_host);
   };
   const double error = base_error(timescale_, now);
   return {.ahead = beyond_a_guess(error + off_middle), .behind = beyond_a_guess(error - off_middle)};
