@@ -1,6 +1,7 @@
 #include "lab/drawn/drawn.h"
 
 #include "lab/drawn/sketch.h"
+#include "lab/judge/as_built.h"
 #include "plant/load.h"
 
 namespace fabric::lab {
@@ -8,6 +9,12 @@ namespace {
 
 constexpr std::uint64_t kPlantDice = 20;
 constexpr std::uint64_t kTrafficDice = 21;
+
+// Tests and published figures name lower seeds, whose plants must stay as they are.
+LinkKind kind_of_wide_links(std::uint64_t seed) {
+  constexpr std::uint64_t kFirstWithRealLinks = 10'000;
+  return seed < kFirstWithRealLinks ? LinkKind::injected : draw_link_kind(seed);
+}
 
 void draw_heading(Sketch& sketch, std::uint64_t seed) {
   sketch.house_rate = sketch.one_of({"25", "29.97", "50", "50", "59.94", "59.94"});
@@ -24,11 +31,11 @@ void draw_heading(Sketch& sketch, std::uint64_t seed) {
 }  // namespace
 
 std::string draw_plant(std::uint64_t seed, double scale) {
-  Sketch sketch{.scale = scale, .dice = Dice(seed, kPlantDice)};
+  Sketch sketch{.scale = scale, .dice = Dice(seed, kPlantDice), .wide_links = kind_of_wide_links(seed)};
   draw_heading(sketch, seed);
   draw_network(sketch);
   draw_sources(sketch);
-  draw_destinations(sketch, parse_plant(sketch.text, "the drawn plant", seed),
+  draw_destinations(sketch, as_built(parse_plant(sketch.text, "the drawn plant", seed)),
                     draw_traffic(seed, scale).zipf);
   return std::move(sketch.text);
 }
@@ -42,6 +49,7 @@ WorkloadSpec draw_traffic(std::uint64_t seed, double scale) {
   spec.cold_share = sketch.between(0, 0.5);
   spec.single_share = sketch.between(0.3, 0.9);
   spec.breakaway_share = sketch.between(0, 0.2);
+  if (kind_of_wide_links(seed) == LinkKind::unstated) spec.breakaway_share = 0;  // as for split sources
   spec.surge_factor = sketch.between(1, 8);
   spec.zipf = sketch.between(0, 1.5);
   spec.shift_interval = sketch.dice.between(1s, 10s);

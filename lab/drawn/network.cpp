@@ -39,7 +39,8 @@ void add_links(Sketch& sketch, const Names& a, const Names& b) {
 
 void add_wide_links(Sketch& sketch, const Names& a, const Names& b, double delay_ms) {
   add_links(sketch, a, b);
-  sketch.write("delay = \"{:.2f}ms + {{plane.extra}}\"\n", delay_ms);
+  sketch.write("{}\n",
+               delay_keys(sketch.wide_links, fmt::format("{:.2f}ms + {{plane.extra}}", delay_ms), "\n"));
   if (delay_ms > 0) sketch.write("jitter = \"{}\"\n", sketch.one_of({"0ms", "0.1ms", "0.5ms", "1ms"}));
 }
 

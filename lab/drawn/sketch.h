@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/faults/dice.h"
+#include "lab/drawn/link_kind.h"
 #include "plant/plant.h"
 
 namespace fabric::lab {
@@ -48,6 +49,7 @@ struct Sketch {
 
   double scale = 1;
   Dice dice;
+  LinkKind wide_links = LinkKind::injected;
   std::string house_rate;
   std::string text;
   std::vector<DrawnSite> sites;

@@ -68,7 +68,8 @@ void draw_sources(Sketch& sketch) {
   for (const DrawnSite& site : sketch.sites) {
     for (const std::string& name : site.source_nodes) nodes.push_back({&site, name, draw_sending(sketch)});
   }
-  const double split_share = sketch.between(0, 0.5);
+  // Two clocks cannot prove one sample across links of unknown asymmetry.
+  const double split_share = sketch.between(0, sketch.wide_links == LinkKind::unstated ? 0 : 0.5);
   for (std::size_t i = 0; i < sources; ++i) {
     const std::size_t family =
         i / kFewestOfAFamily < sketch.families.size() ? i / kFewestOfAFamily : draw_family(sketch);

@@ -5,7 +5,7 @@
 #include "control/catalog.h"
 #include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
-#include "lab/workload/as_built.h"
+#include "lab/judge/as_built.h"
 #include "plant/change.h"
 #include "web/api/plant_text.h"
 

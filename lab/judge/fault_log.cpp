@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/judge/as_built.h"
 #include "lab/judge/stays.h"
 
 namespace fabric::lab {
@@ -221,6 +222,7 @@ const Paths& FaultLog::paths(Window window, Changes changes) const {
     if (breaks_links(faults_[i]) && covers(faults_[i], window)) breaking.push_back(i);
   }
   const auto [entry, added] = paths_.try_emplace({breaking, absent}, plant_);
+  if (added) entry->second.set_measurements(paths_as_built(plant_).measurements());
   for (LinkId link = 0; added && link < plant_.links.size(); ++link) {
     const bool broken =
         std::ranges::any_of(breaking, [&](std::size_t i) { return touches(faults_[i], link); });

@@ -1,1 +1,1 @@
-fabric_library(workload fabric_plant Boost::json)
+fabric_library(workload fabric_judge Boost::json)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/judge/as_built.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -13,7 +14,8 @@ constexpr Nanos kToConfirmClocks = 3ms;
 
 }  // namespace
 
-Reach::Reach(const Plant& plant) : plant_(plant), paths_(plant), transits_(plant.processes.size()) {}
+Reach::Reach(const Plant& plant)
+    : plant_(plant), paths_(paths_as_built(plant)), transits_(plant.processes.size()) {}
 
 // Over the slowest of the paths that a flow may take.
 const std::vector<Nanos>& Reach::transits_from(ProcessId origin) const {
@@ -26,6 +28,7 @@ const std::vector<Nanos>& Reach::transits_from(ProcessId origin) const {
     for (ProcessId at = 0; at < worst.size(); ++at)
       worst[at] = std::max(worst[at], kEachProcess + slowest[at].value_or(0ns));
   }
+  worst[origin] += paths_.lean(origin).captures_late + paths_.lean(origin).outputs_early;
   return worst;
 }
 
