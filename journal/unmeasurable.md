@@ -15,6 +15,8 @@ One is sound and is promised to play, and the other is not. Any rule treats them
 | Clocks that step together are one. | A site that is cut off plays on. | All of its oscillators step at one instant. They agree before and after, and there is no other to ask. | A cut-off site's own two-clock sound, for the whole cut, though it is promised to keep playing. |
 | The registry's date is right. | A room with the registry and the right date starts while the rest is switched off. | Its date is 40 s ahead, and the rest is running but out of reach. | A room could not start by itself. Once both parts have played, one must go back, stay dead for as long as they differ, or drag the whole plant to the wrong date. |
 
+The two about foreign streams are under [merging legs](merged-legs.md#what-cannot-be-measured).
+
 Two of these are choices as well as limits. A gap of 8 to 40 ms can be seen, though a blip in it cannot, and we play across it because stalls are common and such blips are not. A late message can be seen too.
 The search draws a reroute of exactly a step's size only beside a pause: without one, 1 of 5,000 seeds played one frame out of step, between two clocks of the venue that stepped.
 It is kept as `drills.Limit.venue-steps-as-its-path-grows`.

@@ -17,3 +17,5 @@ whose picture was captured later and is on time. To mark the first is to mute th
 **Tests.** `LipSync.APictureFromAFreeRunningClockThatIsTooLateToHoldMutesItsSound`. `LipSync.KnownIssueALatePictureWithUnrelatedTimestampsAndNoReportsIsNotSeen` is expected to fail.
 
 **Guessed wrongly.** The wider limit muted a test's sender that begins both streams with one number. Such streams keep the old limit.
+
+[Merging legs](../merged-legs.md) has since fixed what is open here, or shown that it cannot be measured.

@@ -30,3 +30,5 @@ and the test passed. But in 64 of 324 runs with a later step, sound played out o
 It was still not kept. Senders with their own timestamps step separately, so it would open them to what is left of that bug, and trade marked frames for misaligned ones.
 
 For data, trusting a new SSRC from the same or a stated address was weighed. Another stream of that device has the address too, so the argument above stands.
+
+[Merging legs](../merged-legs.md) has since fixed what is open here, or shown that it cannot be measured.

@@ -32,3 +32,5 @@ Lip sync was then that far out for good, unmarked. The second leg's move was tak
 A lone step is now taken off only if the pictures still come when they used to. The test is `Legs.ANewPhaseOfTheSecondAndThenTheFirst*`.
 
 The other order is an older bug, and still shifts lip sync: `Legs.KnownIssueANewPhaseOfTheFirst*`. By the code, the first leg's move passes for a step because the second still brings pictures on the grid that seem alike. We made no attempt on it.
+
+[Merging legs](../merged-legs.md) has since fixed what is open here, or shown that it cannot be measured.

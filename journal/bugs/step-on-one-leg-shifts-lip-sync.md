@@ -25,3 +25,5 @@ Those counts are now 0, 6 and 2. In 12,000 runs where both legs step together, w
 - A leg that was just out is taken to have stepped too.
 
 A first leg on trial that took over with its pictures 10 to 30 ms off was a third, until [a later fix](second-step-on-two-legs.md).
+
+[Merging legs](../merged-legs.md) has since fixed what is open here, or shown that it cannot be measured.

@@ -23,3 +23,5 @@ start, and sender B on the first from 2 s on. In one, A is the true sender and B
 `Legs.TheSecondNeverPlaysAnotherSenderWhicheverCameFirst`. The node has the same settings and gets the same packets at the same times, so it plays the same in both. Either sender is wrong in one
 of them. Playing neither would let any stray take a sound input off air. So the first leg wins, `fabric why` says that the legs differ, and a `source_ip` parts the two cases.
 `Legs.KnownIssueALongStrayOnAnIdleFirstIsBelievedIfNoAddressIsStated` is expected to fail.
+
+[Merging legs](../merged-legs.md) has since fixed what is open here, or shown that it cannot be measured.

@@ -125,6 +125,7 @@ edge::Binding binding_of(const pb::Connection& connection, const Process& node) 
          leg.has_epoch_timestamp() ? leg.epoch_timestamp() : connection.epoch_timestamp()});
     if (leg.address().empty()) binding.back().senders = hosts_of({&source, 1});
   }
+  if (connection.sent_twice() && binding.size() == 1) binding.push_back(binding.front());
   return binding;
 }
 

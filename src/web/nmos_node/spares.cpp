@@ -47,6 +47,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
         read_offer(connection.sdp(), format, service.mirror().node(), receiver.planes).connection;
     connection.set_payload_type(offered.payload_type());
     connection.set_epoch_timestamp(offered.epoch_timestamp());
+    connection.set_sent_twice(offered.sent_twice());
     for (int i = 0; i < std::min(offered.legs_size(), connection.legs_size()); ++i) {
       const pb::Connection::Leg& stated = offered.legs(i);
       if (stated.has_payload_type()) connection.mutable_legs(i)->set_payload_type(stated.payload_type());

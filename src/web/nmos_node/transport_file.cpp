@@ -19,6 +19,7 @@ struct Copy {
   EdgeAddress to;
   std::string source;
   Plane plane = Plane::red;  // by its place in the file
+  bool delayed = false;      // it repeats the one before, from the same sender
 };
 
 // Under ssrc-group:DUP there are two copies: one from each of two senders, or a delayed duplicate from one.
@@ -26,9 +27,10 @@ void add_copies(const SdpMedia& media, Plane plane, std::vector<Copy>& copies) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
   copies.push_back({media.address, media.senders.empty() ? "" : media.senders.front(), plane});
+  const bool delayed = media.senders.size() < 2;
   if (media.sent_twice)
     copies.push_back(
-        {media.address, media.senders.size() > 1 ? media.senders[1] : copies.back().source, Plane::blue});
+        {media.address, delayed ? copies.back().source : media.senders[1], Plane::blue, delayed});
 }
 
 // A section with port 0 is turned off (RFC 3264, 5.1), and need not describe anything.
@@ -122,8 +124,12 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
 
 Offer read_offer(std::string_view text, const Format& format, const Process& node,
                  std::span<const Plane> planes) try {
-  const std::vector<Copy> copies = read_copies(text, format);
+  std::vector<Copy> copies = read_copies(text, format);
   Offer offer;
+  // A delayed duplicate comes by the first copy's network, where a second leg may not be.
+  offer.connection.set_sent_twice(copies.back().delayed);
+  if (copies.back().delayed && interface_in(node, Plane::red) != interface_in(node, Plane::blue))
+    copies.pop_back();
   offer.connection.set_payload_type(copies.front().to.payload_type);
   offer.connection.set_epoch_timestamp(copies.front().to.epoch_timestamp);
   for (const Copy* copy : place(copies, node, planes)) {

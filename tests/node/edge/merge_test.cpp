@@ -157,6 +157,29 @@ TEST(Legs, ThatLoseInTurnAndShareNoPacketCarryTheStreamTogether) {
   }
 }
 
+// Sound is left in its sockets for 15 ms, and then each is read to its end.
+TEST(Legs, ReadInTurnsAreStillCompared) {
+  for (Nanos skew = -14ms; skew <= 14ms; skew += 1ms) {
+    for (const std::int64_t other_sound : {0, 1}) {
+      Studio studio;
+      bind_two_legs(studio);
+      studio.audio({.until = 90ms, .delay = 14ms});
+      studio.audio({.until = 90ms,
+                    .delay = 14ms + skew,
+                    .ssrc = 9,
+                    .socket = Studio::kAudio + kSecond,
+                    .other_sound = other_sound});
+      std::multimap<std::pair<std::int64_t, EdgeSocket>, std::pair<PlantTime, Packet>> reads;
+      for (const auto& [time, sent] : studio.arrivals)
+        reads.insert({{(time - kBegin) / 15ms, sent.first}, {time, sent.second}});
+      for (const auto& [read, sent] : reads) studio.edges.on_packet(sent.first, read.second, sent.second);
+      studio.now = kBegin + 120ms;
+      EXPECT_EQ(studio.trouble(1).fault == InputFault::unlike_legs, other_sound != 0) << skew / 1ms;
+      EXPECT_EQ(studio.edges.input(1)->unprotected(studio.now), other_sound != 0) << skew / 1ms;
+    }
+  }
+}
+
 TEST(Legs, AFasterTwinWhoseContentPartsAirsNoneOfIt) {
   for (Nanos at = 2s; at < 2080ms; at += 7ms) {
     SCOPED_TRACE(at / 1ms);
@@ -192,7 +215,7 @@ TEST(Legs, ALockedTwinCarriesOnIfTheOthersClockGoesWrong) {
 }
 
 // An assumption: these packets are also those of a true second leg, and a stray that comes later.
-TEST(Legs, WithNoAddressStatedTheFirstSenderHeardStaysOnAirWithAnAlarm) {
+TEST(Legs, LimitWithNoAddressStatedTheFirstSenderHeardStaysOnAir) {
   for (const Hosts& stated : {Hosts{}, Hosts{1}}) {
     Studio studio;
     bind_two_legs(studio, 0, kSecond, stated);

@@ -9,7 +9,7 @@ from urllib.request import urlopen
 
 from known_issue import known_issue
 from nmos_plant import NODE, NOW, PlantTest, Registering, audio_sdp, free_port, packets, request
-from nmos_plant import tone, with_file
+from nmos_plant import rtp, sending, tone, with_file
 from running_plant import wait_until
 from streams import VIDEO_SDP
 
@@ -70,6 +70,31 @@ class SourceFilters(Described):
         patch = with_file(audio_sdp(port, port), transport_params=legs, activation=NOW)
         self.patch(self.receiver("speaker audio"), patch)
         self.expect_only(BACKUP, port, 0x33)
+
+    def test_a_delayed_duplicate_makes_up_for_what_the_first_copy_loses(self) -> None:
+        port = ("127.0.0.1", free_port())
+
+        def copies(tick: int) -> list[tuple[bytes, tuple[str, int]]]:
+            sent = []
+            for ssrc, n in ((1, tick), (2, tick - 3)):
+                packet = rtp(101, n, 192 * n, bytes([0x55]) * 1152)
+                if n % 5 != ssrc:
+                    sent.append((packet[:8] + ssrc.to_bytes(4, "big") + packet[12:], port))
+            return sent
+
+        patch = with_file(audio_sdp(port) + "a=ssrc-group:DUP 1 2\n", activation=NOW)
+        self.patch(self.receiver("speaker audio"), patch)
+        with sending(250, copies):
+            self.hear(0x55)
+        legs = self.get(self.receiver("speaker audio") + "/active")["transport_params"]
+        self.assertEqual([leg["rtp_enabled"] for leg in legs], [True, True])
+
+    def test_why_names_a_sender_that_the_filter_drops(self) -> None:
+        port = ("127.0.0.1", free_port())
+        self.patch(self.receiver("speaker audio"), with_file(audio_sdp(port, source=SENDER), activation=NOW))
+        with tone(0x66, port, source=STRANGER):
+            why = "/api/v1/destinations/speaker/why"
+            wait_until(lambda: f"comes from {STRANGER}" in str(self.plant.get(why)), "why names the address")
 
     def connect_with_and_without_a_filter(self, port: tuple[str, int]) -> None:
         sdp = audio_sdp(port, source=SENDER)
