@@ -2,8 +2,9 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/range/adaptor/reversed.hpp>
+#include <deque>
 #include <iostream>
+#include <set>
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
@@ -13,69 +14,94 @@
 namespace fabric::cli {
 namespace {
 
-// A heading, and then the earliest line first.
-std::vector<Cells> tabulate(const boost::json::array& lines) {
-  const Cells members{"local_time", "destination", "level", "from",   "to",    "frame",
-                      "result",     "salvo",       "who",   "action", "reason"};
-  std::vector<Cells> table{members};
-  for (const boost::json::value& line : boost::adaptors::reverse(lines)) {
-    Cells& cells = table.emplace_back();
-    for (const std::string& key : members) {
-      const bool unrouted =
-          (key == "from" || key == "to") && line.at(key).is_null() && !line.at("level").is_null();
-      cells.push_back(unrouted ? std::string(sheet::kNothing) : text_of(line, key));
-    }
-  }
-  return table;
+constexpr int kMostLines = 100'000;  // in one answer
+constexpr const char* kEndOfTime = "3999999999:0";
+
+const Cells& columns() {
+  static const Cells members{"local_time", "destination", "level", "from",   "to",    "frame",
+                             "result",     "salvo",       "who",   "action", "reason"};
+  return members;
 }
 
-std::string to_csv(std::vector<Cells> table) {
-  std::string text = "\xEF\xBB\xBF";  // without it, Excel does not read UTF-8
-  for (Cells& cells : table) {
-    std::ranges::transform(cells, cells.begin(), sheet::write_cell);
-    text += fmt::format("{}\r\n", fmt::join(cells, ","));
+Cells cells_of(const boost::json::value& line) {
+  Cells cells;
+  for (const std::string& key : columns()) {
+    const bool unrouted =
+        (key == "from" || key == "to") && line.at(key).is_null() && !line.at("level").is_null();
+    cells.push_back(unrouted ? std::string(sheet::kNothing) : text_of(line, key));
   }
-  return text;
+  return cells;
+}
+
+std::string csv_row(Cells cells) {
+  std::ranges::transform(cells, cells.begin(), sheet::write_cell);
+  return fmt::format("{}\r\n", fmt::join(cells, ","));
 }
 
 struct AsRunCommand {
   void declare(CLI::App& app) {
     app.add_option("destination", destination, "Only this one's");
-    app.add_option("--who", user, "Only this user's");
+    app.add_option("--who", user, "Only this user's takes");
+    app.add_flag("--takes", only_takes, "Only takes, without outages and starts");
     app.add_option("--since", since, "From this time of day (19:45:10), or this long ago (90s, 5m, 2h)");
-    app.add_option("--limit", limit, "The latest so many lines (50; with --csv or --since, 100000)")
+    app.add_option("--until", until, "Up to such a time");
+    app.add_option("--limit", limit, "The latest so many lines (50; with --csv, 100000; with --since, all)")
         ->check(CLI::Range(1, kMostLines).description(""));
     declare_options(app, client);
     app.add_flag("--csv", csv, "Print CSV, for a spreadsheet")->excludes("--json");
   }
 
-  Exit run() const {
+  // Gives `use` each line, the latest first.
+  void read(const std::function<void(const boost::json::value&)>& use) const {
     Replicas replicas(client);
-    const int most = limit.value_or(csv || !since.empty() ? kMostLines : 50);
-    std::string target = fmt::format("/api/v1/as-run?limit={}", most);
+    const bool is_export = !limit && (csv || !since.empty());
+    std::string target = fmt::format("/api/v1/as-run?all={}&limit={}", !only_takes,
+                                     limit.value_or(is_export ? kMostLines : 50));
     if (!destination.empty()) target += "&destination=" + percent_encoded(destination);
     if (!user.empty()) target += "&who=" + percent_encoded(user);
     if (!since.empty()) target += "&since=" + past_time(replicas, "--since", since);
-    const boost::json::value lines = replicas.read_confirmed(target);
-    if (client.json) {
-      print_json(lines);
-    } else if (std::vector<Cells> table = tabulate(lines.as_array()); csv) {
-      print_file(to_csv(std::move(table)));
-    } else {
-      for (std::string& heading : table[0]) boost::to_upper(heading);
-      print_table(table);
-    }
-    if (!limit && std::ssize(lines.as_array()) >= kMostLines)
-      std::cerr << "the list is cut short; name a destination to see the rest\n";
-    return all_printed();
+    std::string before = !until.empty() ? past_time(replicas, "--until", until) : is_export ? kEndOfTime : "";
+    std::set<std::string> warnings;  // two answers may tell of one gap
+    do {
+      const boost::json::value lines =
+          replicas.read_confirmed(before.empty() ? target : target + "&until=" + std::exchange(before, {}));
+      for (const boost::json::value& line : lines.as_array()) {
+        if (line.at("result") == "more" && is_export && !since.empty()) {
+          before = text_of(line, "time");
+        } else if (line.at("action") != "log" || warnings.insert(text_of(line, "reason")).second) {
+          use(line);
+        }
+      }
+    } while (!before.empty());
+    for (const std::string& warning : warnings) std::cerr << printable(warning) << '\n';
   }
 
-  static constexpr int kMostLines = 100'000;
+  Exit run() const {
+    if (client.json) {
+      boost::json::array lines;
+      read([&](const boost::json::value& line) { lines.push_back(line); });
+      print_json(lines);
+    } else if (csv) {
+      std::deque<std::string> rows;
+      read([&](const boost::json::value& line) { rows.push_front(csv_row(cells_of(line))); });
+      print_file("\xEF\xBB\xBF" + csv_row(columns()));  // without the mark, Excel does not read UTF-8
+      for (std::string& row : rows) print_file(std::move(row));
+    } else {
+      std::vector<Cells> table;
+      read([&](const boost::json::value& line) { table.push_back(cells_of(line)); });
+      for (std::string& heading : table.emplace_back(columns())) boost::to_upper(heading);
+      std::ranges::reverse(table);
+      print_table(table);
+    }
+    return all_printed();
+  }
 
   std::string destination;
   std::string user;
   std::string since;
+  std::string until;
   std::optional<int> limit;
+  bool only_takes = false;
   bool csv = false;
   ClientOptions client;
 };
@@ -83,7 +109,7 @@ struct AsRunCommand {
 }  // namespace
 
 void add_as_run(Commands& commands) {
-  commands.add<AsRunCommand>("as-run", "List what each level went from and to, and on which frame",
+  commands.add<AsRunCommand>("as-run", "List what each destination played, and from which frame",
                              "  fabric as-run pgm --dir run\n"
                              "  fabric as-run --since 19:00:00 --csv --dir run > as-run.csv");
 }

@@ -23,6 +23,10 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       .add_flag("--new-plant", options.new_plant,
                 "On an empty host: start a new plant though some of its hosts have yet to answer")
       ->excludes("--join");
+  command
+      .add_option("--as-run-days", options.as_run_days,
+                  "How long a replica keeps its as-run log (as last given, or else 31)")
+      ->check(CLI::Range(1, 36'500));
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }

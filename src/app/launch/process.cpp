@@ -35,11 +35,13 @@
 #include "host/runtime/resident.h"
 #include "host/runtime/true_clock.h"
 #include "host/security/durable_file.h"
+#include "host/store/as_run_store.h"
 #include "host/store/store.h"
 #include "plant/load.h"
 #include "plant/names.h"
 #include "plant/record.h"
 #include "plant/timing.h"
+#include "web/api/background.h"
 #include "web/console/console.h"
 #include "web/console/crash.h"
 #include "web/console/files.h"
@@ -56,7 +58,12 @@ constexpr auto kTimeToEmpty = 2s;
 class Disk final : public log::Storage {
  public:
   Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
-      : store_(store::open(folder)), loop_(loop) {}
+      : store_(store::open(folder)), as_run_(store::open_as_run(folder)), loop_(loop) {}
+
+  as_run::Options as_run_options(std::optional<int> days) const {
+    return {as_run_, days ? std::optional<Nanos>(std::chrono::days(*days)) : std::nullopt,
+            as_run_writer_.poster(), as_run_reader_.poster()};
+  }
 
   log::Stored load() override { return store_->load(); }
 
@@ -67,6 +74,9 @@ class Disk final : public log::Storage {
 
  private:
   std::unique_ptr<log::Storage> store_;
+  std::shared_ptr<as_run::Storage> as_run_;
+  api::Background as_run_writer_;
+  api::Background as_run_reader_;
   const runtime::Loop& loop_;
 };
 
@@ -285,6 +295,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                   .url_of = url_of,
                   .as_operator = access_as(security::Rank::operator_, credentials),
                   .web_context = &worker.context(),
+                  .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
                   .hooks = hooks,
                   .staged_file = staged_file(options.plant.dir, options.name),
                   .round_trips = round_trip_disk(options.plant.dir, options.name, loop)});

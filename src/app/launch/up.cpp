@@ -65,6 +65,7 @@ std::vector<std::string> argv_of(const fs::path& program, const Process& process
   add("--seed", options.seed);
   add("--started", options.started_ns);
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
+  if (options.as_run_days && process.role == Role::registry) add("--as-run-days", *options.as_run_days);
   argv.emplace_back("--as-kept");
   if (options.test_signal) argv.emplace_back("--test-signal");
   if (options.json) argv.emplace_back("--json");

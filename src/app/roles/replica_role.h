@@ -11,7 +11,7 @@ class ReplicaRole final : public Station {
  public:
   ReplicaRole(const Plant& plant, ProcessId self, Io& io, const RoleOptions& options, LocalTime now)
       : Station(plant, self, io, now),
-        registry_(plant, self, io, clock(), paths(), *options.storage, now),
+        registry_(plant, self, io, clock(), paths(), *options.storage, options.as_run, now),
         registrar_(registry_, now, options.url_of, options.as_operator) {
     registry_.watch_stalls(stalls());
   }

@@ -6,6 +6,7 @@
 #include "base/io/io.h"
 #include "base/io/web.h"
 #include "clock/round_trip_file.h"
+#include "registry/as_run/storage.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
@@ -29,6 +30,7 @@ struct RoleOptions {
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;
 
+  as_run::Options as_run;  // of a replica
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;

@@ -75,7 +75,7 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
   const std::uint32_t slot = slots_[frame.destination];
   Line& line = lines_[slot];
   line.alignment = frame.alignment;
-  line.mark = Mark::none;
+  const Mark before = std::exchange(line.mark, Mark::none);
   for (std::size_t level = frame.levels.size(); level-- > 0;) {
     if (frame.levels[level].mark <= Mark::unrouted) continue;
     line.mark = frame.levels[level].mark;
@@ -93,6 +93,7 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
   if (line.has_played) [[likely]] {
     return;
   }
+  if (before == Mark::no_routes_yet && line.mark != Mark::no_routes_yet) blemishes_.note_start(frame);
   line.has_played = line.mark == Mark::none;
   for (std::size_t level = 0; level < frame.levels.size(); ++level) {
     if (frame.levels[level].mark <= Mark::unrouted) crosspoints_[slot].note_unmarked(level);

@@ -149,6 +149,12 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   seen.protection = std::min(weakest.value_or(Protection::none), sent);
   seen.unsent = sent == Protection::none;
   seen.carriers = carriers(slot, seen);
+  // A plane is charged only with a packet that came some other way. But if all that come together do not make
+  // the frames, no plane would alone.
+  if (is_lack_of_media(line.mark) ||
+      (seen.losses.frames > 0 &&
+       lost_frames_.lacks_media(destination, plant_->destinations[destination].rate, line.last_frame)))
+    seen.protection = Protection::none;
   return seen;
 }
 

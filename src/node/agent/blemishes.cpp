@@ -9,6 +9,12 @@ namespace {
 // Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
+Flows route_of(const OutputFrame& frame) {
+  Flows route;
+  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
+  return route;
+}
+
 }  // namespace
 
 void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
@@ -19,11 +25,18 @@ void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
   add(next, first, next.frame - 1, Mark::none, 0);
 }
 
+void Blemishes::note_start(const OutputFrame& frame) {
+  pb::Blemish& start = starts_.emplace_back().frame;
+  start.set_destination(frame.destination);
+  start.set_first_frame(frame.frame.value);
+  start.set_last_frame(frame.frame.value);
+  append_flows(*start.mutable_active(), route_of(frame));
+}
+
 void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark,
                     std::uint8_t level) {
   const Destination& spec = plant_->destinations[frame.destination];
-  Flows route;
-  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
+  const Flows route = route_of(frame);
   const auto goes_on = [&](const pb::Blemish& run) {
     const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
     return std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
@@ -61,9 +74,17 @@ void Blemishes::survey(PlantTime now, std::uint64_t number) {
     });
   }
   std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
+  for (Start& start : starts_) {
+    if (start.report == 0) start = {start.frame, number, now};
+  }
+  std::erase_if(starts_,
+                [&](const Start& start) { return abs(now - start.reported) > timing::kBlemishesKept; });
 }
 
 void Blemishes::report(std::uint64_t since, pb::Report& report) const {
+  for (const Start& start : starts_) {
+    if (start.report > since) *report.add_starts() = start.frame;
+  }
   for (const auto& [destination, runs] : runs_) {
     for (const MarkedSpan& run : runs) {
       if (run.changed > since) *report.add_blemishes() = run.blemish;

@@ -1,5 +1,5 @@
 // Runs of marked or skipped frames. A report shows only each destination's latest frame, so a short run would
-// go unseen.
+// go unseen. The frame on which an output starts is reported in the same way.
 #pragma once
 
 #include <map>
@@ -22,6 +22,7 @@ class Blemishes {
 
   void note(const OutputFrame& frame, Mark mark, std::uint8_t level);
   void note_skipped(const OutputFrame& next, FrameNumber first);
+  void note_start(const OutputFrame& frame);
 
   // Notes which runs have begun or ended since the last report.
   void survey(PlantTime now, std::uint64_t number);
@@ -39,10 +40,17 @@ class Blemishes {
     std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
   };
 
+  struct Start {
+    pb::Blemish frame;
+    std::uint64_t report = 0;  // the first to have it
+    PlantTime reported;
+  };
+
   void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
 
   const Plant* plant_;
   std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
+  std::vector<Start> starts_;
 };
 
 }  // namespace fabric

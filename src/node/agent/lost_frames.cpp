@@ -11,11 +11,18 @@ void LostFrames::note(DestinationId destination, FrameNumber first, FrameNumber 
   record.runs.back().end = std::max(record.runs.back().end, end);
   record.mark = mark;
   record.level = level;
+  if (is_lack_of_media(mark)) record.lacked_until = end;
 }
 
 void LostFrames::note_late(DestinationId destination, FrameNumber frame) {
   note(destination, frame, frame + 1, Mark::none, 0);
   ++records_[destination].runs.back().late;
+}
+
+bool LostFrames::lacks_media(DestinationId destination, Rate rate, FrameNumber latest) const {
+  const auto found = records_.find(destination);
+  return found != records_.end() &&
+         latest + 1 - found->second.lacked_until <= timing::kLossRecovery / frame_period(rate);
 }
 
 Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped) {

@@ -13,6 +13,8 @@ namespace pb {
 class HandOverState;
 }
 
+constexpr bool is_lack_of_media(Mark mark) { return mark == Mark::missing || mark == Mark::incomplete; }
+
 class LostFrames {
  public:
   // The frames from `first` up to `end`. Mark::none stands for frames that were skipped.
@@ -22,6 +24,9 @@ class LostFrames {
   // As of the frame that the destination output last. Empty unless it keeps losing frames, as it will
   // if its node is swamped.
   Losses review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped = false);
+
+  // Whether it has lost a frame for want of media, and has not yet recovered. Call it after `review`.
+  bool lacks_media(DestinationId destination, Rate rate, FrameNumber latest) const;
 
   void write_hand_over(pb::HandOverState& out) const;
   void inherit(const pb::HandOverState& old);
@@ -36,6 +41,7 @@ class LostFrames {
     std::vector<LostSpan> runs;
     Mark mark = Mark::none;  // of the latest
     std::uint8_t level = 0;
+    FrameNumber lacked_until;
   };
 
   std::unordered_map<DestinationId, Record> records_;

@@ -1,1 +1,1 @@
-fabric_library(registry fabric_planning)
+fabric_library(registry fabric_planning fabric_as_run)

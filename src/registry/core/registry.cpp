@@ -1,5 +1,6 @@
 #include "registry/core/registry.h"
 
+#include "registry/as_run/recorder.h"
 #include "registry/core/recovery.h"
 #include "registry/core/replica.h"
 
@@ -15,8 +16,8 @@ constexpr Nanos kRedated = 1ms;
 }  // namespace
 
 Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
-                   log::Storage& storage, LocalTime now)
-    : replica_(std::make_unique<Replica>(plant, self, io, clock, paths, storage, now)) {}
+                   log::Storage& storage, as_run::Options as_run, LocalTime now)
+    : replica_(std::make_unique<Replica>(plant, self, io, clock, paths, storage, std::move(as_run), now)) {}
 
 Registry::~Registry() = default;
 
@@ -102,6 +103,8 @@ void Registry::watch_stalls(const Stalls& stalls) { replica_->watch_stalls(stall
 
 Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
+as_run::View Registry::as_run_view() { return replica_->recorder->view(); }
+
 void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> task) {
   replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
 }
@@ -163,6 +166,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("control_malformed", counts.malformed);
   sink("control_from_other_plant", counts.other_plant);
   context.log->report(sink);
+  replica_->recorder->count(sink);
   if (context.annex != nullptr) context.annex->count(sink);
 }
 

@@ -5,6 +5,7 @@
 #include "control/salvo.h"
 #include "control/setting.h"
 #include "plant/paths.h"
+#include "registry/as_run/storage.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
 #include "registry/state/restored.h"
@@ -12,6 +13,10 @@
 namespace fabric {
 
 class Stalls;
+
+namespace as_run {
+struct View;
+}
 
 namespace registry {
 struct Context;
@@ -25,7 +30,7 @@ using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)
 class Registry {
  public:
   Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
-           log::Storage& storage, LocalTime now);
+           log::Storage& storage, as_run::Options as_run, LocalTime now);
   ~Registry();
 
   // Called, inside any other call, when the log holds a later edition than this replica runs. It should lead
@@ -68,6 +73,7 @@ class Registry {
 
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
+  as_run::View as_run_view();  // likewise
 
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 

@@ -8,6 +8,7 @@
 #include "plant/prune.h"
 #include "plant/record.h"
 #include "plant/timing.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/founding.h"
 
 namespace fabric::registry {
@@ -39,7 +40,7 @@ std::uint64_t lineage_in_entry(std::string_view data) {
 }  // namespace
 
 Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
-                 log::Storage& storage, LocalTime now)
+                 log::Storage& storage, as_run::Options as_run, LocalTime now)
     : own_plant(with_shared_flows(plant)),
       context{.plant = own_plant,
               .shared_plant = &plant,
@@ -54,6 +55,8 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
               .reservations{own_plant, paths, context.state, context.evidence, io},
               .now = now},
       chronicle(own_plant, self, paths),
+      recorder(std::make_unique<as_run::Recorder>(own_plant, self, context.state, context.evidence,
+                                                  context.channel, std::move(as_run))),
       paths_(paths),
       heartbeat_(plant, self, io, now) {
   const log::Options options{.self = self,
@@ -73,6 +76,8 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   };
 }
 
+Replica::~Replica() = default;
+
 // With every link up, so that all replicas find the same.
 Nanos Replica::round_trip() const {
   Paths whole(own_plant);
@@ -90,6 +95,7 @@ void Replica::follow_links() {
 }
 
 void Replica::take_edition(const Plant& plant) {
+  recorder->outages().expect_edition(dated_, plant);
   context.reservations.release_removed(plant);
   if (moves_flows(own_plant, plant)) checker_.expect_moves(extra_move_time(own_plant, plant));
   own_plant = with_shared_flows(plant);
@@ -159,6 +165,9 @@ LocalTime Replica::poll() {
     const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
     chronicle.poll(dated_, context.evidence, context.state, informed);
   }
+  recorder->poll(dated_,
+                 in_service_ && context.knows_time() && context.log->has_quorum(context.now, timing::kLease),
+                 context.log->epoch() > 0);
   if (tidy_at_ && context.steady() >= *tidy_at_) {
     tidy_at_.reset();
     context.io.aside(tidy, {});

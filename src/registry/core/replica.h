@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "control/heartbeat.h"
+#include "registry/as_run/storage.h"
 #include "registry/core/arrival_order.h"
 #include "registry/core/drain_watch.h"
 #include "registry/core/earshot.h"
@@ -14,12 +15,17 @@
 #include "registry/planning/loans.h"
 #include "registry/planning/overbooking.h"
 
+namespace fabric::as_run {
+class Recorder;
+}
+
 namespace fabric::registry {
 
 class Replica final : public log::Application {
  public:
   Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
-          log::Storage& storage, LocalTime now);
+          log::Storage& storage, as_run::Options as_run, LocalTime now);
+  ~Replica() override;
 
   void take_edition(const Plant& plant);
   void watch_stalls(const Stalls& stalls) {
@@ -51,6 +57,7 @@ class Replica final : public log::Application {
   std::function<void()> tidy;
   Context context;
   Chronicle chronicle;
+  std::unique_ptr<as_run::Recorder> recorder;
   std::mutex library_mutex;
   std::shared_ptr<const Library> library = context.state.library();
 

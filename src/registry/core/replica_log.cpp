@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/codec.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
 #include "registry/core/strangers.h"
 #include "registry/state/soundness.h"
@@ -21,6 +22,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (context.migration.end(context.state)) on_state_replaced();
   void_if_flawed(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
+  recorder->on_entry();
   if (in_service_ && !context.same_plant()) follow_edition();
   if (context.annex != nullptr) {
     context.annex->apply({*entry, context.state.revision(), changed,
@@ -69,6 +71,7 @@ void Replica::follow_replay() {
 }
 
 void Replica::on_state_replaced() {
+  recorder->on_state_replaced();
   context.used_off_timelines = context.state.revision();
   publish_library();
   leave_service();

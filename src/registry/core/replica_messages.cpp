@@ -3,6 +3,7 @@
 
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
 
 namespace fabric::registry {
@@ -43,6 +44,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     on_offer(message->edition());
   } else if (message->has_annex() && replica) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
+  } else if (message->has_as_run() && replica) {
+    recorder->on_message(from, message->as_run());
   } else if (message->has_grant() || message->has_probe() || message->has_ask_holdings()) {
     heartbeat_.on_control(context.now, from, bytes);
     if (message->has_grant() && context.log->leader() == from && context.clock.locked() &&
@@ -97,6 +100,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     context.lateness.hear(context.steady(), from, report, 2 * way);
     reconciler_.on_news();
     if (in_service_) context.reservations.on_report(report);
+    recorder->outages().on_report(dated_, from, report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
     ++context.counts.stale_reports;

@@ -58,6 +58,11 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
       return Progress::waiting;
     state = reported_on(route.destination, *take).state;
   }
+  return state == TakeState::relayed && salvo.result.time > contents_.time ? Progress::waiting
+                                                                           : progress_of(state);
+}
+
+Progress progress_of(TakeState state) {
   switch (state) {
     case TakeState::rejected:
       return Progress::rejected;
@@ -66,7 +71,7 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
     case TakeState::failed:
       return Progress::failed;
     case TakeState::relayed:
-      return salvo.result.time > contents_.time ? Progress::waiting : Progress::relayed;
+      return Progress::relayed;
     case TakeState::kept:
       return Progress::done;
     case TakeState::reverted:

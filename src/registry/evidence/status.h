@@ -15,6 +15,7 @@ namespace fabric {
 
 enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed };
 
+// These numbers are stored, in the as-run log.
 enum class Progress : std::uint8_t {
   waiting,
   cut,
@@ -29,6 +30,8 @@ enum class Progress : std::uint8_t {
   reverted,
   resumed
 };
+
+Progress progress_of(TakeState state);  // of a take whose time has come
 
 struct DestinationStatus {
   // One flow or kNoFlow a level. The views last as long as the snapshot.

@@ -77,7 +77,9 @@ void History::prefetch_for(std::span<const std::pair<SalvoKey, std::uint32_t>> r
 
 Record* History::edit(SalvoKey key) {
   const auto at = record_index_.find(key);
-  return at ? &records_.edit(*at) : nullptr;
+  if (!at) return nullptr;
+  if (touched_.empty() || touched_.back() != key) touched_.push_back(key);
+  return &records_.edit(*at);
 }
 
 std::set<SalvoKey> History::last_of_each_user() const {
@@ -90,6 +92,7 @@ void History::put(Record record, bool may_be_last) {
   auto shared = std::make_shared<Record>(std::move(record));
   if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
   if (shared->turn == 0) shared->turn = last_turn_ + 1;
+  touched_.push_back(shared->key);
   count(*shared);
   const SalvoResult& result = shared->result;
   if (may_be_last && result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {

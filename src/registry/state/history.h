@@ -70,6 +70,10 @@ class History {
   Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay
   void add(const Stub& stub);
 
+  // The records that have been added or edited since `forget_touched`. Some may be listed twice.
+  const std::vector<SalvoKey>& touched() const { return touched_; }
+  void forget_touched() { touched_.clear(); }
+
   using Waits = std::function<bool(const Record&)>;
 
   // Shrinks the oldest records to fit the limits. One that `waits` is set aside.
@@ -119,6 +123,7 @@ class History {
   HistoryLimits limits_;
   Records records_;
   Stubs stubs_;
+  std::vector<SalvoKey> touched_;
   Index record_index_;
   Index stub_index_;
   using Turns = std::priority_queue<Turn, std::vector<Turn>, std::greater<>>;

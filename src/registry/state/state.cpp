@@ -11,6 +11,7 @@ namespace fabric::registry {
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (entry.format() != kStoredFormat) throw FormatError();
+  history_.forget_touched();
   if (entry.has_annex()) return {};
   ++revision_;
   if (entry.has_naming()) naming_ = entry.naming();

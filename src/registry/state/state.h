@@ -55,6 +55,7 @@ class State {
   const pb::Naming& naming() const { return naming_; }
   std::uint64_t catalog_digest() const { return schedule_.catalog_digest(); }  // 0 while nothing is stored
   const pb::Catalog& catalog() const { return *schedule_.catalog(); }
+  const std::shared_ptr<const pb::Catalog>& shared_catalog() const { return schedule_.catalog(); }
 
   std::size_t destinations() const { return schedule_.size(); }
   std::size_t flows() const { return schedule_.flows(); }

@@ -1,152 +1,170 @@
-// The as-run log: a line for each level of each take, in the order of output.
-#include "registry/state/as_run.h"
-
+// The as-run log: a line for each level of each take, outage and start, in the order of output.
+#include "registry/as_run/query.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
-#include "web/api/level_runs.h"
 #include "web/api/words.h"
 
 namespace fabric::api {
 namespace {
 
+using as_run::Item;
+
 constexpr std::size_t kMaxLines = 100'000;
+
+// By Item::Kind.
+constexpr std::pair<std::string_view, std::string_view> kActionsAndResults[] = {{},
+                                                                                {"start", "started"},
+                                                                                {"outage", "marked"},
+                                                                                {"outage", "skipped"},
+                                                                                {"outage", "clear"},
+                                                                                {"outage", "unheard"},
+                                                                                {"outage", "heard"},
+                                                                                {"apply", "removed"}};
+
+// By Gap::Cause.
+constexpr std::pair<std::string_view, std::string_view> kGapResultsAndReasons[] = {
+    {"horizon", "the log is whole only from {1}, and may lack anything earlier"},
+    {"missing",
+     "lines may be missing from {0} until {1}: this replica was stopped, cut off or unable to write, and no "
+     "other has supplied them"},
+    {"missing", "lines may be missing from {0} until {1}: this replica cannot read them from its disk"}};
 
 class AsRunLog {
  public:
-  AsRunLog(const Call& call, const Names& names)
-      : names_(&names),
+  AsRunLog(const Call& call, std::shared_ptr<const Names> names)
+      : names_(std::move(names)),
         name_(call.find("destination")),
-        user_(call.find("who")),
-        limit_(read_query_limit(call, 200, kMaxLines)) {
-    if (name_) destination_ = names.destinations().find(*name_).value_or(kNoDestination);
-    if (const auto since = call.find("since")) since_ = PlantTime{Nanos{read_time_ns("since", *since)}};
-  }
+        question_{.user = call.find("who"),
+                  .since = read_instant(call, "since"),
+                  .until = read_instant(call, "until"),
+                  .limit = read_query_limit(call, 200, kMaxLines),
+                  .only_takes = !read_query_flag(call, "all")} {}
 
-  web::Response operator()(const StatusSnapshot& status) const {
-    const auto guests =
-        name_ && destination_ == kNoDestination ? status.third_parties() : std::vector<ThirdParty>();
-    std::vector<Listed> takes = choose(status.contents().records, guests);
-    // A name that the plant lacks may be a removed destination's, or a third party's.
-    if (name_ && destination_ == kNoDestination && takes.empty() &&
-        find_third_party(guests, *name_) == nullptr)
+  web::Response operator()(const as_run::View& view, const StatusSnapshot& status) {
+    const bool is_known = !name_ || choose_destination(status);
+    const as_run::Answer answer = as_run::answer(question_, view, status);
+    // A name that the plant lacks may be a removed destination's.
+    if (!is_known && answer.items.empty())
       return not_in_plant(NotInPlant(names_->destinations().unknown(*name_, true), 404), status);
-    // What is still to come gets only the room that the past leaves.
-    const auto future = std::partition(takes.begin(), takes.end(), [&](const Listed& take) {
-      return take.time <= status.contents().time || has_aired(take.route->state);
-    });
-    std::size_t lines = 0;
-    const auto past = fill({takes.begin(), future}, std::greater(), status, lines);
-    const auto ahead = fill({future, takes.end()}, std::less(), status, lines);
-    JsonText json;
-    json.open('[');
-    std::for_each(ahead.rbegin(), ahead.rend(), [&](const Listed& take) { write_take(json, status, take); });
-    for (const Listed& take : past) write_take(json, status, take);
-    return finish(json.close(']'), status);
+
+    // The plain list of recent takes is as earlier releases gave it, and has only the header.
+    std::span<const as_run::Gap> gaps = answer.gaps;
+    if (question_.only_takes && !question_.since && !question_.until) gaps = {};
+    json_.open('[');
+    for (const Item& item : answer.items) {
+      for (; !gaps.empty() && gaps.front().until > as_run::time_of(item); gaps = gaps.subspan(1))
+        write_gap(gaps.front());
+      for (const Item::Line& line : item.lines()) write_line(item, line, status.time());
+    }
+    for (const as_run::Gap& gap : gaps) write_gap(gap);
+    if (answer.more_before && question_.until)
+      write_note("more", *answer.more_before,
+                 "the limit left out the lines before " + local_time(*answer.more_before))
+          .close('}');
+
+    web::Response response = finish(json_.close(']'), status);
+    response.headers["fabric-horizon"] = time_text(answer.horizon);
+    response.headers["fabric-gaps"] = std::to_string(answer.gaps.size());
+    response.headers["fabric-more"] = answer.more_before ? "true" : "false";
+    return response;
   }
 
  private:
-  struct Listed {
-    PlantTime time;
-    const registry::Record* salvo;
-    const RouteResult* route;
-
-    std::tuple<PlantTime, Revision, const RouteResult*> order() const { return {time, salvo->entry, route}; }
-  };
-
-  // The first takes in that order, until `lines` reaches the limit.
-  std::span<Listed> fill(std::span<Listed> takes, auto order, const StatusSnapshot& status,
-                         std::size_t& lines) const {
-    const std::span first = takes.first(std::min(limit_, takes.size()));
-    std::ranges::partial_sort(takes, first.end(), order, &Listed::order);
-    std::size_t count = 0;
-    for (; count < first.size() && lines < limit_; ++count)
-      lines +=
-          first[count].route->cancelled.size() +
-          std::max<std::size_t>(status.as_run(*first[count].salvo, *first[count].route).levels.size(), 1);
-    return first.first(count);
+  static std::optional<PlantTime> read_instant(const Call& call, const char* key) {
+    const auto text = call.find(key);
+    return text ? std::optional(PlantTime{Nanos{read_time_ns(key, *text)}}) : std::nullopt;
   }
 
-  PlantTime output_time(const SalvoResult& salvo, const RouteResult& route, FrameNumber frame) const {
-    if (route.aired_at != PlantTime{}) return route.aired_at;
-    return route.destination == kNoDestination
-               ? salvo.time
-               : due_at(names_->plant().destinations[route.destination], frame);
-  }
-
-  std::vector<Listed> choose(const registry::History::Records& records,
-                             std::span<const ThirdParty> guests) const {
-    const ThirdParty* guest = name_ ? find_third_party(guests, *name_) : nullptr;
-    std::unordered_map<std::string_view, bool> means_guest;  // by the names that routes have given
-    const auto is_chosen = [&](const RouteResult& route) {
-      if (!name_ || route.name == *name_) return true;
-      if (route.destination != kNoDestination) return route.destination == destination_;
-      const auto [known, fresh] = means_guest.try_emplace(route.name);
-      if (fresh) known->second = guest != nullptr && find_third_party(guests, route.name) == guest;
+  // Returns whether the plant has it, or a third party. Routes may name one of those in several ways.
+  bool choose_destination(const StatusSnapshot& status) {
+    const auto own = names_->destinations().find(*name_);
+    if (!own) guests_ = status.third_parties();
+    const ThirdParty* guest = find_third_party(guests_, *name_);
+    question_.names = {*name_, own ? names_->plant().destinations[*own].name : *name_};
+    if (guest != nullptr) question_.names.insert(question_.names.end(), {guest->name, guest->id});
+    question_.is_destination = [this, guest](const std::string& name) {
+      if (name == question_.names[0] || name == question_.names[1]) return true;
+      if (guest == nullptr || names_->plant().destination_ids.contains(name)) return false;
+      const auto [known, fresh] = means_guest_.try_emplace(name);
+      if (fresh) known->second = find_third_party(guests_, name) == guest;
       return known->second;
     };
-    std::vector<Listed> takes;
-    for (std::size_t at = records.first(); at < records.end(); ++at) {
-      const SalvoResult& salvo = records[at]->result;
-      if (is_edit(salvo.verb) || (user_ && user_of(salvo.who) != *user_)) continue;
-      for (const RouteResult& route : salvo.routes) {
-        if (is_one_of(route.state, {TakeState::rejected, TakeState::kept})) continue;
-        if (!is_chosen(route)) continue;
-        const PlantTime time =
-            output_time(salvo, route, has_aired(route.state) ? route.aired_from : route.frame);
-        if (time >= since_) takes.push_back({time, records[at].get(), &route});
-      }
-    }
-    return takes;
+    return own || guest != nullptr;
   }
 
-  // A take whose levels are not on record has one, without them.
-  void write_take(JsonText& json, const StatusSnapshot& status, const Listed& take) const {
-    const SalvoResult& salvo = take.salvo->result;
-    const RouteResult route = status.as_run(*take.salvo, *take.route);
-    const Progress progress = status.progress(*take.salvo, *take.route);
-    std::vector<LevelRun> runs = asked_level_runs(*names_, salvo, route);
-    if (runs.empty()) runs.emplace_back();
-    for (const LevelRun& run : runs) {
-      json.open('{').key("salvo").text(salvo.id).key("who").text(salvo.who).key("action").plain(
-          word(salvo.verb));
-      write_destination_of(json, route, *names_);
-      for (const auto& [key, name] : {std::pair{"level", &run.level}, {"from", &run.from}, {"to", &run.to}})
-        name->empty() ? json.key(key).null() : json.key(key).text(*name);
-      const FrameNumber frame = run.frame.value_or(route.frame);
-      frame.value == 0 ? json.key("frame").null() : json.key("frame").number(frame.value);
-      write_time(json, output_time(salvo, route, frame));
-      const bool beaten = has_aired(route.state) && !run.level.empty() && !run.frame;
-      // A node that restarted cannot tell whether the take had played on a level that it did not resume.
-      const Progress if_beaten = registry::was_resumed(route) ? Progress::unconfirmed : Progress::replaced;
-      json.key("result").plain(word(run.cancelled ? Progress::cancelled : beaten ? if_beaten : progress));
-      if (!route.reason.empty() && !run.cancelled) json.key("reason").text(route.reason);
-      json.close('}');
+  void write_line(const Item& item, const Item::Line& line, PlantTime now) {
+    auto [action, result] =
+        kActionsAndResults[item.kind() < std::ssize(kActionsAndResults) ? item.kind() : 0];
+    if (item.kind() == Item::TAKE) {
+      const auto progress = static_cast<Progress>(line.progress());
+      action = word(static_cast<Verb>(item.verb()));
+      result =
+          word(progress == Progress::relayed && as_run::time_of(item) > now ? Progress::waiting : progress);
     }
+    json_.open('{').key("salvo").text(item.salvo()).key("who").text(item.who()).key("action").plain(action);
+    json_.key("destination").text(item.destination());
+    for (const auto& [key, name] :
+         {std::pair{"level", &line.level()}, {"from", &line.from()}, {"to", &line.to()}})
+      name->empty() ? json_.key(key).null() : json_.key(key).text(*name);
+    const std::int64_t frame = item.frame() + line.frames_later();
+    frame == 0 ? json_.key("frame").null() : json_.key("frame").number(frame);
+    write_time(as_run::time_of(item) + Nanos{line.later()});
+    json_.key("result").plain(result);
+    if (!item.reason().empty() && !line.cancelled()) json_.key("reason").text(item.reason());
+    json_.close('}');
   }
 
-  void write_time(JsonText& json, PlantTime time) const {
+  // A line about the log itself, so that it is in every export.
+  JsonText& write_note(std::string_view result, PlantTime time, std::string_view reason) {
+    json_.open('{').key("salvo").plain("").key("who").plain("").key("action").plain("log");
+    json_.key("destination").plain("");
+    for (const char* key : {"level", "from", "to", "frame"}) json_.key(key).null();
+    write_time(time);
+    return json_.key("result").plain(result).key("reason").text(reason);
+  }
+
+  void write_gap(const as_run::Gap& gap) {
+    const auto [result, reason] = kGapResultsAndReasons[static_cast<std::size_t>(gap.cause)];
+    write_note(result, gap.until,
+               fmt::format(fmt::runtime(reason), local_time(gap.from), local_time(gap.until)));
+    if (gap.from != PlantTime{}) json_.key("since").plain(time_text(gap.from));
+    json_.close('}');
+  }
+
+  std::string local_time(PlantTime time) const {
     const Plant& plant = names_->plant();
     const FrameNumber house = frame_at(time, plant.house_rate);
-    json.key("time").plain(time_text(time)).key("local_time");
-    json.plain(plant.time_zone.format("%F ", frame_start(house, plant.house_rate)) +
-               timecode_text(plant.time_zone.time_of_day(house, plant.house_rate)));
+    return plant.time_zone.format("%F ", frame_start(house, plant.house_rate)) +
+           timecode_text(plant.time_zone.time_of_day(house, plant.house_rate));
   }
 
-  const Names* names_;
+  void write_time(PlantTime time) {
+    json_.key("time").plain(time_text(time)).key("local_time").plain(local_time(time));
+  }
+
+  std::shared_ptr<const Names> names_;
   std::optional<std::string> name_;
-  DestinationId destination_ = kNoDestination;
-  std::optional<std::string> user_;
-  std::size_t limit_;
-  PlantTime since_;
+  as_run::Question question_;
+  std::vector<ThirdParty> guests_;
+  std::unordered_map<std::string, bool> means_guest_;  // by the names that routes have given
+  JsonText json_;
 };
+
+// On the log's own thread, since a question may read days of it and other replies must not wait.
+void show_as_run(const Front& front, const Call& call, const web::Reply& reply) {
+  const auto log = std::make_shared<AsRunLog>(call, front.names);
+  front.with_status(
+      [&registry = front.registry, log, reply](const std::shared_ptr<const StatusSnapshot>& status) {
+        const auto view = std::make_shared<const as_run::View>(registry.as_run_view());
+        view->reader([=] { reply(web::Ready{(*log)(*view, *status)}); });
+      });
+}
 
 }  // namespace
 
 void add_as_run_route(Router& router, const Front& front) {
-  front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "limit"}},
-            [](const Front& via, const Call& call, const web::Reply& reply) {
-              via.show(AsRunLog(call, *via.names), reply);
-            });
+  front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "until", "limit", "all"}},
+            show_as_run);
 }
 
 }  // namespace fabric::api

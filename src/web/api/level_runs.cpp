@@ -39,17 +39,6 @@ std::vector<LevelRun> level_runs(const Names& names, const SalvoResult& salvo, c
   return runs;
 }
 
-// A node that did not hear of the cancel in time may have played the level all the same.
-std::vector<LevelRun> asked_level_runs(const Names& names, const SalvoResult& salvo,
-                                       const RouteResult& route) {
-  std::vector<LevelRun> runs = level_runs(names, salvo, route);
-  for (const LevelChange& change : route.cancelled) {
-    if (std::ranges::count(route.levels, change.level, &LevelChange::level) == 0)
-      runs.emplace_back(run_of(names, salvo, route, change)).cancelled = true;
-  }
-  return runs;
-}
-
 JsonText& write_level_runs(JsonText& json, std::span<const LevelRun> runs) {
   json.open('[');
   for (const LevelRun& run : runs) {

@@ -12,15 +12,10 @@ struct LevelRun {
   std::string from;  // both as in a destination's `wanted`, and empty for an unrouted level
   std::string to;
   std::optional<FrameNumber> frame;  // from which it played, if it has
-  bool cancelled = false;            // by itself
 };
 
 // For a take that may still be on its timeline, pass the route from StatusSnapshot::as_run().
 std::vector<LevelRun> level_runs(const Names& names, const SalvoResult& salvo, const RouteResult& route);
-
-// The same, and the levels that were cancelled out of the take.
-std::vector<LevelRun> asked_level_runs(const Names& names, const SalvoResult& salvo,
-                                       const RouteResult& route);
 
 JsonText& write_level_runs(JsonText& json, std::span<const LevelRun> runs);
 

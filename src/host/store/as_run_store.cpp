@@ -1,0 +1,215 @@
+// One SQLite file of compressed blocks. docs/as-run.md describes it.
+#include "host/store/as_run_store.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
+#include <mutex>
+
+#include "host/store/database.h"
+
+namespace fabric::store {
+namespace {
+
+using as_run::Second;
+
+constexpr std::uint64_t kAsRunFormat = 1;
+
+// The registry's log shares the disk, and takes stop if that fills. So the as-run log stops first: at this
+// much room, or a tenth of a smaller disk.
+constexpr std::uintmax_t kRoomLeft = 1U << 30U;
+
+// `sightings` says which periods have a term at all, so a question about a quiet destination skips the rest.
+constexpr Second kPeriod = 600;
+constexpr std::uint64_t kDroppedPerWrite = 2'000;  // rows of each table, so that no one write is slow
+
+constexpr std::string_view kAsRunSettings[] = {
+    "PRAGMA locking_mode = EXCLUSIVE",     "PRAGMA auto_vacuum = FULL",  "PRAGMA journal_mode = WAL",
+    "PRAGMA synchronous = EXTRA",          "PRAGMA secure_delete = OFF", "PRAGMA wal_autocheckpoint = 250",
+    "PRAGMA journal_size_limit = 2097152",
+};
+
+constexpr std::string_view kAsRunSchema[] = {
+    "BEGIN",
+    "CREATE TABLE ledger(id INTEGER PRIMARY KEY, data, sum)",
+    "CREATE TABLE blocks(second INTEGER, terms, data)",
+    "CREATE INDEX blocks_by_second ON blocks(second)",
+    "CREATE TABLE sightings(period INTEGER, term INTEGER, PRIMARY KEY(period, term)) WITHOUT ROWID",
+    "PRAGMA user_version = 1",
+    "COMMIT",
+};
+
+std::uint64_t crc_of(std::string_view data) {
+  boost::crc_32_type sum;
+  sum.process_bytes(data.data(), data.size());
+  return sum.checksum();
+}
+
+std::string bytes_of(std::span<const as_run::Term> terms) {
+  std::string bytes(terms.size_bytes(), '\0');
+  for (std::size_t i = 0; i < terms.size(); ++i)
+    boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(&bytes[i * sizeof terms[i]]), terms[i]);
+  return bytes;
+}
+
+Value number(Second second) { return static_cast<std::uint64_t>(second); }
+
+class AsRunStore final : public as_run::Storage {
+ public:
+  explicit AsRunStore(const std::filesystem::path& folder) : file_(folder / "as-run.sqlite") {}
+
+  std::string ledger() override {
+    {
+      const std::lock_guard lock(mutex_);
+      if (!damage_.empty()) set_aside();
+    }
+    return use([](Database& database) {
+      Rows row = database.query("SELECT data, sum FROM ledger");
+      return row.next() && crc_of(row.bytes(0)) == row.number(1) ? std::string(row.bytes(0)) : std::string();
+    });
+  }
+
+  void write(std::span<const as_run::Block> blocks, const std::string& ledger, Second keep_from) override {
+    if (!blocks.empty()) check_room();
+    use([&](Database& database) {
+      database.run("BEGIN");
+      database.run("DELETE FROM blocks WHERE rowid IN (SELECT rowid FROM blocks WHERE second < ? LIMIT ?)",
+                   {number(keep_from), kDroppedPerWrite});
+      database.run(
+          "DELETE FROM sightings WHERE (period, term) IN (SELECT period, term FROM sightings WHERE period < "
+          "? LIMIT ?)",
+          {number(keep_from / kPeriod), kDroppedPerWrite});
+      for (const as_run::Block& block : blocks) {
+        database.run("INSERT INTO blocks VALUES(?, ?, ?)",
+                     {number(block.second), bytes_of(block.terms), block.data});
+        for (const std::uint64_t term : block.terms)
+          database.run("INSERT OR IGNORE INTO sightings VALUES(?, ?)",
+                       {number(block.second / kPeriod), term});
+      }
+      database.run("REPLACE INTO ledger VALUES(0, ?, ?)", {ledger, crc_of(ledger)});
+      database.run("COMMIT");
+    });
+  }
+
+  // A period at a time, so that a long search lets the writer in.
+  std::optional<as_run::Found> find(const as_run::Search& search) override {
+    as_run::Search rest = search;
+    std::optional<as_run::Found> found;
+    while (!found && rest.first <= rest.last)
+      use([&](Database& database) { found = find_near(database, rest); });
+    return found;
+  }
+
+ private:
+  template <class Work>
+  auto use(Work work) -> std::invoke_result_t<Work, Database&> {
+    const std::lock_guard lock(mutex_);
+    try {
+      if (!database_) database_ = connect();
+      return work(*database_);
+    } catch (const log::StorageError& error) {
+      if (database_) database_->roll_back();
+      if (dynamic_cast<const Corrupt*>(&error) != nullptr) damage_ = error.what();
+      throw;
+    }
+  }
+
+  std::unique_ptr<Database> connect() const {
+    auto database = std::make_unique<Database>(file_);
+    for (const std::string_view setting : kAsRunSettings) database->run(setting);
+    const std::uint64_t format = database->number("PRAGMA user_version");
+    if (format > kAsRunFormat)
+      throw log::StorageError(fmt::format("{} was written by a later version of fabric", file_.string()));
+    if (format == 0) {
+      for (const std::string_view step : kAsRunSchema) database->run(step);
+    }
+    return database;
+  }
+
+  // Each damaged file gets a name of its own, since most of it can still be read.
+  void set_aside() {
+    database_.reset();
+    std::error_code error;
+    std::filesystem::path aside;
+    for (int count = 1; aside.empty() || std::filesystem::exists(aside, error); ++count)
+      aside = file_.parent_path() / fmt::format("as-run-damaged-{}.sqlite", count);
+    std::filesystem::rename(file_.string() + "-wal", aside.string() + "-wal", error);  // if there is one
+    std::filesystem::rename(file_, aside, error);
+    if (error)
+      throw log::StorageError(fmt::format("cannot set {} aside: {}", file_.string(), error.message()));
+    spdlog::error("the as-run log was damaged ({}), and is set aside as {}", std::exchange(damage_, {}),
+                  aside.string());
+  }
+
+  void check_room() const {
+    std::error_code error;
+    const std::filesystem::space_info room = std::filesystem::space(file_.parent_path(), error);
+    if (!error && room.available < std::min(kRoomLeft, room.capacity / 10))
+      throw log::StorageError("the disk is nearly full, and what is left is kept for the routes");
+  }
+
+  static std::optional<Second> next_second(Database& database, const as_run::Search& search) {
+    Rows row = database.query(
+        search.latest_first
+            ? "SELECT second FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second DESC LIMIT 1"
+            : "SELECT second FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second LIMIT 1",
+        {number(search.first), number(search.last)});
+    return row.next() ? std::optional<Second>(row.number(0)) : std::nullopt;
+  }
+
+  static bool is_sighted(Database& database, Second period, std::span<const as_run::Term> terms) {
+    return terms.empty() || std::ranges::any_of(terms, [&](std::uint64_t term) {
+             return database
+                 .query("SELECT 1 FROM sightings WHERE period = ? AND term = ?", {number(period), term})
+                 .next();
+           });
+  }
+
+  // Looks in the next period that has blocks, and takes that period out of `rest`.
+  static std::optional<as_run::Found> find_near(Database& database, as_run::Search& rest) {
+    const auto next = next_second(database, rest);
+    if (!next) {
+      rest.first = rest.last + 1;
+      return std::nullopt;
+    }
+    const Second period = *next / kPeriod;
+    const Second first = std::max(rest.first, period * kPeriod);
+    const Second last = std::min(rest.last, (period + 1) * kPeriod - 1);
+    rest.latest_first ? rest.last = first - 1 : rest.first = last + 1;
+    if (!is_sighted(database, period, rest.terms)) return std::nullopt;
+
+    std::vector<std::string> wanted;
+    for (const as_run::Term& term : rest.terms) wanted.push_back(bytes_of({&term, 1}));
+    std::optional<as_run::Found> found;
+    Rows rows = database.query(
+        rest.latest_first
+            ? "SELECT second, terms, rowid FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second DESC"
+            : "SELECT second, terms, rowid FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second",
+        {number(first), number(last)});
+    while (rows.next() && (!found || std::cmp_equal(rows.number(0), found->second))) {
+      const auto is_there = [&](const std::string& term) {
+        return rows.bytes(1).find(term) != std::string::npos;
+      };
+      if (!wanted.empty() && std::ranges::none_of(wanted, is_there)) continue;
+      if (!found) found = {static_cast<Second>(rows.number(0))};
+      Rows block = database.query("SELECT data FROM blocks WHERE rowid = ?", {rows.number(2)});
+      found->blocks.emplace_back(block.next() ? block.bytes(0) : "");
+    }
+    return found;
+  }
+
+  std::filesystem::path file_;
+  std::mutex mutex_;
+  std::unique_ptr<Database> database_;
+  std::string damage_;  // that has been met, and not yet set aside
+};
+
+}  // namespace
+
+std::shared_ptr<as_run::Storage> open_as_run(const std::filesystem::path& folder) {
+  return std::make_shared<AsRunStore>(folder);
+}
+
+}  // namespace fabric::store

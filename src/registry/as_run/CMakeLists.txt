@@ -1,0 +1,2 @@
+find_package(ZLIB REQUIRED)
+fabric_library(as_run fabric_evidence ZLIB::ZLIB)

@@ -1,0 +1,42 @@
+// Copies from the other replicas the times that this one lacks, the latest first, and serves them likewise.
+#pragma once
+
+#include "control/channel.h"
+#include "control/steady.h"
+#include "registry/as_run/scribe.h"
+
+namespace fabric::as_run {
+
+class GapFiller {
+ public:
+  using OnStored = std::function<void(const pb::AsRunLedger&)>;
+
+  GapFiller(const Plant& plant, ProcessId self, Channel& channel, Scribe& scribe, OnStored on_stored)
+      : plant_(plant), self_(self), channel_(channel), scribe_(scribe), on_stored_(std::move(on_stored)) {}
+
+  void on_return(SteadyTime now);  // this replica has begun to watch, so it may have a new gap
+  bool is_due(SteadyTime now) const;
+  void ask(SteadyTime now, const Spans& held);
+  void on_message(SteadyTime now, ProcessId from, const std::string& bytes);
+
+ private:
+  void send(ProcessId to, const pb::AsRunMessage& message);
+  void serve(ProcessId to, const pb::AsRunMessage::Ask& ask);
+  void take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page);
+
+  const Plant& plant_;
+  ProcessId self_;
+  Channel& channel_;
+  Scribe& scribe_;
+  OnStored on_stored_;
+  SteadyTime eager_until_;
+  SteadyTime asked_at_;
+  SteadyTime next_ask_;
+  std::size_t turn_ = 0;  // among the other replicas
+  ProcessId peer_ = 0;
+  bool stays_ = false;  // with that one, since it had a page
+  bool storing_ = false;
+  std::set<ProcessId> serving_;
+};
+
+}  // namespace fabric::as_run

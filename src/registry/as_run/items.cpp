@@ -1,0 +1,107 @@
+#include "registry/as_run/items.h"
+
+#include <zlib.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "plant/text.h"
+#include "registry/evidence/status.h"
+
+namespace fabric::as_run {
+namespace {
+
+// A block is the length of its items' bytes, and then those bytes as a zlib stream, which has a checksum.
+constexpr std::size_t kLengthBytes = 4;
+constexpr std::size_t kBestCompression = 1032;  // that zlib can reach, so a longer length is damaged
+
+// On one frame, a run of the old source ends before the take, and one of the new source begins after it.
+auto place_of(const Item& item) {
+  const int turn = item.kind() == Item::CLEAR ? -1 : item.kind();
+  return std::tuple(item.time(), turn, item.entry(), item.place(), std::string_view(item.destination()),
+                    std::string_view(item.salvo()));
+}
+
+int certainty_of(const Item& item) {
+  const auto progress = static_cast<Progress>(item.lines(0).progress());
+  return progress == Progress::relayed ? 0 : progress == Progress::unconfirmed ? 1 : 2;
+}
+
+Term term_of(Term kind, std::string_view name) {
+  return crc32_z(kind, reinterpret_cast<const Bytef*>(name.data()), name.size());
+}
+
+}  // namespace
+
+bool is_before(const Item& one, const Item& other) {
+  return one.time() != other.time() ? one.time() < other.time() : place_of(one) < place_of(other);
+}
+
+bool supersedes(const Item& one, const Item& other) { return certainty_of(one) > certainty_of(other); }
+
+void put_in_order(Items& items) {
+  std::vector<Item*> sorted;  // since an item is slow to move
+  for (Item& item : items) sorted.push_back(&item);
+  std::ranges::stable_sort(sorted,
+                           [](const Item* one, const Item* other) { return is_before(*one, *other); });
+  Items best;
+  best.reserve(items.size());
+  for (Item* item : sorted) {
+    if (best.empty() || is_before(best.back(), *item)) {
+      best.push_back(std::move(*item));
+    } else if (supersedes(*item, best.back())) {
+      best.back() = std::move(*item);
+    }
+  }
+  items = std::move(best);
+}
+
+std::string source_name(std::string_view source, std::span<const std::string> its_levels, std::size_t flow,
+                        std::string_view on_level) {
+  const auto is_audio = [](std::string_view level) { return level.starts_with("audio"); };
+  const bool is_plain = its_levels[flow] == on_level ||
+                        (is_audio(on_level) && std::ranges::count_if(its_levels, is_audio) == 1);
+  return is_plain ? std::string(source) : std::string(source) + ':' + its_levels[flow];
+}
+
+// A third party's takes are filed under the name that was asked for, in whatever case.
+Term destination_term(std::string_view name) { return term_of(0, fold_name(name)); }
+Term user_term(std::string_view user) { return term_of(1, user); }
+
+Block pack(Second second, const pb::AsRunItems& items) {
+  Block block{second};
+  for (const Item& item : items.items()) {
+    block.terms.push_back(destination_term(item.destination()));
+    if (item.kind() == Item::TAKE) block.terms.push_back(user_term(user_of(item.who())));
+  }
+  std::ranges::sort(block.terms);
+  block.terms.erase(std::unique(block.terms.begin(), block.terms.end()), block.terms.end());
+
+  const std::string bytes = items.SerializeAsString();
+  uLongf length = compressBound(bytes.size());
+  block.data.resize(kLengthBytes + length);
+  auto* out = reinterpret_cast<Bytef*>(block.data.data());
+  boost::endian::store_little_u32(out, bytes.size());
+  if (compress2(out + kLengthBytes, &length, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size(),
+                Z_BEST_SPEED) != Z_OK)
+    throw std::bad_alloc();
+  block.data.resize(kLengthBytes + length);
+  return block;
+}
+
+bool unpack(const std::string& data, Items& into) {
+  if (data.size() < kLengthBytes) return false;
+  const auto* in = reinterpret_cast<const Bytef*>(data.data());
+  uLongf length = boost::endian::load_little_u32(in);
+  if (length > kBestCompression * data.size()) return false;
+  std::string bytes(length, '\0');
+  pb::AsRunItems items;
+  if (uncompress(reinterpret_cast<Bytef*>(bytes.data()), &length, in + kLengthBytes,
+                 data.size() - kLengthBytes) != Z_OK ||
+      !items.ParseFromArray(bytes.data(), static_cast<int>(length)) ||
+      std::ranges::any_of(items.items(), [](const Item& item) { return item.lines().empty(); }))
+    return false;
+  std::ranges::move(*items.mutable_items(), std::back_inserter(into));
+  return true;
+}
+
+}  // namespace fabric::as_run

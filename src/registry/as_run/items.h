@@ -1,0 +1,37 @@
+// Items: their order, their names for sources, and how they are packed for the disk.
+#pragma once
+
+#include "base/time/rate.h"
+#include "registry/as_run/as_run.pb.h"
+#include "registry/as_run/storage.h"
+
+namespace fabric::as_run {
+
+using Item = pb::AsRunItem;
+using Items = std::vector<Item>;
+
+inline constexpr const char* kNotKnown = "(unknown)";  // in place of a source
+
+inline PlantTime time_of(const Item& item) { return PlantTime{Nanos{item.time()}}; }
+inline Second second_of(PlantTime time) { return std::max<Second>(epoch_ns(time) / kNanosPerSecond, 0); }
+
+// In the order of output. Two items of which neither is before the other tell of the same thing.
+bool is_before(const Item& one, const Item& other);
+
+// Whether it says more of that thing, as `cut` does than `unconfirmed`.
+bool supersedes(const Item& one, const Item& other);
+
+// Leaves the best of each thing, earliest first.
+void put_in_order(Items& items);
+
+// As a route would name it: "SOURCE", or "SOURCE:LEVEL" if the name alone would mean another of its flows.
+std::string source_name(std::string_view source, std::span<const std::string> its_levels, std::size_t flow,
+                        std::string_view on_level);
+
+Term destination_term(std::string_view name);
+Term user_term(std::string_view user);
+
+Block pack(Second second, const pb::AsRunItems& items);
+bool unpack(const std::string& data, Items& into);  // false if the block is damaged
+
+}  // namespace fabric::as_run

@@ -1,0 +1,81 @@
+// Keeps one replica's as-run log, and knows for which times it is whole. See journal/as-run-log.md.
+#pragma once
+
+#include "base/io/counters.h"
+#include "registry/as_run/gap_filler.h"
+#include "registry/as_run/outages.h"
+#include "registry/as_run/query.h"
+
+namespace fabric::as_run {
+
+// Everything is called on the machine's thread, and nothing waits for the disk.
+class Recorder {
+ public:
+  Recorder(const Plant& plant, ProcessId self, const registry::State& state,
+           const registry::Evidence& evidence, Channel& channel, Options options);
+
+  void on_entry();           // after the state has taken it
+  void on_state_replaced();  // by a snapshot, which may lack salvos that this replica never saw
+  void on_message(ProcessId from, const std::string& bytes);
+  Outages& outages() { return outages_; }
+
+  // `informed`: it is in service, with a quorum and the time. `recovered`: the log is not of its first epoch.
+  void poll(PlantTime now, bool informed, bool recovered);
+
+  View view();
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Watch {
+    PlantTime from;
+    PlantTime through;
+    SteadyTime seen;    // when that was
+    PlantTime vouched;  // what is before this has been passed on to the ledger
+  };
+
+  SteadyTime steady() const { return evidence_.clock().now(); }
+  void gather(const std::shared_ptr<const registry::Record>& salvo);
+  void import_history();
+  void seal();
+  void watch(PlantTime now, bool recovered);
+  void vouch();
+  void end_watch();
+  void doubt_lost_salvos(PlantTime now);
+  void load();
+  void write(PlantTime now);
+  void on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
+  void note_error(const std::string& error);
+  void drop_waiting();
+  Spans covered() const;
+
+  const registry::State& state_;
+  const registry::Evidence& evidence_;
+  Options options_;
+  Scribe scribe_{options_};
+  GapFiller filler_;
+  Batch gathered_;
+  Outages outages_;
+
+  std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times
+  std::set<SalvoKey> partly_ended_;        // those of them that have changed since the last write
+  Batches waiting_;                        // oldest first, with those that are being written
+  std::size_t weight_ = 0;                 // routes and events since the last write that succeeded
+  struct {
+    std::size_t batches = 0;
+    std::size_t weight = 0;
+  } in_hand_;  // of the write under way
+
+  std::optional<pb::AsRunLedger> stored_;
+  Vouching writing_;  // of the write under way, or of those that failed
+  Vouching next_;
+  std::optional<Watch> watch_;
+  bool may_have_lost_salvos_ = false;
+  bool dropped_ = false;
+
+  bool busy_ = false;
+  SteadyTime next_write_;
+  SteadyTime next_survey_;
+  std::string error_;
+};
+
+}  // namespace fabric::as_run

@@ -1,0 +1,1 @@
+fabric_test(as_run fabric_sim fabric_roles fabric_store)

@@ -1,0 +1,297 @@
+// The as-run log of a whole plant, through restarts, lost disks and outages.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "lab/sim/simulation.h"
+#include "plant/load.h"
+
+namespace fabric::lab {
+namespace {
+
+namespace json = boost::json;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+using testing::Not;
+
+const Plant& three_replicas() {
+  static const Plant plant = parse_plant(R"(
+    name = "logged"
+    house_rate = 50
+    formats.small = { width = 32, height = 18 }
+    registry = [{ name = "reg{1..3}" }]
+    router = [{ name = "hub" }]
+    node = [{ name = ["in", "out", "aux"] }]
+    link = [{ a = "reg{1..3}", b = "hub", media = false }, { a = "hub", b = ["in", "out", "aux"], plane = "red" }]
+    source = [{ name = "cam{1..3}", node = "in", video = "small" }]
+    destination = [{ name = "pgm", node = "out", video = "small", link_offset = "40ms", plane = "red", route = "cam1" },
+                   { name = "mon", node = "aux", video = "small", link_offset = "40ms", plane = "red" }])");
+  return plant;
+}
+
+class KeptLog : public testing::Test {
+ protected:
+  using Lines = std::vector<std::string>;
+  static constexpr const char* kReplicas[] = {"reg1", "reg2", "reg3"};
+
+  void SetUp() override {
+    for (ProcessId id = 0; id < three_replicas().processes.size(); ++id) world_.start(id);
+    wait(8s);
+    began_ = now();
+    wait(1s);
+  }
+
+  void wait(Nanos time) { world_.run_until(world_.now() + time); }
+  static ProcessId id_of(const char* name) { return three_replicas().process_ids.at(name); }
+  void kill(const char* name) { world_.kill(id_of(name), true); }
+  void start(const char* name) { world_.start(id_of(name)); }
+
+  as_run::MemoryStorage& disk(const char* replica) { return *disk_of(id_of(replica)); }
+  void lose_disk(const char* replica) {
+    disks_.erase(id_of(replica));
+    world_.disk(id_of(replica)) = {};
+  }
+
+  web::Response request(const char* via, const char* method, const std::string& target,
+                        const std::string& body = "") {
+    std::optional<web::Response> reply;
+    world_.request(id_of(via), {method, target, body, {{"content-type", "application/json"}}},
+                   [&](const auto& response) { reply = response.value(); });
+    while (!reply) wait(1ms);
+    return *reply;
+  }
+  json::value get(const std::string& target, const char* via = "reg1") {
+    return json::parse(request(via, "GET", target).body);
+  }
+  std::string now() { return get("/api/v1/plant").at("time").as_string().c_str(); }
+
+  void take(const std::string& id, const char* source, const char* destination = "pgm") {
+    const auto body = fmt::format(R"({{"id": "{}", "routes": [{{"destination": "{}", "source": "{}"}}]}})",
+                                  id, destination, source);
+    ASSERT_LE(request("reg1", "POST", "/api/v1/salvos", body).status, 201);
+    wait(300ms);
+  }
+
+  // Rejected routes are on record too, and are the quickest way to fill the history and the log.
+  void push_out_of_history(const std::string& id) {
+    std::string routes = R"({"destination": "x"})";
+    for (int route = 1; route < 10'000; ++route)
+      routes += fmt::format(R"(, {{"destination": "{:0100}", "source": "cam1"}})", route);
+    for (int salvo = 0; request("reg1", "GET", "/api/v1/history/" + id).status == 200; ++salvo) {
+      ASSERT_LT(salvo, 40);
+      request("reg1", "POST", "/api/v1/salvos",
+              fmt::format(R"({{"id": "{}-{}", "routes": [{}]}})", id, salvo, routes));
+      wait(500ms);
+    }
+  }
+
+  // The earliest first, as "SALVO RESULT SOURCE".
+  Lines lines(const std::string& query, const char* via = "reg1") {
+    const json::value log = get("/api/v1/as-run?" + query, via);
+    Lines found;
+    for (const json::value& line : log.as_array()) {
+      std::vector<std::string_view> words;
+      for (const char* key : {"salvo", "result", "to"}) {
+        if (line.at(key).is_string() && line.at(key) != "") words.push_back(line.at(key).as_string());
+      }
+      found.insert(found.begin(), fmt::to_string(fmt::join(words, " ")));
+    }
+    return found;
+  }
+  Lines all(const char* via = "reg1") { return lines("all=true&since=" + began_, via); }
+
+  void lose_signal(Nanos time) {
+    const FlowId flow = three_replicas().sources[three_replicas().source_ids.at("cam1")].flows[0];
+    world_.inject({.kind = FaultKind::essence_loss,
+                   .start = world_.now(),
+                   .end = world_.now() + time,
+                   .targets = {id_of("in")},
+                   .flows = {flow}});
+    wait(time + 2s);
+  }
+
+  void cut_off(const char* node, Nanos time) {
+    world_.inject({.kind = FaultKind::partition,
+                   .start = world_.now(),
+                   .end = world_.now() + time,
+                   .targets = {id_of(node)},
+                   .peers = {id_of("reg1"), id_of("reg2"), id_of("reg3")},
+                   .control_only = true});
+  }
+
+  const std::shared_ptr<as_run::MemoryStorage>& disk_of(ProcessId id) {
+    return disks_.try_emplace(id, std::make_shared<as_run::MemoryStorage>()).first->second;
+  }
+
+  std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> disks_;
+  std::optional<Nanos> retention_;
+  std::string began_;
+  Simulation world_{three_replicas(), 1, TrueTime{} + 1'700'000'000s,
+                    [this](const Plant& plant, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
+                      options.as_run = {disk_of(id), retention_};
+                      return start_role(plant, id, io, at, options);
+                    }};
+};
+
+TEST_F(KeptLog, SaysWhatAnOutputStartedOnAndThatNothingCameBefore) {
+  for (const char* replica : kReplicas) {
+    EXPECT_THAT(lines("all=true", replica), Contains("started cam1"));
+    EXPECT_THAT(lines("all=true", replica), Not(Contains("horizon")));
+    EXPECT_THAT(lines("since=1600000000", replica), ElementsAre("horizon"));
+  }
+}
+
+TEST_F(KeptLog, OutlastsTheHistoryAndARestartOfEveryReplica) {
+  take("old", "cam2");
+  push_out_of_history("old");
+  EXPECT_THAT(all(), ElementsAre("old cut cam2"));
+  for (const char* replica : kReplicas) kill(replica);
+  wait(10s);
+  for (const char* replica : kReplicas) start(replica);
+  wait(10s);
+  take("new", "cam3");
+  for (const char* replica : kReplicas)
+    EXPECT_THAT(all(replica), ElementsAre("old cut cam2", "missing", "new cut cam3"));
+}
+
+TEST_F(KeptLog, AReplicaThatWasAwayOrLostItsDiskSaysSoUntilItHasFilledItsGap) {
+  for (const bool empty : {false, true}) {
+    const std::string id = empty ? "second" : "first";
+    kill("reg3");
+    if (empty) lose_disk("reg3");
+    wait(1s);
+    lose_signal(500ms);
+    take(id, "cam2");
+    take(id + "-back", "cam1");
+    push_out_of_history(id + "-back");
+    const Lines whole = all();
+    ASSERT_THAT(whole, IsSupersetOf(Lines{"marked cam1", "clear cam1", id + " cut cam2"}));
+    start("reg3");
+    for (int look = 0; look < 60; ++look) {
+      wait(200ms);
+      const Lines so_far = all("reg3");
+      if (so_far != whole) {
+        EXPECT_THAT(so_far, Contains(testing::AnyOf("missing", "horizon")));
+      }
+    }
+    EXPECT_EQ(all("reg3"), whole);
+    EXPECT_EQ(get("/api/v1/as-run?all=true&since=" + began_, "reg3"),
+              get("/api/v1/as-run?all=true&since=" + began_));
+  }
+}
+
+// Its line is of a time for which the replica had already vouched.
+TEST_F(KeptLog, AReplicaFetchesATakeThatWasConfirmedOnlyWhileItWasAway) {
+  const std::int64_t frame = get("/api/v1/plant").at("frame").as_int64() + 50;
+  request("reg1", "POST", "/api/v1/salvos",
+          fmt::format(
+              R"({{"id": "unheard", "frame": {}, "routes": [{{"destination": "pgm", "source": "cam2"}}]}})",
+              frame));
+  wait(300ms);
+  cut_off("out", 12s);
+  wait(10s);
+  kill("reg3");
+  wait(5s);
+  push_out_of_history("unheard");
+  start("reg3");
+  wait(15s);
+  EXPECT_THAT(lines("since=" + began_, "reg3"), ElementsAre("unheard cut cam2"));
+}
+
+TEST_F(KeptLog, HasTheFirstAndLastFrameOfAMarkedRun) {
+  lose_signal(1s);
+  const json::value log = get("/api/v1/as-run?all=true&since=" + began_);
+  ASSERT_THAT(all(), ElementsAre("marked cam1", "clear cam1"));
+  const std::int64_t frames = log.at(0).at("frame").as_int64() - log.at(1).at("frame").as_int64();
+  EXPECT_NEAR(frames, 50, 2);
+  EXPECT_EQ(log.at(0).at("reason").as_string(), fmt::format("after {} marked frames", frames));
+  EXPECT_THAT(lines("since=" + began_), IsEmpty());
+}
+
+TEST_F(KeptLog, HasANodeThatDiesAndWhatItComesBackOn) {
+  take("on", "cam2");
+  kill("out");
+  wait(3s);
+  EXPECT_THAT(all(), ElementsAre("on cut cam2", "unheard"));
+  start("out");
+  wait(6s);
+  EXPECT_THAT(all(), Contains("started cam2"));
+  EXPECT_THAT(all().back(), testing::AnyOf("started cam2", "clear cam2"));
+}
+
+TEST_F(KeptLog, HasARestartThatIsTooQuickForSilenceToShow) {
+  kill("out");
+  start("out");
+  wait(6s);
+  EXPECT_EQ(all().front(), "unheard");
+  EXPECT_THAT(all(), Contains("started cam1"));
+}
+
+TEST_F(KeptLog, SaysWhenANodeWasCutOffAndWhatItThenPlayed) {
+  cut_off("out", 8s);
+  cut_off("aux", 8s);  // which plays nothing
+  wait(12s);
+  EXPECT_THAT(all(), ElementsAre("unheard", "heard cam1"));
+}
+
+TEST_F(KeptLog, AFullDiskHoldsUpNoTakeAndLosesNoLine) {
+  for (const char* replica : kReplicas) disk(replica).set_full(true);
+  take("meanwhile", "cam1", "mon");
+  lose_signal(200ms);
+  wait(10s);
+  const Lines whole = all();
+  EXPECT_THAT(whole, IsSupersetOf({"meanwhile cut cam1", "marked cam1"}));
+  EXPECT_THAT(request("reg1", "GET", "/metrics").body, testing::ContainsRegex("as_run_failing[^\n]*\\} 1"));
+  for (const char* replica : kReplicas) disk(replica).set_full(false);
+  wait(7s);
+  for (const char* replica : kReplicas) kill(replica);
+  for (const char* replica : kReplicas) start(replica);
+  wait(5s);
+  EXPECT_THAT(all(), IsSupersetOf(whole));
+}
+
+TEST_F(KeptLog, WhatHasExpiredIsPastTheHorizonAndIsNotFetchedAgain) {
+  take("expired", "cam2");
+  kill("reg1");
+  retention_ = 20s;
+  start("reg1");
+  wait(25s);
+  take("kept", "cam3");
+  EXPECT_THAT(all(), ElementsAre("horizon", "kept cut cam3"));
+  EXPECT_THAT(all("reg2"), ElementsAre("expired cut cam2", "kept cut cam3"));
+
+  kill("reg1");
+  retention_.reset();  // which leaves it as it was
+  start("reg1");
+  wait(35s);
+  EXPECT_THAT(lines("all=true"), ElementsAre("horizon"));
+  EXPECT_EQ(request("reg1", "GET", "/api/v1/as-run").headers.at("fabric-gaps"), "1");
+}
+
+TEST_F(KeptLog, PagesJoinUpWithNothingLostOrRepeated) {
+  for (int salvo = 0; salvo < 9; ++salvo) {
+    request(
+        "reg1", "POST", "/api/v1/salvos",
+        fmt::format(
+            R"({{"routes": [{{"destination": "pgm", "source": "cam{0}"}}, {{"destination": "mon", "source": "cam{0}"}}], "id": "s{1}"}})",
+            1 + salvo % 3, salvo));
+    wait(400ms);
+  }
+  const json::value whole = get("/api/v1/as-run?since=" + began_);
+  ASSERT_EQ(whole.as_array().size(), 18U);
+  json::array joined;
+  for (std::string until = now(); !until.empty();) {
+    const json::value page =
+        get(fmt::format("/api/v1/as-run?limit=3&since={}&until={}", began_, std::exchange(until, {})));
+    ASSERT_LE(page.as_array().size(), 5U);
+    for (const json::value& line : page.as_array())
+      line.at("result") == "more" ? void(until = line.at("time").as_string()) : joined.push_back(line);
+  }
+  EXPECT_EQ(json::serialize(joined), json::serialize(whole));
+}
+
+}  // namespace
+}  // namespace fabric::lab
