@@ -24,6 +24,9 @@ target_link_libraries(agent_bench PRIVATE fabric_roles fabric_sim benchmark::ben
 add_executable(history_bench history_bench.cpp)
 target_link_libraries(history_bench PRIVATE fabric_roles fabric_sim)
 
+add_executable(as_run_bench as_run_bench.cpp)
+target_link_libraries(as_run_bench PRIVATE fabric_store fabric_as_run)
+
 add_executable(nmos_bench nmos_bench.cpp)
 target_link_libraries(nmos_bench PRIVATE fabric_nmos)
 

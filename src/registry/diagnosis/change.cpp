@@ -37,13 +37,35 @@ bool is_removed(const Plant& next, DestinationId id, const Route& route) {
   return next.destinations[id].removed || std::ranges::any_of(route, removed);
 }
 
+// As the registry's state will give it: one that replaces another of its name keeps that one's route.
+Route starting_route(const Plant& running, const Plant& next, const StatusSnapshot& status,
+                     DestinationId id) {
+  const Destination& destination = next.destinations[id];
+  const auto old = running.destination_ids.find(destination.name);
+  if (old == running.destination_ids.end()) return destination.first_route;
+  const auto& had = running.destinations[old->second].levels;
+  const std::span<const FlowId> wanted = status.destination(old->second).wanted;
+  Route route;
+  for (const Level& level : destination.levels) {
+    const std::size_t same = std::ranges::find(had, level.name, &Level::name) - had.begin();
+    const bool stays = same < had.size() && had[same].format == level.format && is_flow(wanted[same]) &&
+                       !next.flows[wanted[same]].removed;
+    route.push_back(stays ? wanted[same] : kNoFlow);
+  }
+  return route;
+}
+
 // They are checked last, so that it is they that are blamed for a full link.
-std::string refuse_first_routes(const Plant& next, std::size_t known, Remainder& after) {
-  for (DestinationId id = known; id < next.destinations.size(); ++id) {
-    const Destination& destination = next.destinations[id];
-    if (std::ranges::none_of(destination.first_route, is_flow)) continue;
-    if (const std::string cause = after.admit(id, destination.first_route); !cause.empty())
-      return fmt::format("\"{}\" could not play its first route: {}", destination.name, cause);
+std::string refuse_first_routes(const Plant& running, const Plant& next, const StatusSnapshot& status,
+                                Remainder& after) {
+  for (DestinationId id = running.destinations.size(); id < next.destinations.size(); ++id) {
+    const std::string& name = next.destinations[id].name;
+    const Route route = starting_route(running, next, status, id);
+    if (std::ranges::none_of(route, is_flow)) continue;
+    if (const std::string cause = after.admit(id, route); !cause.empty()) {
+      return fmt::format("\"{}\" could not play its {}route: {}", name,
+                         running.destination_ids.contains(name) ? "" : "first ", cause);
+    }
   }
   return {};
 }
@@ -83,9 +105,8 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
   Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
                            admit_by_both(admit_mended, by_laggards));
-  if (harm.objection.empty()) harm.objection = refuse_first_routes(next, running.destinations.size(), *after);
-  if (harm.objection.empty())
-    harm.objection = refuse_first_routes(next, running.destinations.size(), *mended);
+  if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *after);
+  if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *mended);
   return harm;
 }
 

@@ -18,6 +18,46 @@ std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const Catal
   return ids;
 }
 
+// A destination that replaces another of its name keeps that one's route, on each level that is as it was and
+// whose source stays. The file's `route` is only for one that is new.
+std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catalog& after,
+                                      std::span<const DestinationId> removed, const Schedule& schedule) {
+  std::map<std::string_view, DestinationId> replaced;
+  for (const DestinationId id : removed) replaced[before.destinations(static_cast<int>(id)).name()] = id;
+  std::set<FlowId> gone;
+  for (const int id : newly_removed(before.sources(), after.sources())) {
+    for (const std::uint32_t flow : before.sources(id).flows()) gone.insert(decode_flow(flow));
+  }
+  std::vector<Timeline> timelines;
+  for (int id = before.destinations_size(); id < after.destinations_size(); ++id) {
+    const pb::Catalog::Item& destination = after.destinations(id);
+    Timeline& timeline = timelines.emplace_back(Timeline{.base = decode_flows(destination.flows())});
+    const auto old = replaced.find(destination.name());
+    if (old == replaced.end()) continue;
+    const Timeline& was = schedule[old->second];
+    const Flows flows = wanted_at(was, {});
+    StreamTags tags = was.tags;
+    for (const Take& take : was.takes) {
+      if (take.immediate && !take.yields) overlay(tags, take);
+    }
+    const auto& had =
+        before.shapes(static_cast<int>(before.destinations(static_cast<int>(old->second)).shape())).levels();
+    const auto& has = after.shapes(static_cast<int>(destination.shape())).levels();
+    for (int level = 0; level < has.size(); ++level) {
+      const std::ptrdiff_t same = std::ranges::find_if(had,
+                                                       [&](const pb::Catalog::Level& each) {
+                                                         return each.name() == has[level].name() &&
+                                                                each.format() == has[level].format();
+                                                       }) -
+                                  had.begin();
+      const bool stays = same < had.size() && !gone.contains(flows[same]);
+      timeline.base[level] = stays ? flows[same] : kNoFlow;
+      if (stays) timeline.tags.set(level, tags[same]);
+    }
+  }
+  return timelines;
+}
+
 using SettingOwners = std::set<std::tuple<std::string, std::string, int>>;  // node, key and, if it counts, id
 
 // A source that is replaced keeps its audio delay, but none of its streams.
@@ -83,11 +123,13 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
 
   const auto removed = newly_removed(before->destinations(), after.destinations());
   takes().abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
+  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_);
   schedule_.set_catalog(edition.catalog);
   forget_removed(*before, removed);
-  for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
-    schedule_.append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
-    changed.push_back(id);
+  for (Timeline& timeline : added) {
+    timeline.revision = revision_;
+    changed.push_back(schedule_.size());
+    schedule_.append(std::move(timeline));
   }
   if (entry.clears_settings()) clear_settings(*before, true, decode_time(entry.result().asked()));
   tag_routes(input_tags(), changed);
@@ -163,6 +205,7 @@ void State::forget_removed(const pb::Catalog& before, const std::vector<Destinat
     Record record = *history_.records()[at];
     for (RouteResult& route : record.result.routes) {
       const bool gone = removed(route.destination);
+      if (gone) translation.date(route);
       translation.translate_levels(record.result, route, gone ? kNoDestination : route.destination);
       if (gone) route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
     }

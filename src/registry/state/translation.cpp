@@ -140,6 +140,7 @@ void Translation::translate(Record& record) const {
     const DestinationId now = known ? new_destinations_[route.destination] : kNoDestination;
     translate_levels(record.result, route, now);
     if (!known) continue;
+    if (now == kNoDestination) date(route);
     const auto& was = before_.destinations(std::exchange(route.destination, now));
     if (now == kNoDestination) {
       route.name = was.name();
@@ -172,6 +173,12 @@ std::vector<DestinationId> Translation::removed_destinations() const {
     if (new_destinations_[id] == kNoDestination) removed.push_back(id);
   }
   return removed;
+}
+
+void Translation::date(RouteResult& route) const {
+  if (has_aired(route.state) && route.aired_at == PlantTime{})
+    route.aired_at =
+        due_in(before_.shapes(before_.destinations(route.destination).shape()), route.aired_from);
 }
 
 bool Translation::alters_levels(const RouteResult& route) const {

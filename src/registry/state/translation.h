@@ -29,6 +29,7 @@ class Translation {
   // destination.
   bool alters_levels(const RouteResult& route) const;
   void translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const;
+  void date(RouteResult& route) const;  // of a destination that goes, and takes its link offset with it
 
  private:
   using Shape = pb::Catalog::Shape;

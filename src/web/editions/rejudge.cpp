@@ -13,8 +13,8 @@ using Done = std::function<void(std::optional<Verdict>)>;
 
 // On a large plant, judging them costs far more than building the edition.
 bool may_harm_routes(const Plant& running, const Plant& next) {
-  const auto is_routed = [](const Destination& added) {
-    return std::ranges::any_of(added.first_route, is_flow);
+  const auto is_routed = [&](const Destination& added) {
+    return std::ranges::any_of(added.first_route, is_flow) || running.destination_ids.contains(added.name);
   };
   return !delta(running.links, next.links).empty() ||
          std::any_of(std::next(next.destinations.begin(), std::ssize(running.destinations)),

@@ -1,0 +1,63 @@
+"""The as-run log on real processes and disks, as the command line gives it."""
+import csv
+import os
+import select
+import shutil
+import signal
+import subprocess
+import unittest
+from pathlib import Path
+
+from running_plant import RunningPlant, wait_until
+
+
+class AsRun(unittest.TestCase):
+    def setUp(self) -> None:
+        self.plant = RunningPlant()
+        self.addCleanup(self.plant.stop)
+
+    def kill(self, name: str) -> None:
+        pid = self.plant.processes[name]["pid"]
+        with open(os.pidfd_open(pid)) as ended:
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: select.select([ended], [], [], 0)[0], f"{name} is gone")
+
+    def start(self, name: str) -> None:
+        child = subprocess.Popen(self.plant.processes[name]["argv"], stderr=subprocess.DEVNULL)
+        self.addCleanup(child.wait)
+        self.addCleanup(child.kill)
+
+    def sheet(self, *options: str) -> list[dict[str, str]]:
+        run = self.plant.fabric("as-run", "mon1", "--csv", *options)
+        return list(csv.DictReader(run.stdout.removeprefix("\ufeff").splitlines()))
+
+    def results(self, replica: str) -> list[str]:
+        return [row["result"] for row in self.sheet("--url", self.plant.processes[replica]["url"])]
+
+    def test_a_replica_with_a_new_disk_gets_the_takes_and_outages_from_before(self) -> None:
+        self.plant.fabric("take", "mon1", "cam3", "--id", "before")
+        self.plant.wait_for("mon1", video="cam3")
+        node = self.plant.get("/api/v1/destinations/mon1")["node"]
+        self.kill(node)
+        wait_until(lambda: "unheard" in self.results("reg1"), "the log has the node's silence")
+        self.start(node)
+        wait_until(lambda: "started" in self.results("reg1")[self.results("reg1").index("unheard"):], "it is back")
+
+        self.kill("reg3")
+        folder = Path(self.plant.processes["reg3"]["data_dir"])
+        self.assertTrue((folder / "as-run.sqlite").exists())
+        shutil.rmtree(folder)
+        self.start("reg3")
+        wait_until(lambda: {"cut", "unheard"} <= set(self.results("reg3")), "reg3 has the outage")
+        wait_until(lambda: not {"missing", "horizon"} & set(self.results("reg3")), "reg3 has no gap")
+
+    def test_an_export_says_that_it_reaches_past_the_horizon(self) -> None:
+        run = self.plant.fabric("as-run", "--since", "2h", "--csv")
+        self.assertEqual(run.returncode, 0)
+        self.assertIn("the log is whole only from", run.stderr)
+        rows = self.sheet("--since", "2h", "--takes")
+        self.assertEqual([(row["action"], row["result"]) for row in rows], [("log", "horizon")])
+
+
+if __name__ == "__main__":
+    unittest.main()

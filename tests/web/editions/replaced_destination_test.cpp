@@ -1,0 +1,51 @@
+// A destination with another link offset or format is removed and added. It is still the same output to its
+// users.
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+class ReplacedDestination : public Apply {
+ protected:
+  ReplacedDestination()
+      : Apply(R"(
+          source = [{ name = "cam{1..4}" }]
+          destination = [{ name = "pgm", node = "out1", route = "cam1", link_offset = "60ms" }])") {}
+
+  std::vector<std::string> logged() {
+    const json::value log = get("/api/v1/as-run?all=true&destination=pgm");
+    std::vector<std::string> lines;
+    for (const json::value& line : log.as_array()) {
+      if (line.at("level") == "video" && line.at("action") != "outage")
+        lines.insert(lines.begin(),
+                     fmt::format("{} {}", line.at("result").as_string().c_str(), serialize(line.at("to"))));
+    }
+    return lines;
+  }
+};
+
+TEST_F(ReplacedDestination, OneThatWasTakenOffAirStaysOffAndKeepsItsRecord) {
+  await(take(leader(), "pgm", "cam2"));
+  run(1s);
+  const json::object off{{"destination", "pgm"}, {"source", nullptr}};
+  await(send(leader(), "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
+  run(2s);
+  const json::value before = get("/api/v1/as-run?destination=pgm");
+  ASSERT_EQ(apply({{"60ms", "130ms"}}), "\"accepted\"");
+  run(3s);
+  EXPECT_EQ(shown("pgm"), "idle null");
+  EXPECT_EQ(get("/api/v1/as-run?destination=pgm"), before);
+}
+
+TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
+  await(take(leader(), "pgm", "cam2"));
+  run(1s);
+  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  run(3s);
+  EXPECT_EQ(shown("pgm"), "live \"cam2\"");
+  EXPECT_THAT(logged(),
+              testing::ElementsAre("started \"cam1\"", "cut \"cam2\"", "removed null", "started \"cam2\""));
+}
+
+}  // namespace
+}  // namespace fabric::test
