@@ -304,6 +304,7 @@ void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeli
 
 void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
   encode_base(destination, timeline, out);
+  out.set_term(timeline.term);
   for (const Take& take : timeline.takes) encode(take, *out.add_takes());
   for (const Withdrawal& withdrawal : timeline.withdrawn) encode(withdrawal, *out.add_withdrawn());
 }
@@ -315,6 +316,7 @@ Timeline decode(const pb::Timeline& timeline) {
                .node_behind = timeline.node_behind(),
                .cut = decode_time(timeline.cut()),
                .tags = decode(timeline.tags())};
+  out.term = timeline.term();
   if (timeline.has_lock()) out.lock = std::make_shared<const pb::Lock>(timeline.lock());
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));

@@ -78,6 +78,7 @@ struct Timeline {
   std::vector<Withdrawal> withdrawn;
   StreamTags tags;  // the streams that `base` means
   std::shared_ptr<const pb::Lock> lock;
+  std::uint64_t term = 0;  // only at a node: of the push that brought it
 
   // Only the registry has these.
   FrameNumber failed_on;    // the last frame that the failed take missed

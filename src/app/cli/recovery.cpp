@@ -94,7 +94,10 @@ void print_plan(const json::value& plan) {
     std::cout << counted(rows.size() - 1, "setting") << " to change\n";
     print_table(rows);
   }
-  for (const auto& [key, heading] : {std::pair{"skipped", "Left as it plays"}, {"may_lose", "May be lost"}}) {
+  for (const auto& [key, heading] : {std::pair{"skipped", "Left as it plays"},
+                                     {"kept", "Kept from the nodes"},
+                                     {"may_lose", "May be lost"},
+                                     {"warnings", "Warning"}}) {
     for (const json::value& line : plan.at(key).as_array()) {
       std::cout << heading << ": " << printable(line.as_string()) << '\n';
     }
@@ -118,6 +121,8 @@ struct NewEpoch {
       throw Failure(Exit::unknown, "the new epoch is not on disk yet; see `fabric status`");
     if (client.json) return Exit::ok;
     const std::string name = printable(text_of(plan.at("log"), "name"));
+    if (plan.as_object().contains("salvo"))
+      std::cout << fmt::format("Its cuts are salvo {}.\n", printable(text_of(plan, "salvo")));
     if (confirm) {
       std::cout << fmt::format("{} leads epoch {}. The other replicas follow as they hear of it.\n", name,
                                text_of(plan.at("log"), "epoch"));

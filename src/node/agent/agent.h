@@ -10,6 +10,7 @@
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
+#include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
 #include "node/agent/pushes.h"
 
@@ -134,12 +135,11 @@ class Agent final : public Switcher {
   void follow_vouching(std::size_t slot);
   bool enter_era(const pb::Push& push);
   void begin_era(Era era);
-  void keep(const pb::Setting& setting);
+  void keep(const pb::Setting& setting, std::uint64_t term);
 
   // In agent_report.cpp.
   LocalTime send_reports(LocalTime now);
   void send_holdings(ProcessId to, const pb::AskHoldings& asked);
-  Revision settings_revision() const;
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
   Observation observe(std::size_t slot, PlantTime now);
@@ -180,6 +180,8 @@ class Agent final : public Switcher {
   AgentWatcher* watcher_ = nullptr;
 
   Era era_;
+  std::uint64_t asked_epoch_ = 0;  // the latest that has asked for its holdings, to adopt them
+  Headings headings_;
   Revision revision_ = 0;
   std::uint64_t sitting_ = 0;                      // of that revision
   std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks

@@ -115,6 +115,8 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
   encode(era_, *out.mutable_era());
   out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
   out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
+  out.set_asked_epoch(asked_epoch_);
+  headings_.write(crosspoints_, settings_, *out.mutable_salvos());
   out.set_settings_after(settings_after);
   for (const auto& [key, setting] : settings_) {
     out.set_settings_sum(out.settings_sum() + setting->revision());
@@ -150,7 +152,9 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
   set_aside_.clear();
   pushes_.begin_again();  // what it has taken in of one is about to be overwritten
   sitting_ = old.sitting();
-  for (const pb::Setting& setting : old.settings()) keep(setting);
+  for (const pb::Setting& setting : old.settings()) keep(setting, setting.term());
+  asked_epoch_ = std::max(asked_epoch_, old.asked_epoch());
+  headings_.note(old.salvos());
   report_number_ = old.report_number();
   blemishes_.inherit(old);
   lost_frames_.inherit(old);

@@ -14,6 +14,8 @@ void Agent::take_in_pushes(LocalTime now) {
 // Returns whether it is done with the push.
 bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
   const pb::Push& push = waiting.push;
+  // What it has told a later epoch that it holds must stay true until that has adopted it.
+  if (push.era().epoch() < asked_epoch_) return true;
   if (!std::exchange(waiting.begun, true)) {
     if (!enter_era(push)) return true;
     // One entry's push may be old news from a replica that is catching up, and is no route to start on.
@@ -24,6 +26,7 @@ bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
     waiting.first_notice = arrivals_.on_push(now, waiting.from, push, push.revision() > revision_);
     // Another replica's copy can only vouch for a frame.
     if (push.revision() <= revision_ && awaiting_vouching_ == 0) return true;
+    headings_.note(push.salvos());
   } else {
     waiting.first_notice = false;  // another salvo's hint may have come since
   }
@@ -61,6 +64,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
     if (!is_sound(destination, timeline->base) || std::ranges::count(timeline->base, kKeepFlow) != 0 ||
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
+    timeline->term = waiting.push.term();
     crosspoint.update(std::move(*timeline), now);
     if (const auto aside = set_aside_.find(destination);
         aside != set_aside_.end() && aside->second <= message.revision())
@@ -104,7 +108,8 @@ void Agent::ask_again() {
 
 void Agent::finish(const Pushes::Waiting& waiting) {
   const pb::Push& push = waiting.push;
-  for (const pb::Setting& setting : push.settings()) keep(setting);
+  for (const pb::Setting& setting : push.settings()) keep(setting, push.term());
+  headings_.forget_unused(crosspoints_, settings_);
   const bool follows = push.since() <= revision_;
   if (follows && push.revision() > revision_) {
     wants_whole_ = waiting.incomplete;
@@ -138,7 +143,7 @@ bool Agent::enter_era(const pb::Push& push) {
   }
   begin_era(era);
   // At once, since the routes may take several turns, and streams would stop meanwhile.
-  for (const pb::Setting& setting : push.settings()) keep(setting);
+  for (const pb::Setting& setting : push.settings()) keep(setting, push.term());
   return true;
 }
 
@@ -152,10 +157,12 @@ void Agent::begin_era(Era era) {
   }
 }
 
-void Agent::keep(const pb::Setting& setting) {
+void Agent::keep(const pb::Setting& setting, std::uint64_t term) {
   SettingPtr& kept = settings_[setting.key()];
   if (kept && kept->revision() >= setting.revision()) return;
-  kept = std::make_shared<const pb::Setting>(setting);
+  auto copy = std::make_shared<pb::Setting>(setting);
+  copy->set_term(term);
+  kept = std::move(copy);
   if (watcher_ != nullptr) watcher_->on_setting(setting.key());
 }
 

@@ -32,26 +32,20 @@ LocalTime Agent::send_reports(LocalTime now) {
   return std::min(next, now + pause);
 }
 
-Revision Agent::settings_revision() const {
-  Revision last = 0;
-  for (const auto& [key, setting] : settings_) last = std::max(last, setting->revision());
-  return last;
-}
-
 void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
+  asked_epoch_ = std::max(asked_epoch_, asked.epoch());
   pb::Control message;
   pb::Holdings& holdings = *message.mutable_holdings();
   if (asked.edition()) holdings.set_edition(plant_->edition.record);
   encode(era_, *holdings.mutable_era());
-  holdings.set_settings_revision(settings_revision());
+  holdings.set_revision(revision_);
+  holdings.set_sitting(sitting_);
+  holdings.set_asked_epoch(asked_epoch_);
   for (const auto& [key, setting] : settings_) *holdings.add_settings() = *setting;
-  if (asked.takes()) holdings.set_revision(revision_);
   for (const Crosspoint& each : crosspoints_) {
-    if (!asked.takes() || each.timeline().takes.empty()) continue;
-    pb::Holdings::Takes& held = *holdings.add_takes();
-    held.set_destination(each.id());
-    for (const Take& take : each.timeline().takes) held.add_keys(take.key);
+    if (each.active() != nullptr) encode(each.id(), each.timeline(), *holdings.add_timelines());
   }
+  headings_.write(crosspoints_, settings_, *holdings.mutable_salvos());
   channel_.send(to, message);
 }
 
@@ -66,7 +60,7 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_sitting(sitting_);
   report.set_taking_in(taking_in());
   report.set_wants_whole(wants_whole_);
-  report.set_settings_revision(settings_revision());
+  report.set_asked_epoch(asked_epoch_);
   report.set_flows(plant_->flows.size());
   report.set_links(plant_->links.size());
   report.set_destinations(slots_.size());

@@ -120,9 +120,13 @@ FrameNumber Crosspoint::joins_on(const Take& take) const {
 }
 
 const Take* Crosspoint::find_same(const Take& take) const {
-  // Entry numbers alone may repeat after a forced recovery.
-  const Take* same = timeline_.find(take.entry, take.place);
-  return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
+  // A forced recovery numbers the takes afresh, so the first timeline of an era is searched by salvo.
+  const auto& takes = timeline_.takes;
+  const Take* same = timeline_.revision != 0
+                         ? timeline_.find(take.entry, take.place)
+                         : std::to_address(std::ranges::find(takes, take.key, &Take::key));
+  const bool found = same != nullptr && same != takes.data() + takes.size();
+  return found && same->key == take.key && same->place == take.place ? same : nullptr;
 }
 
 Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {

@@ -28,7 +28,7 @@ SteadyTime Reconciler::poll() {
     fail_takes_set_aside();
     confirm_cancels();
     repair();
-    adopt_returned();
+    adopt();
   }
   look_for_stranded();
   if (context_.steady() >= next_settle_) settle();
@@ -235,25 +235,17 @@ void Reconciler::propose_amend(pb::Entry& entry) {
   if (leader_.propose(entry, [this, key] { amending_.erase(key); })) amending_.insert(key);
 }
 
-void Reconciler::adopt_returned() {
-  std::map<ProcessId, std::pair<pb::AdoptEntry, std::vector<DestinationId>>> entries;
-  for (const auto& [name, unheard] : context_.state.unheard()) {
-    const auto node = context_.plant.process_ids.find(name);
-    if (node == context_.plant.process_ids.end() || adopting_.contains(node->second)) continue;
-    if (auto adopted = adopt_on_return(context_, node->second, unheard))
-      entries[node->second] = {std::move(*adopted), open_to_lost_takes(context_, node->second, unheard)};
+void Reconciler::adopt() {
+  for (const auto& [name, unadopted] : context_.state.unadopted()) {
+    const auto found = context_.plant.process_ids.find(name);
+    if (found == context_.plant.process_ids.end()) continue;
+    const ProcessId node = found->second;
+    const pb::Holdings* held = holdings_to_adopt(context_, node);
+    if (held == nullptr || adopting_.contains(node)) continue;
+    pb::Entry entry;
+    *entry.mutable_adopt() = adoption_of(context_.plant, context_.state, context_.sittings, node, *held);
+    if (leader_.propose(entry, [this, node] { adopting_.erase(node); })) adopting_.insert(node);
   }
-  for (auto& [node, each] : entries) propose_adoption(node, std::move(each.first), std::move(each.second));
-}
-
-void Reconciler::propose_adoption(ProcessId node, pb::AdoptEntry adopted, std::vector<DestinationId> open) {
-  pb::Entry entry;
-  *entry.mutable_adopt() = std::move(adopted);
-  const auto settled = [this, node, open = std::move(open), epoch = context_.log->epoch()] {
-    adopting_.erase(node);
-    note_adopted(context_, epoch, open, context_.state.revision());
-  };
-  if (leader_.propose(entry, settled)) adopting_.insert(node);
 }
 
 // A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it
@@ -262,14 +254,11 @@ void Reconciler::repair() {
   if (repairing_) return;
   std::vector<DestinationId> destinations;
   for (const auto& [node, said] : context_.evidence.takes().troubled()) {
-    std::vector<DestinationId> moved;
     for (const pb::Stray& stray : said->strays) {
       const DestinationId id = stray.destination();
       if (is_current(node) && stray.revision() == context_.state.timeline(id).revision)
-        (has_cut_lost_take(context_, id) ? moved : destinations).push_back(id);
+        destinations.push_back(id);
     }
-    if (!moved.empty() && !adopting_.contains(node))
-      propose_adoption(node, adopt_again(context_, node, moved), {});
   }
   if (destinations.empty()) return;
   std::ranges::sort(destinations);

@@ -58,8 +58,7 @@ class Reconciler {
   boost::unordered_flat_set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();
   void repair();
-  void adopt_returned();
-  void propose_adoption(ProcessId node, pb::AdoptEntry adopted, std::vector<DestinationId> open);
+  void adopt();
   bool has_been_due(DestinationId destination, const Take& take) const;
   void follow_time();
   void look_for_stranded();

@@ -49,7 +49,8 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       const bool inquired = !is_due || hearsay_.inquire(destination.node, awaited_since);
       // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
       left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
-                     !hearsay_.is_complete(destination.node, context_.time() - due);
+                     (context_.awaits_adoption(destination.node) ||
+                      !hearsay_.is_complete(destination.node, context_.time() - due));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();

@@ -5,19 +5,20 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/core/adoption.h"
-#include "registry/state/soundness.h"
+#include "registry/state/heading.h"
 
 namespace fabric::registry {
 namespace {
 
-pb::Entry new_entry() {
+// For a restore's first state to reach the disk, and its nodes to be adopted. If that takes longer, its takes
+// miss and are given a new frame like any others.
+constexpr Nanos kTimeToBeginEpoch = 300ms;
+
+pb::Entry new_entry(const Context& context) {
   pb::Entry entry;
   entry.set_format(kStoredFormat);
+  entry.set_made(epoch_ns(context.time()));
   return entry;
-}
-
-FrameNumber last_due(const Context& context, DestinationId id) {
-  return first_due(context.plant.destinations[id], context.time()) - 1;
 }
 
 // For an empty disk. With the nodes' lineage, the other replicas' logs are just those of an earlier epoch.
@@ -25,7 +26,7 @@ FrameNumber last_due(const Context& context, DestinationId id) {
 std::uint64_t lineage_to_begin(const Context& context, const Restored* restored) {
   Era latest;
   for (const auto& [process, of] : context.gleanings.all()) {
-    if (const Era era = of.reported.first; era.lineage != 0 && era.epoch >= latest.epoch) latest = era;
+    if (of.has_routes() && of.era.epoch >= latest.epoch) latest = of.era;
   }
   if (latest.lineage == 0 && restored != nullptr) latest.lineage = restored->lineage;
   return latest.lineage != 0 ? latest.lineage : context.io.random() | 1U;
@@ -33,79 +34,96 @@ std::uint64_t lineage_to_begin(const Context& context, const Restored* restored)
 
 struct Salvage {
   State state;
-  std::vector<DestinationId> adopted;  // which a lost take may yet change
+  Sittings sittings;
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
 Salvage salvage(Context& context, const Restored* restored) {
-  State state;
+  Salvage salvaged{.state = State(), .sittings = context.sittings};
+  State& state = salvaged.state;
   Migration migration;
   migration.restore(pieces_of(context.migration.snapshot(context.state)), state);
-  Adoption adoption(context, state);
   for (const auto& bytes : context.log->unapplied()) {
-    migration.apply(*bytes, state);
-    adoption.compare(state);
+    const Migration::Replayed applied = migration.apply(*bytes, state);
+    if (!applied.entry.has_annex()) salvaged.sittings.apply(applied.entry, applied.revision);
   }
   migration.end(state);
+  pb::Unadopted::Log end;
+  encode(Era{state.lineage(), context.log->epoch()}, *end.mutable_era());
+  end.set_term(context.log->status().last_term);
+  end.set_revision(state.revision());
   if (state.catalog_digest() != context.catalog) {
-    pb::Entry entry = new_entry();
+    pb::Entry entry = new_entry(context);
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }
-  std::vector<DestinationId> adopted = adoption.apply_to(state, restored != nullptr);
-  return {std::move(state), std::move(adopted)};
+  for (const ProcessId id : present(context.plant.processes)) {
+    const Process& process = context.plant.processes[id];
+    if (process.role == Role::node) state.await_adoption(process.name, end);
+  }
+  return salvaged;
 }
 
-void replace_routes(const Context& context, State& state, const std::vector<Route>& routes) {
-  Playing restored{.as_of = context.time()};
-  for (DestinationId id = 0; id < routes.size(); ++id)
-    restored.routes[id].assign(routes[id].begin(), routes[id].end());
-  state.rebase(restored);
-  std::set<SalvoKey> scheduled;
-  for (const DestinationId id : state.busy().all()) {
-    for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
-  }
-  const History::Records& records = state.history().records();
+// Third parties' takes are on no timeline. A device may hold a nearer one already.
+void cancel_relayed(const Context& context, State& state) {
+  const History::Records records = state.freeze_records();
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const SalvoResult& salvo = records[at]->result;
-    if (salvo.time > context.time() + timing::kRelayLead &&
-        std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) != 0)
-      scheduled.insert(records[at]->key);
-  }
-  for (const SalvoKey key : scheduled) {
-    pb::Entry entry = new_entry();
-    entry.mutable_cancel()->set_key(key);
+    if (salvo.time <= context.time() + timing::kRelayLead ||
+        std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) == 0)
+      continue;
+    pb::Entry entry = new_entry(context);
+    entry.mutable_cancel()->set_key(records[at]->key);
     entry.mutable_cancel()->set_who("a restore");
     state.apply(entry);
   }
 }
 
-// As an unlock, so that the history and the record of overrides both show it.
-void record_overrides(const Context& context, State& state, const Restored& restored) {
-  SalvoResult result{.id = fmt::format("restore-{}", epoch_ns(context.time())),
-                     .outcome = Outcome::accepted,
-                     .who = restored.who,
-                     .asked = context.time(),
-                     .verb = Verb::unlock};
-  Locks before;
-  for (const DestinationId id : restored.overridden) {
-    result.routes.push_back({.destination = id});
-    before[id] = state.timeline(id).lock;
-  }
-  pb::Entry entry = new_entry();
-  encode(result, *entry.mutable_salvo()->mutable_result());
-  encode(ask::Unlock{}, *entry.mutable_salvo()->mutable_intent());
-  entry.mutable_salvo()->mutable_intent()->set_override_locks(true);
-  state.apply(entry);
-  for (const auto& [id, lock] : before) {
-    // Its owner may unlock it with no override, but not cut through it.
-    if (lock && lock->owner() == user_of(result.who)) state.note_override(result, {.destination = id}, *lock);
-    state.set_lock(id, lock);
-  }
+// A replica that has just come into service vouches for no frame whose flows should have been joined by then.
+SalvoResult salvo_of(const Context& context, const Restored& restored) {
+  Nanos link_offset{0};
+  for (const DestinationId id : present(context.plant.destinations))
+    link_offset = std::max(link_offset, context.plant.destinations[id].link_offset);
+  const Rate house = context.plant.house_rate;
+  const FrameNumber frame =
+      frame_at(context.time() + kTimeToBeginEpoch + timing::prefetch(link_offset), house) + 1;
+  return {.id = restore_id(context.time()),
+          .outcome = Outcome::accepted,
+          .frame = frame,
+          .time = frame_start(frame, house),
+          .who = restored.who,
+          .asked = context.time()};
+}
+
+void restore_routes(const Context& context, State& state, const Restored& restored) {
+  const SalvoResult salvo = salvo_of(context, restored);
+  for (const auto& [id, lock] : restored.overridden) state.note_override(salvo, {.destination = id}, *lock);
   for (const auto& [name, lock] : restored.overridden_third_parties)
-    state.note_override(result, {.name = name}, lock);
+    state.note_override(salvo, {.name = name}, lock);
+  std::vector<RouteRequest> routes;
+  for (const DestinationId id : present(context.plant.destinations)) {
+    if (!restored.left.contains(id)) routes.push_back({id, restored.routes[id]});
+  }
+  pb::Unadopted::Restore restore;
+  encode_heading({.result = salvo}, *restore.mutable_salvo());
+  restore.set_overrides(restored.overrides);
+  restore.set_has_settings(restored.settings.has_value());
+  state.restore_routes(std::move(restore), routes, restored.left);
+}
+
+void restore_locks(State& state, const Restored& restored) {
+  std::vector<DestinationId> relocked;
+  for (DestinationId id = 0; id < restored.routes.size(); ++id) {
+    const auto lock = restored.locks->find(id);
+    const bool is_locked = lock != restored.locks->end();
+    if (!is_locked && !state.timeline(id).lock && !restored.seen_locks.contains(id)) continue;
+    state.set_lock(id, is_locked ? lock->second : nullptr);
+    relocked.push_back(id);
+  }
+  state.note_relocked(relocked);
+  state.set_locks(restored.third_party_locks);
 }
 
 // A sender's version is the time of its value, and must not go back. An empty value stands for none.
@@ -156,12 +174,19 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored, Pl
   state.set_settings(std::move(settings), now);
 }
 
-Salvaged wanted_routes(const Context& context, const State& state) {
+// A restore cancels a take that has missed, where a recovery gives it a new frame.
+Salvaged wanted_routes(const Context& context, const State& state, bool restoring) {
   Salvaged held{.settings = state.settings().all()};
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
-    const Flows flows = wanted_at(state.timeline(id), last_due(context, id));
+    Timeline timeline = state.timeline(id);
+    const auto has_missed = [&](const Take& take) {
+      return restoring && context.evidence.takes().has_yet_to_cut(context.plant, id, take.key);
+    };
+    auto& takes = timeline.takes;
+    takes.erase(std::remove_if(takes.begin(), takes.end(), has_missed), takes.end());
+    const Flows flows = wanted_at(timeline, first_due(context.plant.destinations[id], context.time()) - 1);
     held.routes.emplace_back(flows.begin(), flows.end());
-    if (state.timeline(id).lock) held.locks[id] = state.timeline(id).lock;
+    if (timeline.lock) held.locks[id] = timeline.lock;
   }
   return held;
 }
@@ -177,22 +202,37 @@ Salvaged held_routes(Context& context, const Restored* restored) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
                      !nodes_are_estranged(context);
-  return sound ? wanted_routes(context, context.state)
-               : wanted_routes(context, salvage(context, restored).state);
+  if (sound && context.state.unadopted().empty())
+    return wanted_routes(context, context.state, restored != nullptr);
+  auto [state, sittings] = salvage(context, restored);
+  const Timelines own = state.freeze_timelines();
+  const Revision last = state.revision();
+  for (const auto& [node, of] : context.gleanings.all()) {
+    if (!of.holdings || !state.unadopted().contains(context.plant.processes[node].name)) continue;
+    pb::Entry entry = new_entry(context);
+    *entry.mutable_adopt() = adoption_of(context.plant, state, sittings, node, *of.holdings);
+    state.apply(entry);
+  }
+  Salvaged held = wanted_routes(context, state, restored != nullptr);
+  for (const auto& [id, lock] : held.locks) {
+    if (!own[id]->lock || own[id]->lock->since() != lock->since()) held.adopted_locks.push_back(id);
+  }
+  const History::Records& records = state.history().records();
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    if (records[at]->entry > last && records[at]->result.time > context.time())
+      held.adopted_salvos.push_back(records[at]->result);
+  }
+  return held;
 }
 
 void start_epoch(Context& context, const Restored* restored) {
-  auto [state, adopted] = salvage(context, restored);
+  auto [state, sittings] = salvage(context, restored);
   if (restored != nullptr) {
-    replace_routes(context, state, restored->routes);
-    state.set_unheard(left_to_adopt(context.plant, state.unheard(), *restored));
-    if (!restored->overridden.empty() || !restored->overridden_third_parties.empty())
-      record_overrides(context, state, *restored);
+    cancel_relayed(context, state);
     if (restored->library) state.restore_library(*restored->library);
-    if (restored->locks) state.set_locks(restored->third_party_locks);
     if (restored->settings) replace_settings(state, *restored->settings, context.time());
-    for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
-      state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
+    restore_routes(context, state, *restored);
+    if (restored->locks) restore_locks(state, *restored);
   }
 
   state.tag_routes();
@@ -200,11 +240,11 @@ void start_epoch(Context& context, const Restored* restored) {
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
   for (const LatestReport& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
+  for (const auto& [process, of] : context.gleanings.all()) at_least = std::max(at_least, of.asked_epoch + 1);
   std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
-  pieces.push_back(context.sittings.piece());  // for the nodes that it has not heard
-  const log::Epoch epoch = context.log->start_epoch(context.now, at_least, std::move(pieces));
-  if (restored == nullptr) note_adopted(context, epoch, adopted, state.revision());
+  pieces.push_back(sittings.piece());
+  context.log->start_epoch(context.now, at_least, std::move(pieces));
 }
 
 }  // namespace fabric::registry

@@ -1,4 +1,4 @@
-// Starting a new epoch from what one replica holds and what the nodes play.
+// Starting a new epoch from what one replica holds. Its leader then adopts each node: see adoption.h.
 #pragma once
 
 #include "registry/planning/context.h"
@@ -9,10 +9,10 @@ namespace fabric::registry {
 // Whether any node holds routes that this registry has lost, and so takes none from it.
 bool nodes_are_estranged(const Context& context);
 
-// The clock must be locked, as for `start_epoch`.
+// As it would be once the nodes that it hears are adopted. The clock must be locked, as for `start_epoch`.
 Salvaged held_routes(Context& context, const Restored* restored);
 
-// With `restored`, its routes replace every timeline, and scheduled takes are cancelled.
+// With `restored`, every take that waits is cancelled, and one salvo puts its routes on.
 void start_epoch(Context& context, const Restored* restored);
 
 }  // namespace fabric::registry

@@ -128,6 +128,11 @@ bool Registry::holds_later_edition() const { return replica_->holds_later_editio
 bool Registry::is_of_another_life() const { return replica_->is_of_another_life(); }
 std::optional<ProcessId> Registry::fuller_replica() const { return replica_->fuller_replica(); }
 
+void Registry::fetch_holdings(LocalTime now) {
+  replica_->wake(now);
+  replica_->fetch_holdings();
+}
+
 Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
   replica_->wake(now);
   return registry::held_routes(replica_->context, restored);

@@ -87,6 +87,7 @@ class Registry {
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
   bool nodes_are_estranged() const;
+  void fetch_holdings(LocalTime now);
   bool is_gleaning() const;                         // it has yet to fetch some of what the nodes hold
   std::optional<ProcessId> fuller_replica() const;  // that it hears
   bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that

@@ -40,7 +40,8 @@ class Replica final : public log::Application {
   LocalTime poll();
   std::shared_ptr<const StatusSnapshot> status(bool confirmed, PlantTime asked);
 
-  bool is_gleaning() const;  // what the nodes hold, of which a forced recovery would lose some
+  void fetch_holdings();     // for the preview of a forced recovery
+  bool is_gleaning() const;  // those, or a later edition
   std::optional<ProcessId> fuller_replica() const;
   bool holds_later_edition() const;
   bool is_of_another_life() const;
@@ -79,7 +80,9 @@ class Replica final : public log::Application {
   void on_offer(const std::string& record);
 
   void glean(ProcessId from, const pb::Report& report);
-  void on_holdings(ProcessId from, const pb::Holdings& holdings);
+  void on_holdings(ProcessId from, const pb::Holdings& holdings, bool same_plant);
+  void ask_holdings(ProcessId node, bool edition, log::Epoch epoch);
+  bool lacks_holdings(ProcessId process) const;
   bool has_ended(const std::string& record) const;
   bool runs_lost_edition() const;
   void add_to_report(pb::Report& report) const;

@@ -17,34 +17,58 @@ constexpr Nanos kTimeAhead = 5s;
 constexpr Nanos kTimeToGlean = kTimeAhead + 2s;
 constexpr Nanos kTimeToReportAgain = 3 * timing::kReportPeriod;
 
+// Good enough for a preview, where other replicas go on changing what a node holds.
+constexpr Nanos kHoldingsAge = 1s;
+
 }  // namespace
 
 void Replica::glean(ProcessId from, const pb::Report& report) {
   context.gleanings.hear(context.steady(), from, report, own_plant.edition.number());
   const Gleanings::Of& of = context.gleanings.of(from);
-  const bool takes = in_service_ && !of.has_takes() && needs_takes(context, from);
-  if (of.has_settings() && !of.ahead_since && !takes) return;
+  const bool adopts = leader_.active() && context.awaits_adoption(from) && !context.is_estranged(from) &&
+                      context.evidence.age(from) <= timing::kContact &&
+                      holdings_to_adopt(context, from) == nullptr;
+  if (!of.ahead_since && !adopts) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
   const bool lasts = of.ahead_since && context.steady() - *of.ahead_since > kTimeAhead;
   const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
-                       (needy ? of.has_routes || lasts : lasts && context.log->leading());
-  if (!edition && !takes && (!needy || of.has_settings())) return;
+                       (needy ? of.has_routes() || lasts : lasts && context.log->leading());
   if (edition) next_ask_ = context.steady() + timing::kReportPeriod;  // it may be large
+  if (edition || adopts) ask_holdings(from, edition, adopts ? context.log->epoch() : 0);
+}
+
+void Replica::ask_holdings(ProcessId node, bool edition, log::Epoch epoch) {
   pb::Control message;
   message.mutable_ask_holdings()->set_edition(edition);
-  message.mutable_ask_holdings()->set_takes(takes);
-  context.channel.send(from, message);
+  message.mutable_ask_holdings()->set_epoch(epoch);
+  context.channel.send(node, message);
+}
+
+// A registry with a quorum has all that a node holds, unless that is estranged or has yet to be adopted.
+bool Replica::lacks_holdings(ProcessId process) const {
+  const Gleanings::Of& of = context.gleanings.of(process);
+  return of.has_routes() && context.steady() - of.heard < timing::kContact &&
+         (!context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(process) ||
+          context.awaits_adoption(process)) &&
+         (!of.holdings || (!of.is_current() && context.steady() - of.fetched > kHoldingsAge));
+}
+
+void Replica::fetch_holdings() {
+  for (const auto& [process, of] : context.gleanings.all()) {
+    if (lacks_holdings(process)) ask_holdings(process, false, 0);
+  }
 }
 
 // Only an edition that the log has committed is ever run, so one that a process offers is the plant's, unless
 // a recovery or a restart has since done without it. A replica that it removes may still be needed to vote.
-void Replica::on_holdings(ProcessId from, const pb::Holdings& holdings) {
-  context.gleanings.hear(from, holdings);
+void Replica::on_holdings(ProcessId from, const pb::Holdings& holdings, bool same_plant) {
+  context.gleanings.hear(context.steady(), from, holdings, same_plant);
+  reconciler_.on_news();
   const std::string& record = holdings.edition();
   if (!adopt || leaving_ || !follows(digests_in(record), own_plant.edition)) return;
   if (!keeps_process(record, context.self) || made_in(record) < start_of_epoch(context.log->epoch()) ||
-      (!context.gleanings.of(from).has_routes && has_ended(record))) {
+      (!context.gleanings.of(from).has_routes() && has_ended(record))) {
     next_ask_ = context.steady() + kTimeAhead;
     return;
   }
@@ -78,8 +102,9 @@ bool Replica::is_gleaning() const {
   const bool has_quorum = context.log->has_quorum(context.now, timing::kLease);
   return std::ranges::any_of(context.gleanings.all(), [&](const auto& each) {
     const auto& [process, of] = each;
-    return recent(of.heard, timing::kContact) && (!has_quorum || context.is_estranged(process)) &&
-           (!of.has_settings() || (of.ahead_since && recent(*of.ahead_since, kTimeToGlean)));
+    return lacks_holdings(process) ||
+           (recent(of.heard, timing::kContact) && (!has_quorum || context.is_estranged(process)) &&
+            of.ahead_since && recent(*of.ahead_since, kTimeToGlean));
   });
 }
 
@@ -87,8 +112,8 @@ bool Replica::is_of_another_life() const {
   const std::uint64_t own = context.log->status().lineage;
   std::set<std::uint64_t> lineages;
   for (const auto& [process, of] : context.gleanings.all()) {
-    if (of.has_routes && context.steady() - of.heard <= timing::kEvidenceAge)
-      lineages.insert(of.reported.first.lineage);
+    if (of.has_routes() && context.steady() - of.heard <= timing::kEvidenceAge)
+      lineages.insert(of.era.lineage);
   }
   return own != 0 && !lineages.empty() && !lineages.contains(own);
 }

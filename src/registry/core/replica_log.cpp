@@ -49,6 +49,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     chronicle.on_entry(dated_, *entry, context.state);
     if (context.state.drains()->revision == context.state.revision())
       probe(entry->salvo().result().subject());
+    if (entry->has_adopt()) probe(entry->adopt().node());  // its report fetches its routes
   }
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());

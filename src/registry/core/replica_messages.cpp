@@ -52,7 +52,7 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
         heartbeat_.contacts().is_of_one_date(context.now, message->grant(), context.time()))
       shared_time_ = context.clock.founded();
   } else if (message->has_holdings()) {
-    on_holdings(from, message->holdings());
+    on_holdings(from, message->holdings(), context.channel.same_plant(*message));
   } else if (!is_understood(from, *message)) {
     if (message->has_report()) glean(from, message->report());
     ignore(from);
@@ -95,6 +95,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
+    if (report.asked_epoch() > context.log->epoch()) context.evidence.estrange(from, report.asked_epoch());
     context.standby.on_report(context, from, report.standby());
     const Nanos way = context.transit.between(context.self, from).value_or(0ns);
     context.lateness.hear(context.steady(), from, report, 2 * way);

@@ -68,8 +68,10 @@ class Evidence {
   // Takes the report in, unless it is unproven or stale, and fills in the answer. Returns whether it did.
   bool hear(ProcessId from, const pb::Report& report, pb::Grant& grant);
 
-  // Its last report counts as one from another registry's node, for it has followed a history that is lost.
-  void estrange(ProcessId node) {
+  // Its last report counts as one from another registry's node, for it has followed a history that is lost,
+  // or is waiting for a later `epoch`.
+  void estrange(ProcessId node, std::uint64_t epoch = 0) {
+    testimony_[node].era.epoch = std::max(testimony_[node].era.epoch, epoch);
     testimony_[node].era.lineage = ~testimony_[node].era.lineage;
     takes_.forget(node);
   }

@@ -3,47 +3,42 @@
 #include "control/codec.h"
 
 namespace fabric::registry {
+namespace {
+
+constexpr Nanos kKeptFor = 10s;  // holdings may be large, and are fetched again if they are wanted
+
+}  // namespace
 
 void Gleanings::hear(SteadyTime now, ProcessId from, const pb::Report& report, std::uint32_t own_edition) {
   Of& of = all_[from];
   of.heard = now;
   of.log_end = {report.log_end().epoch(), report.log_end().term(), report.log_end().index()};
-  of.has_routes = report.era().lineage() != 0;
   of.ahead_since =
       report.edition() > own_edition ? std::optional(of.ahead_since.value_or(now)) : std::nullopt;
-  of.routes = {decode(report.era()), report.revision()};
-  of.reported = {decode(report.era()), report.settings_revision()};
-  if (report.settings_revision() != 0) return;
-  of.fetched = of.reported;
-  of.settings.clear();
+  of.era = decode(report.era());
+  of.revision = report.revision();
+  of.asked_epoch = report.asked_epoch();
+  if (of.holdings && now - of.fetched > kKeptFor) of.holdings.reset();
 }
 
-void Gleanings::hear(ProcessId from, const pb::Holdings& holdings) {
+// The ids of another plant mean nothing here.
+void Gleanings::hear(SteadyTime now, ProcessId from, const pb::Holdings& holdings, bool same_plant) {
   Of& of = all_[from];
-  of.fetched = {decode(holdings.era()), holdings.settings_revision()};
-  of.settings.clear();
-  for (const pb::Setting& setting : holdings.settings())
-    of.settings[setting.key()] = std::make_shared<const pb::Setting>(setting);
-  if (!holdings.has_revision()) return;
-  of.takes_as_of = {of.fetched.first, holdings.revision()};
-  of.takes.clear();
-  for (const pb::Holdings::Takes& held : holdings.takes()) {
-    for (const SalvoKey key : held.keys()) of.takes.emplace(held.destination(), key);
-  }
+  of.fetched = now;
+  of.holdings = holdings;
+  of.holdings->clear_edition();
+  if (!same_plant) of.holdings->clear_timelines();
 }
 
 void Gleanings::take_edition() {
-  for (auto& [process, of] : all_) of.ahead_since.reset();
+  for (auto& [process, of] : all_) {
+    of.ahead_since.reset();
+    of.holdings.reset();
+  }
 }
 
-const SettingsByKey* Gleanings::settings_of(ProcessId node) const {
-  const auto found = all_.find(node);
-  return found != all_.end() && found->second.has_settings() ? &found->second.settings : nullptr;
-}
-
-const Gleanings::Takes* Gleanings::takes_of(ProcessId node) const {
-  const auto found = all_.find(node);
-  return found != all_.end() && found->second.has_takes() ? &found->second.takes : nullptr;
+bool Gleanings::Of::is_current() const {
+  return holdings && decode(holdings->era()) == era && holdings->revision() == revision;
 }
 
 }  // namespace fabric::registry

@@ -1,8 +1,7 @@
-// What processes hold that this replica's log may lack: a later edition, a node's settings, a fuller log.
+// What processes hold that this replica's log may lack: a later edition, a node's timelines, a fuller log.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "control/setting.h"
 #include "control/steady.h"
@@ -17,36 +16,28 @@ inline PlantTime start_of_epoch(std::uint64_t epoch) { return PlantTime{std::chr
 class Gleanings {
  public:
   using LogEnd = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;  // epoch, term and index
-  using Takes = std::set<std::pair<DestinationId, SalvoKey>>;
 
   struct Of {
     SteadyTime heard;
     LogEnd log_end;
-    bool has_routes = false;
     std::optional<SteadyTime> ahead_since;  // it runs a later edition than this replica
+    Era era;
+    Revision revision = 0;
+    std::uint64_t asked_epoch = 0;
 
-    std::pair<Era, Revision> reported;  // of its last change of settings
-    std::pair<Era, Revision> fetched;
-    SettingsByKey settings;
+    std::optional<pb::Holdings> holdings;  // the last that it sent
+    SteadyTime fetched;
 
-    std::pair<Era, Revision> routes;  // as reported
-    std::optional<std::pair<Era, Revision>> takes_as_of;
-    Takes takes;  // on its timelines
-
-    bool has_settings() const { return reported == fetched; }
-    bool has_takes() const { return takes_as_of == routes; }
+    bool has_routes() const { return era.lineage != 0; }
+    bool is_current() const;  // those holdings are as of its last report
   };
 
   void hear(SteadyTime now, ProcessId from, const pb::Report& report, std::uint32_t own_edition);
-  void hear(ProcessId from, const pb::Holdings& holdings);
+  void hear(SteadyTime now, ProcessId from, const pb::Holdings& holdings, bool same_plant);
   void take_edition();
 
   const std::map<ProcessId, Of>& all() const { return all_; }
   const Of& of(ProcessId process) const { return all_.at(process); }
-
-  // Null unless they are those of its last report.
-  const SettingsByKey* settings_of(ProcessId node) const;
-  const Takes* takes_of(ProcessId node) const;
 
  private:
   std::map<ProcessId, Of> all_;

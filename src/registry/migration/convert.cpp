@@ -29,6 +29,20 @@ void move_locks(const frozen::pb::Piece& old, pb::Piece& next) {
   }
 }
 
+// A node that a recovery did not hear is adopted like any other. A restore had put its routes in the log
+// itself.
+void await_unheard(const frozen::pb::Piece& old, pb::Piece& next) {
+  for (const frozen::pb::Unheard& unheard : old.unheard()) {
+    if (unheard.routes_restored()) continue;
+    pb::Unadopted& node = *next.add_unadopted();
+    node.set_node(unheard.node());
+    pb::Unadopted::Log& log = *node.add_logs();
+    log.mutable_era()->set_lineage(unheard.era().lineage());
+    log.mutable_era()->set_epoch(unheard.era().epoch());
+    log.set_revision(unheard.revision());
+  }
+}
+
 }  // namespace
 
 // Replicas convert at the same entry and must agree, so a step may read nothing but the pieces.
@@ -40,6 +54,7 @@ std::vector<std::string> convert(std::span<const std::string> old_pieces) {
       throw FormatError();
   }
   pieces.next.front().set_format(kStoredFormat);
+  await_unheard(pieces.old.front(), pieces.next.front());
   for (std::size_t i = 0; i < pieces.old.size(); ++i) move_locks(pieces.old[i], pieces.next[i]);
   name_streams(pieces.next);
 

@@ -77,16 +77,14 @@ bool Migration::end(State& state) {
   return was_behind;
 }
 
-void Migration::apply(std::string_view bytes, State& state) {
+Migration::Replayed Migration::apply(std::string_view bytes, State& state) {
   pb::Entry entry;
   if (!entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) throw FormatError();
-  if (is_old(entry.format())) {
-    replay(bytes, state);
-    return;
-  }
+  if (is_old(entry.format())) return replay(bytes, state);
   end(state);
   void_if_flawed(entry, state);
-  state.apply(entry);
+  std::vector<DestinationId> changed = state.apply(entry);
+  return {std::move(entry), state.revision(), std::move(changed)};
 }
 
 }  // namespace fabric::registry

@@ -40,7 +40,7 @@ class Migration {
   bool end(State& state);
 
   // Applies a log's next entry, of any format, and leaves `state` to update(). For a copy of the state.
-  void apply(std::string_view bytes, State& state);
+  Replayed apply(std::string_view bytes, State& state);
 
  private:
   std::unique_ptr<frozen::State> old_;

@@ -367,6 +367,10 @@ std::string Checker::check_evidence(const SalvoRequest& request, const RouteRequ
   if (!force && is_past_taking(route.destination))
     return fmt::format("its node, \"{}\", cannot keep up even on one plane", plant_.processes[node].name);
   if (context_.is_estranged(node)) return std::string(kEstranged);
+  if (context_.awaits_adoption(node)) {  // which takes a moment, and may bring a lock
+    plan.undecided = true;
+    return fmt::format("the routes of its node, \"{}\", are being recovered", plant_.processes[node].name);
+  }
   if (const auto& lag = evidence.of(node).lag; lag &&
                                                context_.steady() - lag->since > timing::kTimeToTakeUp &&
                                                lag->lacks(route.destination, route.flows))

@@ -48,13 +48,6 @@ struct Verdict {
 using Rejudge =
     std::function<void(const SalvoRequest& change, std::function<void(std::optional<Verdict>)> done)>;
 
-// The destinations that this replica has adopted, and at which revision. A lost take may have cut on one
-// between its node's report and the arrival of its new timeline.
-struct Adopted {
-  log::Epoch epoch = 0;
-  std::map<DestinationId, Revision> destinations;
-};
-
 struct Context {
   const Plant& plant;         // the replica's own copy, which changes in place with each edition
   const Plant* shared_plant;  // the same, for other threads: it never changes, and keep_alive holds it
@@ -80,7 +73,6 @@ struct Context {
   Gleanings gleanings;
   Lateness lateness{plant};
   Standby standby;
-  Adopted adopted;
 
   void advance(LocalTime time) {
     now = time;
@@ -101,22 +93,10 @@ struct Context {
   }
   // Whether it plays routes that this registry has lost, and so is to be given no others.
   bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
-  // Whether a forced recovery did not hear it, and it may play routes that were lost. It is given no others
-  // until the leader has adopted those.
+  // After a forced recovery it may hold timelines that were lost. It is given no others until those are
+  // copied.
   bool awaits_adoption(ProcessId node) const {
-    const auto unheard = state.unheard().find(plant.processes[node].name);
-    if (unheard == state.unheard().end()) return false;
-    const LatestReport& said = evidence.of(node);
-    const Era recovered = decode(unheard->second.era());
-    if (evidence.age(node) > timing::kContact) return true;
-    if (has_followed(node, unheard->second)) return said.revision > unheard->second.committed();
-    return said.era == recovered || (said.era != era() && shuns(said.era, recovered));
-  }
-  // Whether its revision is one of the log that was recovered, and not one that old disks gave out again.
-  bool has_followed(ProcessId node, const pb::Unheard& unheard) const {
-    const LatestReport& said = evidence.of(node);
-    return said.era == decode(unheard.era()) &&
-           (said.revision > unheard.committed() || !sittings.has_lost(said.revision, said.sitting));
+    return state.unadopted().contains(plant.processes[node].name);
   }
   bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
   bool in_service() const { return log->serving() && same_plant() && knows_time(); }

@@ -8,6 +8,7 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/planning/head_start.h"
+#include "registry/state/heading.h"
 
 namespace fabric::registry {
 namespace {
@@ -30,6 +31,16 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
 void add_route(pb::Hint& hint, const RouteRequest& route) {
   hint.add_destinations(route.destination);
   append_flows(*hint.mutable_flows(), route.flows);
+}
+
+void add_heading(const History& history, SalvoKey key, pb::Push& push) {
+  const auto record = history.record(key);
+  if (!record) return;
+  Pooled<pb::Record> heading;
+  encode_heading(*record, *heading);
+  pb::Heading& added = *push.add_salvos();
+  added.set_key(key);
+  heading->SerializeToString(added.mutable_record());
 }
 
 }  // namespace
@@ -263,6 +274,8 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   push.set_since(since);
   push.set_revision(revisions_[node]);
   push.set_sitting(context_.sittings.of(revisions_[node]));
+  push.set_term(context_.log->applied_term());
+  boost::container::small_vector<SalvoKey, 32> salvos;  // that are new to the node
   Pooled<pb::Timeline> timeline;
   for (DestinationId destination : destinations) {
     timeline->Clear();
@@ -270,6 +283,8 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
         destination, context_.state.timeline(destination), wants_whole_[node] ? 0 : since,
         [&](const Take& take) { return is_late(destination, take); }, *timeline);
     for (pb::Take& sent : *timeline->mutable_takes()) {
+      if (sent.entry() > since && (salvos.empty() || salvos.back() != sent.key()))
+        salvos.push_back(sent.key());
       if (sent.closing() &&
           context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
                                                    *context_.state.timeline(destination).find(sent.entry())))
@@ -279,9 +294,14 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   }
   if (const auto& settings = settings_of(node); settings.revision > since) {
     for (const auto& [key, setting] : settings.by_key) {
-      if (setting->revision() > since) *push.add_settings() = *setting;
+      if (setting->revision() <= since) continue;
+      *push.add_settings() = *setting;
+      for (const pb::Setting::Value& value : setting->values()) salvos.push_back(value.salvo());
     }
   }
+  std::ranges::sort(salvos);
+  salvos.erase(std::unique(salvos.begin(), salvos.end()), salvos.end());
+  for (const SalvoKey key : salvos) add_heading(context_.state.history(), key, push);
   context_.channel.send(node, *message);
 }
 

@@ -82,6 +82,11 @@ Record* History::edit(SalvoKey key) {
   return &records_.edit(*at);
 }
 
+RouteResult& History::add_route(Record& edited, DestinationId destination) {
+  ++load_of(edited).routes;
+  return edited.result.routes.emplace_back(RouteResult{.destination = destination});
+}
+
 std::set<SalvoKey> History::last_of_each_user() const {
   std::set<SalvoKey> keys;
   for (const auto& [user, last] : last_by_user_) keys.insert(last.second);
@@ -105,7 +110,7 @@ void History::put(Record record, bool may_be_last) {
 
 void History::count(const Record& record) {
   last_turn_ = std::max(last_turn_, record.turn);
-  (record.aside ? aside_load_ : record.cancelled ? cancelled_load_ : load_).add(record);
+  load_of(record).add(record);
   if (record.aside) {
     aside_.insert(record.key);
   } else {

@@ -20,6 +20,8 @@ struct Record {
   std::vector<SalvoKey> locks;                     // that stopped it, and say how that went
   std::map<DestinationId, std::string> closed_by;  // for each take that is closing, the cancel or lock
   bool closes_whole = false;                       // if one of those is withdrawn, so is every other take
+  std::string
+      cancelled_by;  // the cause, if it was cancelled whole and in time: for takes that are adopted later
 
   // The history's own.
   std::uint64_t turn = 0;  // records shrink in this order
@@ -68,6 +70,7 @@ class History {
   // Adds it, or replaces the one with its key. A snapshot may hold a salvo whose user has sent a later one.
   void put(Record record, bool may_be_last = true);
   Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay
+  RouteResult& add_route(Record& edited, DestinationId destination);  // but for this
   void add(const Stub& stub);
 
   // The records that have been added or edited since `forget_touched`. Some may be listed twice.
@@ -116,6 +119,9 @@ class History {
   };
   using Turn = std::pair<std::uint64_t, SalvoKey>;
 
+  Load& load_of(const Record& record) {
+    return record.aside ? aside_load_ : record.cancelled ? cancelled_load_ : load_;
+  }
   void count(const Record& record);
   void trim_cancelled(std::uint64_t before);  // to their limits, and all with an earlier turn
   void shrink(const Record& record);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "control/salvo.h"
 #include "control/setting.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
@@ -16,7 +17,14 @@ struct Salvaged {
   std::vector<Route> routes;  // by destination
   Locks locks;
   std::vector<SettingPtr> settings;
+
+  // What only the nodes still hold.
+  std::vector<DestinationId> adopted_locks;
+  std::vector<SalvoResult> adopted_salvos;  // that are scheduled
 };
+
+// Of the salvo that a restore makes at that time.
+inline std::string restore_id(PlantTime asked) { return fmt::format("restore-{}", epoch_ns(asked)); }
 
 struct Restored {
   std::vector<Route> routes;     // by destination
@@ -30,7 +38,9 @@ struct Restored {
   std::optional<std::vector<pb::Setting>> settings;
 
   std::string who;
-  std::vector<DestinationId> overridden;                                   // are locked, and cut all the same
+  bool overrides = false;
+  Locks seen_locks;  // that stood as it was judged
+  Locks overridden;  // those of them that it cuts through
   std::vector<std::pair<std::string, pb::Lock>> overridden_third_parties;  // by name
 };
 

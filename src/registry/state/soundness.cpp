@@ -71,16 +71,29 @@ std::string_view flaw_in_salvo(const pb::SalvoEntry& entry, const State& state) 
 }
 
 std::string_view flaw_in_adoption(const pb::AdoptEntry& entry, const State& state) {
-  std::size_t levels = 0;
-  for (const DestinationId id : entry.destinations()) {
-    if (id >= state.destinations()) return kNotInPlant;
-    levels += state.timeline(id).base.size();
+  std::set<DestinationId> listed;
+  for (const pb::Timeline& timeline : entry.timelines()) {
+    const DestinationId id = timeline.destination();
+    if (id >= state.destinations() || !listed.insert(id).second ||
+        !fits(decode(timeline), state.timeline(id).base.size(), state.flows()))
+      return kNotInPlant;
   }
-  if (std::cmp_not_equal(levels, entry.flows_size())) return kUneven;
-  return all_exist(entry.flows(), state) ? "" : kNotInPlant;
+  const auto is_heading = [](const pb::Record& each) { return each.result().destinations().empty(); };
+  return std::ranges::all_of(entry.salvos(), is_heading) ? "" : kUneven;
 }
 
 }  // namespace
+
+bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) {
+  const auto sound = [&](const Flows& flows) {
+    return flows.size() == levels &&
+           std::ranges::all_of(flows, [&](FlowId flow) { return !is_flow(flow) || flow < flow_count; });
+  };
+  return sound(timeline.base) && (timeline.last_salvo == 0 || sound(timeline.before_last)) &&
+         std::ranges::all_of(timeline.takes, sound, &Take::flows) &&
+         std::ranges::all_of(timeline.withdrawn,
+                             [&](const Withdrawal& each) { return each.flows.empty() || sound(each.flows); });
+}
 
 std::string_view flaw_in(const pb::Entry& entry, const State& state) {
   if (entry.format() > kStoredFormat) return {};

@@ -7,6 +7,9 @@
 
 namespace fabric::registry {
 
+// Whether it has the destination's levels, and flows that the catalog knows.
+bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count);
+
 // Why the entry does not apply to this state, or nothing. An entry of a later format is not judged.
 std::string_view flaw_in(const pb::Entry& entry, const State& state);
 

@@ -64,7 +64,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
     translation.translate(record);
     history_.put(std::move(record));
   }
-  for (auto& [name, node] : unheard_) translation.translate(node);
+  for (auto& [name, node] : unadopted_) translation.translate(node);
   tag_routes(input_tags(), changed);
   return changed;
 }
@@ -81,26 +81,6 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   history_.release_some(key, still_waits);
   history_.trim(still_waits);
   return changed;
-}
-
-Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
-  const auto unheard = unheard_.extract(entry.node());
-  if (!unheard && !entry.has_again_after()) return {};
-  const Revision recovered = unheard ? unheard.mapped().revision() : entry.again_after();
-  Playing playing{.as_of = entry.has_as_of() ? decode_time(entry.as_of()) : made};
-  for (const pb::AdoptEntry::Kept& take : entry.kept())
-    playing.kept.emplace(take.destination(), take.entry());
-  std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
-  for (const DestinationId id : entry.destinations()) {
-    playing.routes[id] = decode_flows(flows.first(schedule_[id].base.size()));
-    flows = flows.subspan(playing.routes[id].size());
-  }
-  for (pb::Setting setting : entry.settings()) {
-    const SettingPtr own = find_setting(settings_.of(entry.node()).by_key, setting.key());
-    setting.set_revision(revision_);
-    if (!own || own->revision() <= recovered) settings_.put(std::move(setting));
-  }
-  return takes().adopt(playing, recovered);
 }
 
 // Whether it may yet be changed, or cancelled.

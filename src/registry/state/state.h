@@ -22,7 +22,7 @@ struct Drains {
   std::set<std::string> names;
 };
 
-using UnheardNodes = std::map<std::string, pb::Unheard>;  // by name
+using UnadoptedNodes = std::map<std::string, pb::Unadopted>;  // by name
 
 class State {
  public:
@@ -31,10 +31,12 @@ class State {
   // Returns the destinations whose timelines changed. Throws FormatError.
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
-  // Outside the log, for a new epoch's first state: its routes play, and takes scheduled for later stay.
-  void rebase(const Playing& playing) { takes().rebase(playing); }
-
-  void set_unheard(UnheardNodes nodes) { unheard_ = std::move(nodes); }
+  // In state_recovery.cpp. Outside the log, for a new epoch's first state.
+  void await_adoption(const std::string& node, const pb::Unadopted::Log& recovered);
+  void note_relocked(std::span<const DestinationId> destinations);
+  // Cancels every take that waits, and puts these routes on by one salvo.
+  void restore_routes(pb::Unadopted::Restore restore, std::span<const RouteRequest> routes,
+                      const std::set<DestinationId>& left);
 
   void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
@@ -67,7 +69,7 @@ class State {
   const DestinationSet& busy() const { return schedule_.busy(); }
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
-  const UnheardNodes& unheard() const { return unheard_; }
+  const UnadoptedNodes& unadopted() const { return unadopted_; }
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
@@ -81,7 +83,12 @@ class State {
 
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
+
+  // In state_recovery.cpp.
   Changed apply_adoption(const pb::AdoptEntry& entry, PlantTime made);
+  pb::Unadopted* unadopted_of(DestinationId destination);
+  Record& put_heading(const pb::Record& heading);
+  void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 
   bool waits(const Record& record, PlantTime now) const;
   void insert_in_order(Timeline& timeline, Take take, PlantTime named) const;
@@ -119,7 +126,7 @@ class State {
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
-  UnheardNodes unheard_;
+  UnadoptedNodes unadopted_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };

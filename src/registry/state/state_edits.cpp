@@ -125,6 +125,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
     });
     changed.push_back(route.destination);
   }
+  note_relocked(changed);
   ThirdPartyLocks locks = *third_party_locks_;
   for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
     if (target.route() >= result.routes.size() || target.salvos_size() != target.names_size())

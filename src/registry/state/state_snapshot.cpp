@@ -1,7 +1,7 @@
 // The state as pieces of a snapshot, and back.
 #include "control/codec.h"
 #include "control/digest.h"
-#include "registry/state/state.h"
+#include "registry/state/soundness.h"
 
 namespace fabric::registry {
 namespace {
@@ -86,6 +86,7 @@ struct Writer {
       out.set_turn(record->turn);
       out.set_aside(record->aside);
       out.set_cancelled(record->cancelled);
+      out.set_cancelled_by(record->cancelled_by);
       out.set_last_of_user(lasts.contains(record->key));
       for (const auto& [destination, cause] : record->closed_by) {
         out.add_closing(destination);
@@ -135,6 +136,7 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     record.turn = stored.turn();
     record.aside = stored.aside();
     record.cancelled = stored.cancelled();
+    record.cancelled_by = stored.cancelled_by();
     history.put(std::move(record), stored.turn() == 0 || stored.last_of_user());
   }
   const int stubs = piece.stub_keys_size();
@@ -146,18 +148,6 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     history.add({piece.stub_keys(i), piece.stub_contents(i), decode_frame(piece.stub_frames(i)),
                  piece.stub_accepted(i), i < piece.stub_cancelled_size() && piece.stub_cancelled(i)});
   }
-}
-
-// Whether it has the destination's levels, and flows that the catalog knows.
-bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) {
-  const auto sound = [&](const Flows& flows) {
-    return flows.size() == levels &&
-           std::ranges::all_of(flows, [&](FlowId flow) { return !is_flow(flow) || flow < flow_count; });
-  };
-  return sound(timeline.base) && (timeline.last_salvo == 0 || sound(timeline.before_last)) &&
-         std::ranges::all_of(timeline.takes, sound, &Take::flows) &&
-         std::ranges::all_of(timeline.withdrawn,
-                             [&](const Withdrawal& each) { return each.flows.empty() || sound(each.flows); });
 }
 
 }  // namespace
@@ -177,7 +167,7 @@ log::SnapshotPieces State::snapshot() {
   if (naming_.file() != 0) *writer.head.mutable_naming() = naming_;
   writer.head.set_drains_revision(drains_->revision);
   for (const std::string& name : drains_->names) writer.head.add_drained(name);
-  for (const auto& [name, node] : unheard_) *writer.head.add_unheard() = node;
+  for (const auto& [name, node] : unadopted_) *writer.head.add_unadopted() = node;
   return writer;
 }
 
@@ -194,7 +184,7 @@ void State::restore(std::span<const std::string> pieces) {
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
       state.naming_ = piece.naming();
-      for (const pb::Unheard& node : piece.unheard()) state.unheard_[node.node()] = node;
+      for (const pb::Unadopted& node : piece.unadopted()) state.unadopted_[node.node()] = node;
       state.drains_ = std::make_shared<const Drains>(
           Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
     }

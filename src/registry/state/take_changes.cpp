@@ -215,44 +215,6 @@ void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, P
   commit();
 }
 
-void TakeChanges::rebase(DestinationId destination, const Playing& playing, Revision recovered) {
-  const Timeline& old = schedule_[destination];
-  Timeline rebased{.revision = old.revision,
-                   .base = playing.routes.at(destination),
-                   .cut = playing.as_of,
-                   .lock = old.lock};
-  for (const Take& take : old.takes) {
-    if (take.entry > recovered || playing.kept.contains({destination, take.entry}) ||
-        (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= playing.as_of)) {
-      rebased.takes.push_back(take);
-    } else {
-      abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
-    }
-  }
-  for (const Withdrawal& withdrawal : old.withdrawn) {
-    if (withdrawal.entry > recovered) {
-      rebased.withdrawn.push_back(withdrawal);
-    } else {
-      abandon(destination, withdrawal);
-    }
-  }
-  schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
-  changed_.push_back(destination);
-}
-
-void TakeChanges::rebase(const Playing& playing) {
-  for (const auto& [destination, flows] : playing.routes) rebase(destination, playing, revision_);
-  commit();
-}
-
-Changed TakeChanges::adopt(const Playing& playing, Revision recovered) {
-  for (const auto& [destination, flows] : playing.routes) {
-    rebase(destination, playing, recovered);
-    schedule_.edit(destination, [&](Timeline& timeline) { timeline.revision = revision_; });
-  }
-  return commit();
-}
-
 Changed TakeChanges::commit() {
   std::ranges::sort(changed_);
   changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());

@@ -10,14 +10,6 @@ namespace fabric::registry {
 
 using Changed = std::vector<DestinationId>;  // those whose timelines did
 
-// What a node played at one time.
-struct Playing {
-  std::map<DestinationId, Flows> routes;
-  PlantTime as_of;
-  std::set<std::pair<DestinationId, Revision>>
-      kept;  // takes, by entry, that stay though they were due by then
-};
-
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
  public:
@@ -28,9 +20,10 @@ class TakeChanges {
   Changed amend(const pb::AmendEntry& entry);
   Changed settle(const pb::SettleEntry& entry);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
-  void rebase(const Playing& playing);  // see State
-  // The same by an entry, after which the takes of entries later than `recovered` stay too.
-  Changed adopt(const Playing& playing, Revision recovered);
+
+  // In take_adoption.cpp. The salvos are on record already.
+  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
+  void restore(SalvoKey key, std::span<const RouteRequest> routes);
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
@@ -40,10 +33,10 @@ class TakeChanges {
   Changed release(Changed unlocked, PlantTime since);
 
  private:
-  void rebase(DestinationId destination, const Playing& playing, Revision recovered);
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
   static constexpr Revision kGap = 0;
 
+  class Adoption;
   class Locking;
 
   void confirm(SalvoKey key, const pb::TakeReport& report);
@@ -51,6 +44,10 @@ class TakeChanges {
   void abandon(DestinationId destination, const Withdrawal& withdrawal);
   void end_yielding(DestinationId destination, const Flows& played);
   Changed commit();
+
+  void cancel_for(const Record& restore, DestinationId destination, bool is_left);
+  void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);
+  void stop_take(DestinationId destination, SalvoKey key, const std::string& cause, bool near);
 
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near);

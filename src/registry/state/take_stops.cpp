@@ -18,7 +18,10 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   }
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
   record->closes_whole = record->result.require_all;
-  if (!entry.near()) drop_settings_if_void(*record, cause);
+  if (!entry.near()) {
+    record->cancelled_by = cause;
+    drop_settings_if_void(*record, cause);
+  }
   return commit();
 }
 

@@ -158,13 +158,17 @@ void Translation::translate(Record& record) const {
   }
 }
 
-void Translation::translate(pb::Unheard& node) const {
-  std::set<DestinationId> left;
-  for (const DestinationId id : node.left()) {
-    if (id < new_destinations_.size()) left.insert(new_destinations_[id]);
-  }
-  left.erase(kNoDestination);
-  node.mutable_left()->Assign(left.begin(), left.end());
+void Translation::translate(pb::Unadopted& node) const {
+  const auto renumber = [&](google::protobuf::RepeatedField<DestinationId>& list) {
+    std::set<DestinationId> ids;
+    for (const DestinationId id : list) {
+      if (id < new_destinations_.size()) ids.insert(new_destinations_[id]);
+    }
+    ids.erase(kNoDestination);
+    list.Assign(ids.begin(), ids.end());
+  };
+  renumber(*node.mutable_relocked());
+  if (node.has_restore()) renumber(*node.mutable_restore()->mutable_left());
 }
 
 std::vector<DestinationId> Translation::removed_destinations() const {

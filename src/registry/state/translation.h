@@ -22,7 +22,7 @@ class Translation {
 
   Timeline translate(const Timeline& timeline, DestinationId new_destination) const;
   void translate(Record& record) const;
-  void translate(pb::Unheard& node) const;
+  void translate(pb::Unadopted& node) const;
   std::vector<DestinationId> removed_destinations() const;
 
   // The as-run record keeps the names of the levels and flows that are gone. `now` is the route's

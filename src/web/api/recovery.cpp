@@ -18,6 +18,9 @@ namespace {
 
 using Snapshot = std::shared_ptr<const StatusSnapshot>;
 
+// For the nodes to send what they hold. After that the client is told to ask again.
+constexpr Nanos kTimeToFetch = 1s;
+
 // What a new epoch would do, and then what it did.
 struct Plan {
   std::optional<Backup> backup;
@@ -28,10 +31,9 @@ struct Plan {
   log::Status before;
   Snapshot status;
   std::vector<Route> routes;
-  std::vector<Route> routes_before;
-  registry::Locks locks;  // before
+  registry::Salvaged held;  // before
   bool override_locks = false;
-  std::vector<SettingPtr> settings;  // before
+  PlantTime decided;
 };
 
 class Recovery : public std::enable_shared_from_this<Recovery> {
@@ -93,8 +95,19 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   void begin(const Call& call, Plan asked) {
     read_sender(call.request, asked.sender);
-    with_status([self = shared_from_this(), plan = std::make_shared<Plan>(std::move(asked))](
-                    LocalTime now, Snapshot status) {
+    io_.post([self = shared_from_this(), plan = std::make_shared<Plan>(std::move(asked))](LocalTime now) {
+      self->registry_.fetch_holdings(now);
+      self->await_holdings(plan, now + kTimeToFetch);
+    });
+  }
+
+  void await_holdings(const std::shared_ptr<Plan>& plan, LocalTime until) {
+    with_status([self = shared_from_this(), plan, until](LocalTime now, Snapshot status) {
+      if (self->registry_.is_gleaning() && now < until) {
+        self->registry_.fetch_holdings(now);
+        return self->registry_.after(now, timing::kReportPeriod,
+                                     [self, plan, until](LocalTime) { self->await_holdings(plan, until); });
+      }
       plan->status = std::move(status);
       plan->before = self->registry_.log().status();
       self->decide(now, plan);
@@ -111,7 +124,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
              "start this one again";
     if (const auto fuller = registry_.fuller_replica(); fuller && !plan.status->confirmed()) {
       return fmt::format(
-          "\"{}\" has a fuller log, which this would destroy: ask that replica, or stop it first",
+          "\"{}\" has a fuller log, which this would set aside: ask that replica, or stop it first",
           names_->plant().processes[*fuller].name);
     }
     if (!plan.confirm) return {};
@@ -123,7 +136,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   std::string lack_of_room(const Plan& plan) const {
-    return plan.backup ? overbooking(names_->plant(), plan.routes_before, plan.routes) : "";
+    return plan.backup ? overbooking(names_->plant(), plan.held.routes, plan.routes) : "";
   }
 
   void decide(LocalTime now, const std::shared_ptr<Plan>& plan) {
@@ -145,13 +158,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return plan->reply(
           web::Ready{write_salvo(*untimely_result(plan->sender, time), SalvoVerb::submit, *names_)});
     const registry::Restored* restored = plan->backup ? &plan->backup->rest : nullptr;
-    registry::Salvaged held = registry_.held_routes(now, restored);
+    plan->decided = time;
+    plan->held = registry_.held_routes(now, restored);
     if (plan->backup)
-      lay_backup_over(names_->plant(), held, *plan->status, plan->override_locks, *plan->backup);
-    plan->routes = plan->backup ? plan->backup->rest.routes : held.routes;
-    plan->locks = std::move(held.locks);
-    plan->settings = std::move(held.settings);
-    plan->routes_before = std::move(held.routes);
+      lay_backup_over(names_->plant(), plan->held, *plan->status, plan->override_locks, *plan->backup);
+    plan->routes = plan->backup ? plan->backup->rest.routes : plan->held.routes;
     if (!plan->confirm) {
       // Weighing the links takes too long for the registry's thread, if only a preview is wanted.
       return plan->reply([self = shared_from_this(), plan] {
@@ -169,7 +180,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   void write_lifted_locks(JsonText& json, const Plan& plan) const {
     const auto& after = plan.backup->rest.locks;
-    for (const auto& [id, lock] : plan.locks) {
+    for (const auto& [id, lock] : plan.held.locks) {
       if (after && !(after->contains(id) && after->at(id)->owner() == lock->owner()))
         json.text("the lock on " + describe_lock(names_->plant(), id, *lock));
     }
@@ -180,9 +191,20 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
   }
 
+  void write_adopted(JsonText& json, const registry::Salvaged& held) const {
+    const Plant& plant = names_->plant();
+    for (const DestinationId id : held.adopted_locks)
+      json.text("the lock on " + describe_lock(plant, id, *held.locks.at(id)));
+    for (const SalvoResult& salvo : held.adopted_salvos) {
+      json.text(fmt::format("salvo \"{}\", for {}, on {} of the destinations that are heard", salvo.id,
+                            plant.time_zone.format("%F %T %Z", salvo.time), salvo.routes.size()));
+    }
+  }
+
   JsonText write_plan(const Plan& plan, const log::Status& log, std::string_view outcome) const {
     JsonText json;
     json.open('{').key("outcome").plain(outcome);
+    if (plan.backup && plan.confirm) json.key("salvo").text(registry::restore_id(plan.decided));
     write_log(json.key("log"), names_->plant(), log, url_of_);
     json.key("may_lose").open('[');
     if (plan.backup) {
@@ -192,19 +214,25 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       write_lifted_locks(json, plan);
       for (const std::string& loss : plan.backup->may_lose) json.text(loss);
     }
-    json.text(fmt::format(
-        "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "
-        "and those not yet fired never will",
-        plan.before.last));
+    json.text(
+        fmt::format("whatever was asked after its entry {} and no node holds: a lookup will not find it, "
+                    "and a resend will cut again",
+                    plan.before.last));
     if (!plan.status->confirmed())
       json.text("whatever the other replicas accept until they hear from this one");
+    json.close(']').key("kept").open('[');
+    if (!plan.backup) write_adopted(json, plan.held);
+    json.close(']').key("warnings").open('[');
+    for (const std::string& warning :
+         warn_of_sources(names_->plant(), *plan.status, plan.held.routes, plan.routes))
+      json.text(warning);
     json.close(']').key("skipped").open('[');
     if (plan.backup)
       std::ranges::for_each(plan.backup->skipped, [&](const auto& cause) { json.text(cause); });
-    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes_before,
-                      plan.routes, plan.locks);
+    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.held.routes,
+                      plan.routes, plan.held.locks);
     if (plan.backup && plan.backup->rest.settings)
-      write_setting_differences(json.key("settings"), plan.status->time(), plan.settings,
+      write_setting_differences(json.key("settings"), plan.status->time(), plan.held.settings,
                                 *plan.backup->rest.settings);
     json.close('}');
     return json;

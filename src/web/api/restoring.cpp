@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/timeline.h"
+#include "plant/describe.h"
 #include "registry/admission/admission.h"
 
 namespace fabric::api {
@@ -33,7 +34,7 @@ class Restoring {
           (route->second == held_.routes[id] && !first_of(changing_, route->second)))
         continue;
       if (override_locks) {
-        backup_.rest.overridden.push_back(id);
+        backup_.rest.overridden[id] = lock;
         continue;
       }
       backup_.skipped.push_back(describe_lock(plant_, id, *lock) + "; only an override cuts it");
@@ -86,7 +87,7 @@ class Restoring {
   void finish() {
     backup_.rest.routes = held_.routes;
     for (const auto& [id, route] : restored_) backup_.rest.routes[id] = route;
-    std::erase_if(backup_.rest.overridden, [&](DestinationId id) { return !restored_.contains(id); });
+    std::erase_if(backup_.rest.overridden, [&](const auto& each) { return !restored_.contains(each.first); });
     if (!backup_.rest.settings) return;
     std::vector<pb::Setting>& settings = *backup_.rest.settings;
     std::erase_if(settings, [&](const pb::Setting& each) {
@@ -167,6 +168,19 @@ std::vector<std::int64_t> loads_of(const Plant& plant, std::span<const Route> ro
   return loads;
 }
 
+// A spare input is absent while it rests, and the restore may give it its stream.
+std::string trouble_with(const Plant& plant, const StatusSnapshot& status, FlowId flow) {
+  const std::string& source = plant.source_of(flow).name;
+  const std::string& node = plant.processes[plant.flows[flow].node].name;
+  if (status.contents().drains->names.contains(node))
+    return fmt::format("\"{}\" comes from \"{}\", which is drained", source, node);
+  if (status.flow(flow) == Presence::unknown)
+    return fmt::format("\"{}\" comes from \"{}\", which is not heard", source, node);
+  if (status.flow(flow) == Presence::absent && !plant.flows[flow].spare)
+    return fmt::format("{} is absent", describe_flow(plant, flow));
+  return {};
+}
+
 }  // namespace
 
 std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& lock) {
@@ -175,11 +189,31 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
                      bool override_locks, Backup& backup) {
+  backup.rest.overrides = override_locks;
+  backup.rest.seen_locks = held.locks;
   Restoring restoring(plant, held, status.time(), backup);
   restoring.respect_third_parties(status.third_parties(), override_locks);
   restoring.respect_locks(override_locks);
   restoring.leave_the_rest();
   restoring.finish();
+}
+
+std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapshot& status,
+                                         std::span<const Route> before, std::span<const Route> after) {
+  std::map<std::string, std::set<std::string_view>> destinations;  // by trouble
+  for (const DestinationId id : present(plant.destinations)) {
+    for (std::size_t level = 0; level < after[id].size(); ++level) {
+      const FlowId flow = after[id][level];
+      if (!is_flow(flow) || flow == before[id][level]) continue;
+      if (std::string trouble = trouble_with(plant, status, flow); !trouble.empty())
+        destinations[std::move(trouble)].insert(plant.destinations[id].name);
+    }
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(destinations.size());
+  for (const auto& [trouble, names] : destinations)
+    warnings.push_back(fmt::format("{}, and the backup routes it to {}", trouble, fmt::join(names, ", ")));
+  return warnings;
 }
 
 std::string overbooking(const Plant& plant, std::span<const Route> before, std::span<const Route> after) {

@@ -13,6 +13,10 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
                      bool override_locks, Backup& backup);
 
+// One for each source that `after` would put on air though it is dead or drained.
+std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapshot& status,
+                                         std::span<const Route> before, std::span<const Route> after);
+
 // Names a link that `after` would overbook with every link up, and by more than `before` does. Empty if none.
 std::string overbooking(const Plant& plant, std::span<const Route> before, std::span<const Route> after);
 

@@ -257,9 +257,10 @@ TEST_F(Stored, ASnapshotIsUnchangedByLaterEntriesAndRestoresEverything) {
 }
 
 TEST_F(Stored, WhatARestoreLeftToAdoptFollowsItsDestinationsToNewIds) {
-  pb::Unheard node;
-  for (const char* name : {"mon1", "mon2", "mon4"}) node.add_left(plant.destination_ids.at(name));
-  state.set_unheard({{"out1", node}});
+  std::set<DestinationId> left;
+  for (const char* name : {"mon1", "mon2", "mon4"}) left.insert(plant.destination_ids.at(name));
+  state.await_adoption("out1", {});
+  state.restore_routes({}, {}, left);
   const Plant next = parse_plant(std::string(test::kHall) + R"(
     source = [{ name = "cam1" }]
     destination = [{ name = "{tx,mon4,mon3,mon1}", node = "out1" }])");
@@ -267,7 +268,7 @@ TEST_F(Stored, WhatARestoreLeftToAdoptFollowsItsDestinationsToNewIds) {
   entry.mutable_catalog()->set_catalog(make_catalog(next).SerializeAsString());
   apply(entry);
   std::vector<std::string> names;
-  for (const DestinationId id : state.unheard().at("out1").left())
+  for (const DestinationId id : state.unadopted().at("out1").restore().left())
     names.push_back(next.destinations.at(id).name);
   EXPECT_EQ(names, (std::vector<std::string>{"mon4", "mon1"}));
 }

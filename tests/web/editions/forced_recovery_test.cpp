@@ -194,12 +194,15 @@ TEST_F(ForcedRecovery, KeepsTheSettingsThatNodesHold) {
   submit({.id = "old", .settings = {{"out1", "changed", "old"}, {"out1", "kept", "old"}}});
   lose_survivor();
   submit(first, {.id = "new", .settings = {{"out1", "changed", "new"}, {"out1", "added", "new"}}});
-  submit(first, {.id = "lost", .frame = frame_in(60s), .settings = {{"out1", "kept", "never"}}});
+  submit(first, {.id = "lost", .frame = frame_in(60s), .settings = {{"out1", "kept", "later"}}});
   run(1s);
   lose_the_others();
   recover();
   EXPECT_EQ(setting("changed"), "new");
   EXPECT_EQ(setting("added"), "new");
+  EXPECT_EQ(setting("kept"), "later");
+  EXPECT_EQ(verdict(await(send(survivor, "DELETE", "/api/v1/salvos/lost"))), "\"accepted\"");
+  run(1s);
   EXPECT_EQ(setting("kept"), "old");
 }
 
@@ -447,7 +450,7 @@ TEST_F(RecoveryWithoutANode, OnlyTheLevelsOfATakeThatWasCancelledMeanwhileArePut
   ASSERT_EQ(playing("mon1"), "cam3 cam2");
   tap = nullptr;
   run(5s);
-  EXPECT_EQ(playing("mon1"), "cam3 cam1");
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
   EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/salvos/later"))), HasSubstr("had cut"));
 }
 
@@ -613,8 +616,7 @@ TEST_F(RecoveryAfterAFault, ATakeThatMissedWithNoQuorumGetsANewFrame) {
   EXPECT_EQ(playing("mon2"), "cam3 cam3");
 }
 
-TEST_F(RecoveryAfterAFault, KnownIssueAMissedTakeLeavesTheLevelOfALaterOneThatWasLost) {
-  const test::KnownIssue issue(R"(playing("mon1"))");
+TEST_F(RecoveryAfterAFault, AMissedTakeLeavesTheLevelOfALaterOneThatWasLost) {
   RouteRequest picture = route("mon1", "cam3");
   picture.flows[1] = kKeepFlow;
   schedule(5s, route("mon1", "cam2"));
@@ -634,8 +636,7 @@ TEST_F(RecoveryAfterAFault, ARestoreDoesNotCutALockedOutputToAMissedTake) {
   expect_on_return("cam4");
 }
 
-TEST_F(RecoveryAfterAFault, KnownIssueNorDoesOneOnAReplicaThatLacksNoEntry) {
-  const test::KnownIssue issue(R"(playing("mon1"))");
+TEST_F(RecoveryAfterAFault, NorDoesOneOnAReplicaThatLacksNoEntry) {
   restore_after_a_missed_cue(false);
   expect_on_return("cam4");
 }

@@ -1,0 +1,88 @@
+// What a forced recovery or a restore does to the state, and the entry that then adopts each node.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "registry/state/state.h"
+
+namespace fabric::registry {
+
+// One that was never adopted after the last recovery may still be ahead of that log, or else of this one.
+void State::await_adoption(const std::string& node, const pb::Unadopted::Log& recovered) {
+  pb::Unadopted& noted = unadopted_[node];
+  noted.set_node(node);
+  *noted.add_logs() = recovered;
+}
+
+// The node's own lock must not replace one that has been made or lifted since the recovery.
+void State::note_relocked(std::span<const DestinationId> destinations) {
+  if (unadopted_.empty()) return;
+  std::map<pb::Unadopted*, std::set<DestinationId>> by_node;
+  for (const DestinationId id : destinations) {
+    if (pb::Unadopted* node = unadopted_of(id)) by_node[node].insert(id);
+  }
+  for (auto& [node, relocked] : by_node) {
+    relocked.insert(node->relocked().begin(), node->relocked().end());
+    node->mutable_relocked()->Assign(relocked.begin(), relocked.end());
+  }
+}
+
+pb::Unadopted* State::unadopted_of(DestinationId id) {
+  const std::uint32_t node = catalog().destinations(static_cast<int>(id)).node();
+  if (std::cmp_greater_equal(node, catalog().processes_size())) return nullptr;
+  const auto found = unadopted_.find(catalog().processes(static_cast<int>(node)));
+  return found == unadopted_.end() ? nullptr : &found->second;
+}
+
+// With no routes as yet, and a revision of its own, by which timelines find it.
+Record& State::put_heading(const pb::Record& heading) {
+  const SalvoKey key = digest(heading.result().id());
+  if (!history_.record(key)) history_.put({key, heading.content(), ++revision_, decode(heading.result())});
+  return *history_.edit(key);
+}
+
+void State::restore_routes(pb::Unadopted::Restore restore, std::span<const RouteRequest> routes,
+                           const std::set<DestinationId>& left) {
+  const Record& salvo = put_heading(restore.salvo());
+  restore.mutable_salvo()->set_entry(salvo.entry);
+  takes().restore(salvo.key, routes);
+  for (auto& [name, node] : unadopted_) {
+    const bool had_settings = node.restore().has_settings();
+    *node.mutable_restore() = restore;
+    node.mutable_restore()->set_has_settings(had_settings || restore.has_settings());
+  }
+  for (const DestinationId id : left) {
+    if (pb::Unadopted* node = unadopted_of(id)) node->mutable_restore()->add_left(id);
+  }
+}
+
+Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
+  auto found = unadopted_.extract(entry.node());
+  if (!found) return {};
+  pb::Unadopted& node = found.mapped();
+  if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
+  for (const pb::Record& heading : entry.salvos()) put_heading(heading);
+  if (node.has_restore() && !entry.timelines().empty()) put_heading(node.restore().salvo());
+  if (!entry.settings().empty()) {
+    Settings settings = settings_;
+    for (pb::Setting setting : entry.settings()) {
+      const SettingPtr own = find_setting(settings.of(entry.node()).by_key, setting.key());
+      setting.set_revision(revision_);
+      if (!own || own->revision() <= entry.judged_at()) settings.put(std::move(setting));
+    }
+    set_settings(std::move(settings), made);
+  }
+  Changed changed = takes().adopt(entry, node, made);
+  if (node.restore().overrides()) note_unseen_overrides(node, changed);
+  return changed;
+}
+
+// Of locks that only the node knew when the restore was made.
+void State::note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted) {
+  const SalvoKey restore = digest(node.restore().salvo().result().id());
+  for (const DestinationId id : adopted) {
+    if (timeline(id).lock && !std::ranges::binary_search(node.relocked(), id) &&
+        std::ranges::count(timeline(id).takes, restore, &Take::key) != 0)
+      note_override(history_.record(restore)->result, {.destination = id}, *timeline(id).lock);
+  }
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,243 @@
+// Putting a node's timelines in place of the log's, and a restore's takes on top. No take is worked out from
+// what plays: each is copied as its node holds it, and goes on from there by the usual rules.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "registry/state/as_run.h"
+#include "registry/state/locks.h"
+#include "registry/state/take_changes.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr const char* kStoppedByLostEntry = "stopped by a cancel or lock that was lost in a forced recovery";
+constexpr const char* kCancelledByRestore = "cancelled by a restore";
+
+const Take* take_of(const Timeline& timeline, SalvoKey key) {
+  const auto found = std::ranges::find(timeline.takes, key, &Take::key);
+  return found == timeline.takes.end() ? nullptr : &*found;
+}
+
+void insert_by_place(Timeline& timeline, Take take) {
+  const auto before = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
+  timeline.takes.insert(before, std::move(take));
+}
+
+void fold(Timeline& timeline, const Take& take) {
+  overlay(timeline.base, take.flows);
+  overlay(timeline.tags, take);
+}
+
+// Whether those that are on both are in the same order, on the same frames.
+[[maybe_unused]] bool keeps_takes(const Timeline& held, const Timeline& adopted) {
+  const Take* last = nullptr;
+  return std::ranges::all_of(held.takes, [&](const Take& take) {
+    const Take* same = take_of(adopted, take.key);
+    return same == nullptr || (same > std::exchange(last, same) && same->place == take.place &&
+                               same->frame == take.frame && same->flows == take.flows);
+  });
+}
+
+}  // namespace
+
+// One destination's.
+class TakeChanges::Adoption {
+ public:
+  Adoption(TakeChanges& changes, const pb::Unadopted& node, Revision recovered, const pb::Timeline& held)
+      : changes_(changes),
+        node_(node),
+        recovered_(recovered),
+        now_(changes.leader_started_),
+        id_(held.destination()),
+        relocked_(std::ranges::binary_search(node.relocked(), id_)),
+        own_(changes.schedule_[id_]),
+        held_(decode(held)),
+        next_(held_) {}
+
+  void apply() {
+    merge_withdrawals();
+    copy_takes();
+    end_or_keep_own_takes();
+    if (relocked_) next_.lock = own_.lock;
+    next_.revision = changes_.revision_;
+    next_.term = 0;
+    assert(keeps_takes(held_, next_));
+    changes_.schedule_.edit(id_, [&](Timeline& timeline) { timeline = next_; });
+    changes_.changed_.push_back(id_);
+    for (const Take& take : next_.takes) {
+      if (const Take* held = take_of(held_, take.key)) stop_if_called_off(*held);
+    }
+    if (node_.has_restore()) follow_restore();
+  }
+
+ private:
+  PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
+
+  // The node's come first, as it expects. If it holds no trace of a take whose frame has passed, lost entries
+  // have ended that, and nobody can say how.
+  void merge_withdrawals() {
+    for (const Withdrawal& each : own_.withdrawn) {
+      if (held_.find_withdrawn(each.key) != nullptr) continue;
+      if (take_of(held_, each.key) != nullptr || each.due > now_) {
+        next_.withdrawn.push_back(each);
+      } else {
+        changes_.abandon(id_, each);
+      }
+    }
+    for (Withdrawal& each : next_.withdrawn) each.entry = changes_.revision_;
+  }
+
+  // Lost entries' numbers have been given out again, so each take gets that of its salvo's record.
+  void copy_takes() {
+    next_.takes.clear();
+    for (Take take : held_.takes) {
+      if (own_.find_withdrawn(take.key) != nullptr) continue;
+      Record* record = changes_.drafts_.record(take.key);
+      RouteResult* route = changes_.drafts_.take(take.key, id_);
+      if (record != nullptr && route == nullptr) route = &changes_.history_.add_route(*record, id_);
+      if (route == nullptr || !is_pending(route->state)) {
+        // A node is not told when a take is settled. It lacks a heading only if it had just missed a push.
+        if (route != nullptr ? is_over(route->state) : due(take) <= now_ && !take.yields) fold(next_, take);
+        continue;
+      }
+      route->frame = take.frame;
+      route->rescheduled = route->rescheduled || take.frame != take.place;
+      take.entry = record->entry;
+      take.named_by = changes_.revision_;
+      take.closing = route->state == TakeState::closing;
+      take.overdue = take.closing && due(take) <= now_;
+      if (relocked_) take.yields = yields(take);
+      next_.takes.push_back(std::move(take));
+    }
+  }
+
+  // Under a lock that was made or lifted since the recovery.
+  bool yields(const Take& held) const {
+    const Take* own = take_of(own_, held.key);
+    return (held.yields && (own_.lock || due(held) <= now_)) || (own != nullptr && own->yields);
+  }
+
+  void end_or_keep_own_takes() {
+    const Timeline& own = changes_.schedule_[id_];
+    for (const Take& take : own.takes) {
+      if (take_of(held_, take.key) != nullptr) continue;
+      RouteResult* route = changes_.drafts_.take(take.key, id_);
+      if (held_.find_withdrawn(take.key) != nullptr && route != nullptr && is_pending(route->state)) {
+        advance(Holder::log, route->state, TakeState::withdrawn);
+        route->reason = kStoppedByLostEntry;
+        route->levels = foresee(own, take);
+      } else if (take.entry > recovered_) {
+        insert_by_place(next_, take);
+      } else {
+        changes_.abandon(id_, take, now_,
+                         "the entries that ended it were lost, and the registry was recovered");
+      }
+    }
+  }
+
+  // Cancels and locks since the recovery could not meet the takes that only the node held.
+  void stop_if_called_off(const Take& held) {
+    const std::string& cancel = changes_.drafts_.record(held.key)->cancelled_by;
+    if (!cancel.empty()) {
+      changes_.stop_take(id_, held.key, cancel, false);
+    } else if (relocked_ && own_.lock && !held.repair && !held.yields && take_of(own_, held.key) == nullptr) {
+      changes_.stop_take(id_, held.key, describe(*own_.lock),
+                         held.immediate || due(held) <= decode_time(own_.lock->since()));
+    } else if (held.closing) {
+      changes_.stop_take(id_, held.key, kStoppedByLostEntry, true);
+    }
+  }
+
+  // The log's timeline ends on the restored route. A lock that the restore could not see counts as any other.
+  void follow_restore() {
+    const pb::Unadopted::Restore& restore = node_.restore();
+    const Record& salvo = *changes_.drafts_.record(digest(restore.salvo().result().id()));
+    const bool is_locked = held_.lock && !restore.overrides();
+    const bool is_left = is_locked || std::ranges::binary_search(restore.left(), id_);
+    changes_.cancel_for(salvo, id_, is_left);
+    if (take_of(own_, salvo.key) != nullptr) {
+      if (is_locked) changes_.stop_take(id_, salvo.key, describe(*held_.lock), false);
+    } else if (!is_left && salvo.cancelled_by.empty() && changes_.drafts_.take(salvo.key, id_) == nullptr) {
+      changes_.add_take_of(salvo.key, id_, own_.base, own_.tags);
+    }
+  }
+
+  TakeChanges& changes_;
+  const pb::Unadopted& node_;
+  const Revision recovered_;
+  const PlantTime now_;
+  const DestinationId id_;
+  const bool relocked_;
+  const Timeline own_;   // the log's
+  const Timeline held_;  // the node's
+  Timeline next_;
+};
+
+Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now) {
+  leader_started_ = now;  // nobody here has heard of any cut before now
+  for (const pb::Timeline& held : entry.timelines()) Adoption(*this, node, entry.recovered(), held).apply();
+  return commit();
+}
+
+void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {
+  const Record& salvo = *drafts_.record(key);
+  leader_started_ = salvo.result.asked;
+  for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true);
+  for (const RouteRequest& route : routes)
+    add_take_of(key, route.destination, {route.flows.begin(), route.flows.end()}, route.tags);
+  commit();
+}
+
+// A take whose frame has come stands if it cut, so that what is left as it plays is not put back. One that is
+// under way may still cut too, unless that would be after the restore's own take.
+void TakeChanges::cancel_for(const Record& restore, DestinationId id, bool is_left) {
+  const auto takes = schedule_[id].takes;  // a copy, since stopping one edits them
+  for (const Take& take : takes) {
+    if (take.repair || take.entry == kGap || take.key == restore.key) continue;
+    const PlantTime due = schedule_.due(id, take.place);
+    const bool is_under_way = take.immediate && (is_left || due <= restore.result.time);
+    stop_take(id, take.key, kCancelledByRestore, due <= restore.result.asked || is_under_way);
+  }
+}
+
+// Unless the destination will play that route whatever becomes of its other takes. It is forced, since the
+// operator has been warned of absent sources, but waits for media that is only held up.
+void TakeChanges::add_take_of(SalvoKey restore, DestinationId id, const Flows& flows,
+                              const StreamTags& tags) {
+  const auto leaves_it = [&](const Take& take) {
+    StreamTags after = tags;
+    overlay(after, take);
+    return changes_nothing(flows, take.flows) && after == tags;
+  };
+  const Timeline& timeline = schedule_[id];
+  if (timeline.base == flows && timeline.tags == tags && std::ranges::all_of(timeline.takes, leaves_it))
+    return;
+  Record& record = *drafts_.record(restore);
+  const FrameNumber frame = schedule_.first_due(id, record.result.time);
+  history_.add_route(record, id).frame = frame;
+  schedule_.edit(id, [&](Timeline& added_to) {
+    insert_by_place(added_to, {.key = restore,
+                               .entry = record.entry,
+                               .place = frame,
+                               .frame = frame,
+                               .named_by = revision_,
+                               .flows = flows,
+                               .force = true,
+                               .immediate = true,
+                               .awaited = kAllLevels,
+                               .route = static_cast<std::uint32_t>(record.result.routes.size() - 1),
+                               .tags = tags});
+    added_to.revision = revision_;
+    added_to.failed = false;
+  });
+  changed_.push_back(id);
+}
+
+void TakeChanges::stop_take(DestinationId id, SalvoKey key, const std::string& cause, bool near) {
+  RouteResult* route = drafts_.take(key, id);
+  if (route == nullptr) return;
+  Record& record = *drafts_.record(key);
+  stop(record, *route, cause, near);
+  drop_settings_if_void(record, cause);
+}
+
+}  // namespace fabric::registry
