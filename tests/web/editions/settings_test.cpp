@@ -73,6 +73,17 @@ TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
   EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
 }
 
+TEST_F(NodeSettings, ARestoreWarnsOfADrainedSource) {
+  await(take(leader(), "mon1", "guest"));
+  const json::value backup = get("/api/v1/admin/backup");
+  await(take(leader(), "mon1", "cam1"));
+  run(1s);
+  ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/nodes/out2/drain", json::object{{"id", "drain"}}))),
+            "\"accepted\"");
+  EXPECT_THAT(serialize(restore(backup).at("warnings")),
+              HasSubstr("which is drained, and the backup routes it to mon1"));
+}
+
 TEST_F(NodeSettings, ADrainedNodesSenderCanOnlyBeSwitchedOff) {
   ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/nodes/out2/drain", json::object{{"id", "drain"}}))),
             "\"accepted\"");

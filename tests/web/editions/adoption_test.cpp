@@ -1,0 +1,246 @@
+// What survives a forced recovery because a node holds it, and what a restore then does, in virtual time.
+#include "control/codec.h"
+#include "tests/web/editions/forced_recovery.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Adopted : public RecoveryWithoutANode {
+ protected:
+  void lock(ProcessId via, const std::string& destination) {
+    const json::object body{
+        {"id", std::to_string(++ids_)}, {"destinations", {destination}}, {"reason", "tx"}};
+    ASSERT_EQ(verdict(await(send(via, "POST", "/api/v1/locks", body))), "\"accepted\"");
+  }
+
+  SalvoRequest cue(Nanos time, std::vector<RouteRequest> routes) {
+    SalvoRequest request{.id = "cue", .frame = frame_in(time), .who = "ada", .routes = std::move(routes)};
+    EXPECT_EQ(submit(first, request)->outcome, Outcome::accepted);
+    run(500ms);
+    return request;
+  }
+
+  json::value salvo(const std::string& id) { return await(send(survivor, "GET", "/api/v1/salvos/" + id)); }
+  std::string state_of(const std::string& id, std::size_t route = 0) {
+    const Answer answer = ask<SalvoResult>(
+        survivor, [&](LocalTime now, auto done) { registry(survivor).lookup(now, id, done); });
+    const std::map<TakeState, const char*> names{{TakeState::cut, "cut"},
+                                                 {TakeState::cancelled, "cancelled"},
+                                                 {TakeState::reverted, "reverted"},
+                                                 {TakeState::resumed, "resumed"}};
+    const auto name = names.find(answer->routes.at(route).state);
+    return name == names.end() ? "other" : name->second;
+  }
+
+  // Every source that the destination plays from now on.
+  std::vector<std::string> watch(const std::string& destination, Nanos time) {
+    std::vector<std::string> seen{playing(destination)};
+    for (const TrueTime end = sim.now() + time; sim.now() < end; run(10ms)) {
+      if (playing(destination) != seen.back()) seen.push_back(playing(destination));
+    }
+    return seen;
+  }
+
+  json::value restore(const json::value& backup, const std::string& more = "") {
+    const std::string epoch = std::to_string(registry(survivor).log().epoch());
+    json::value plan = await(send(survivor, "POST", "/api/v1/admin/restore?confirm=" + epoch + more, backup));
+    EXPECT_EQ(verdict(plan), "\"accepted\"");
+    return plan;
+  }
+
+  const json::value backup = get("/api/v1/admin/backup");
+};
+
+TEST_F(Adopted, ALostLockAndCueAreListedAndKept) {
+  lose_survivor();
+  lock(first, "mon2");
+  const SalvoRequest request = cue(12s, {route("mon1", "cam2"), route("far1", "cam2")});
+  lose_the_others();
+  EXPECT_THAT(serialize(preview(survivor).at("kept")),
+              testing::AllOf(HasSubstr("the lock on mon2"), HasSubstr("salvo \\\"cue\\\"")));
+  recover();
+  EXPECT_THAT(serialize(await(take(survivor, "mon2", "cam3"))), HasSubstr("locked"));
+  EXPECT_TRUE(submit(survivor, request)->resent);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  run(6s);
+  EXPECT_EQ(playing("mon1") + playing("far1"), "cam2 cam2cam2 cam2");
+  EXPECT_EQ(salvo("cue").at("who"), "ada");
+  for (const json::value& route : salvo("cue").at("routes").as_array())
+    EXPECT_EQ(route.at("frame"), request.frame->value);
+  EXPECT_EQ(state_of("cue"), "cut");
+}
+
+TEST_F(Adopted, ALostCancelStays) {
+  schedule(12s, route("mon1", "cam2"));
+  lose_survivor();
+  call_off(first);
+  run(1s);
+  lose_the_others();
+  recover();
+  EXPECT_THAT(watch("mon1", 5s), testing::ElementsAre("cam1 cam1"));
+  EXPECT_EQ(state_of("later"), "cancelled");
+}
+
+TEST_F(Adopted, ACancelOfALostCueReachesANodeThatReturnsLater) {
+  lose_survivor();
+  cue(15s, {route("mon1", "cam2"), route("far1", "cam2")});
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  ASSERT_EQ(verdict(await(send(survivor, "DELETE", "/api/v1/salvos/cue"))), "\"accepted\"");
+  tap = nullptr;
+  EXPECT_THAT(watch("mon1", 10s), testing::ElementsAre("cam1 cam1"));
+  EXPECT_EQ(state_of("cue", 1), "cancelled");
+}
+
+TEST_F(Adopted, ALockSinceTheRecoveryStopsALostCueOnItsNodesReturn) {
+  lose_survivor();
+  cue(15s, {route("mon1", "cam2"), route("mon2", "cam2")});
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  lock(survivor, "mon1");
+  tap = nullptr;
+  EXPECT_THAT(watch("mon1", 10s), testing::ElementsAre("cam1 cam1"));
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+  EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/locks"))), HasSubstr("mon1"));
+}
+
+TEST_F(Adopted, AnUnlockSinceTheRecoveryStays) {
+  lock(first, "mon1");
+  lose_survivor();
+  SalvoRequest over{.id = "over", .routes = {route("mon1", "cam2")}, .override_locks = true};
+  ASSERT_EQ(submit(first, over)->outcome, Outcome::accepted);
+  run(1s);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  accept(survivor, "unlock", R"({"id": "unlock", "destinations": ["mon1"]})");
+  expect_on_return("cam2");
+  cut(survivor, "mon1", "cam3");
+}
+
+// So the node is ahead on one destination, and behind on the other.
+TEST_F(Adopted, OnlyTheTimelinesThatAreLaterThanTheLogAreCopied) {
+  const DestinationId mon1 = plant.destination_ids.at("mon1");
+  tap = [&](ProcessId, ProcessId, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    pb::Timeline timeline;
+    return !message.parse(bytes) || message->push().timelines().empty() ||
+           !timeline.ParseFromString(message->push().timelines(0)) || timeline.destination() != mon1;
+  };
+  schedule(12s, route("mon1", "cam2"));
+  lose_survivor();
+  submit(first, {.id = "lost", .routes = {route("mon2", "cam3")}});
+  run(1s);
+  lose_the_others();
+  ASSERT_EQ(playing("mon2"), "cam3 cam3");
+  tap = nullptr;
+  confirm();
+  expect_on_return("cam2");
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+}
+
+// The other two still have a quorum, which the survivor cannot hear. Its adoption does not reach the node.
+TEST_F(Adopted, ANodeThatHasSentItsTimelinesTakesNoMoreFromTheOldEpoch) {
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    if (from == survivor && message.parse(bytes) && message->has_push()) return false;
+    return (from != survivor || to > survivor) && (to != survivor || from > survivor);
+  };
+  run(3s);
+  confirm();
+  EXPECT_THAT(serialize(await(take(first, "mon1", "cam2"))), HasSubstr("fabric recover"));
+  EXPECT_THAT(watch("mon1", 1s), testing::ElementsAre("cam1 cam1"));
+}
+
+TEST_F(Adopted, ARestoreIsOneSalvoOnOneFrame) {
+  submit(first, {.id = "away", .routes = {route("mon1", "cam2"), route("far1", "cam3")}});
+  lose_survivor();
+  cut(first, "mon2", "cam4");
+  cue(10s, {route("mon3", "cam2")});
+  lose_the_others();
+  const std::string id(restore(backup).at("salvo").as_string());
+  run(8s);
+  const json::value made = salvo(id);
+  ASSERT_GE(made.at("routes").as_array().size(), 3);
+  for (std::size_t i = 0; i < made.at("routes").as_array().size(); ++i) {
+    EXPECT_EQ(made.at("routes").at(i).at("frame"), made.at("frame"));
+    EXPECT_EQ(state_of(id, i), "cut");
+  }
+  for (const char* name : {"mon1", "mon2", "mon3", "far1"}) EXPECT_EQ(seen_by(survivor, name), "cam1");
+  EXPECT_EQ(state_of("cue"), "cancelled");
+}
+
+TEST_F(Adopted, ARestoreIsOnRecordForANodeThatWasStopped) {
+  cut(first, "mon1", "cam2");
+  sim.kill(process("out1"), true);
+  run(2s);
+  const std::string id(restore(backup).at("salvo").as_string());
+  run(2s);
+  sim.start(process("out1"));
+  expect_on_return("cam1");
+  EXPECT_EQ(state_of(id), "resumed");
+}
+
+TEST_F(Adopted, ARestoreLeavesALockThatOnlyAnAbsentNodeKnew) {
+  cut(first, "mon1", "cam3");
+  lose_survivor();
+  cut(first, "mon2", "cam2");
+  for (const char* name : {"mon1", "mon2"}) lock(first, name);
+  cut(first, "mon3", "cam2");
+  cut_node_off();
+  lose_the_others();
+  restore(backup);
+  run(3s);
+  tap = nullptr;
+  EXPECT_THAT(watch("mon1", 3s), testing::ElementsAre("cam3 cam3"));
+  EXPECT_EQ(seen_by(survivor, "mon2"), "cam2");
+  EXPECT_EQ(seen_by(survivor, "mon3"), "cam1");
+  EXPECT_EQ(await(send(survivor, "GET", "/api/v1/locks")).as_array().size(), 2);
+}
+
+TEST_F(Adopted, AnOverridingRestoreRecordsSuchALock) {
+  lose_survivor();
+  cut(first, "mon1", "cam2");
+  lock(first, "mon1");
+  cut_node_off();
+  lose_the_others();
+  restore(backup, "&override=true");
+  expect_on_return("cam1");
+  EXPECT_EQ(status(survivor)->contents().overrides.size(), 1);
+}
+
+TEST_F(Adopted, ARestoreLeavesACueThatCutOnALockedOutputWithNoQuorum) {
+  lock(first, "mon1");
+  SalvoRequest over{.id = "over", .frame = frame_in(4s), .routes = {route("mon1", "cam2")}};
+  over.override_locks = true;
+  ASSERT_EQ(submit(first, over)->outcome, Outcome::accepted);
+  lose_survivor();
+  cut_node_off();
+  lose_the_others();
+  restore(backup);
+  start(4s);
+  tap = nullptr;
+  EXPECT_THAT(watch("mon1", 3s), testing::ElementsAre("cam2 cam2"));
+  EXPECT_EQ(state_of("over"), "cut");
+}
+
+TEST_F(Adopted, ARestoreWarnsOfADeadSource) {
+  for (const char* name : {"mon1", "mon2"}) cut(first, name, "cam2");
+  const auto warnings = [&] {
+    return await(send(survivor, "POST", "/api/v1/admin/restore", backup)).at("warnings");
+  };
+  EXPECT_EQ(warnings(), json::array());
+  lose_source("cam1", 2s);
+  run(1500ms);
+  EXPECT_THAT(serialize(warnings()), HasSubstr("is absent, and the backup routes it to mon1, mon2\""));
+  sim.kill(process("in"), true);
+  run(5s);
+  EXPECT_THAT(serialize(restore(backup).at("warnings")), HasSubstr("which is not heard"));
+}
+
+}  // namespace
+}  // namespace fabric::test
