@@ -30,6 +30,29 @@ void take_guest(Pen& pen, int at, std::string_view more = "") {
 
 constexpr std::string_view kMustPass = R"(, require = "all", expect = "accepted")";
 
+// Cues, of one level or all, that fall due before the registry is lost, while it has no quorum, or after its
+// recovery. Some miss their frames, and some are cancelled before or after.
+void add_cues(Pen& pen, int recovered) {
+  for (int count = pen.roll(0, 4); count > 0; --count) {
+    const int sent = pen.roll(100, 2200);
+    const int due = pen.roll(sent + 300, recovered + 3000);
+    const int monitor = pen.roll(1, 4);
+    const auto level = pen.one_of({"source", "source", "video", "audio"});
+    const int camera = pen.roll(1, 4);
+    pen.begin("salvo", at_ms(sent));
+    pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", {} = "cam{}" }}], scheduled_in_ms = {})",
+            ++pen.salvos, monitor, level, camera, due - sent);
+    pen.end();
+    if (pen.dice.chance(0.4)) {
+      pen.begin("essence_loss", at_ms(due - 100));
+      pen.add("target = \"cam{}\"", camera);
+      pen.end_after(pen.roll(200, 700) * 1ms);
+    }
+    if (pen.dice.chance(0.15)) add_cancel(pen, at_ms(pen.roll(sent + 100, 2400)), pen.salvos);
+    if (pen.dice.chance(0.15)) add_cancel(pen, at_ms(recovered + pen.roll(500, 2500)), pen.salvos);
+  }
+}
+
 }  // namespace
 
 // One process is away over the change. Takes go on, of the new source too, and none is refused in the end.
@@ -74,32 +97,48 @@ void write_kept_editions(Pen& pen) {
   pen.longest = (quiet + 4500) * 1ms;
 }
 
-// The only disk that is left has missed takes, and perhaps a change. It is recovered, or given a backup of
-// what plays. Neither may switch an output.
+// The only disk that is left has missed takes, cues and locks, and perhaps a change. It is recovered, or
+// given a backup of what plays, perhaps while a node is away. Every output must cut as if no disk had been
+// lost.
 void write_recovery(Pen& pen) {
+  constexpr int kRecovered = 6500;
   const int left = pen.roll(1, 3);
-  const bool changed = pen.dice.chance(0.7);
+  const bool changed = pen.dice.chance(0.5);
+  const bool restores = pen.dice.chance(0.3);
   const auto ask = [&](int at, int replica, std::string_view rest) {
     pen.begin("request", at_ms(at));
     pen.add(R"(via = "reg{}", {})", replica, rest);
     pen.end();
   };
-  pen.begin("kill", at_ms(0));
+  const int lost = changed ? 0 : pen.roll(0, 2000);
+  pen.begin("kill", at_ms(lost));
   pen.add("target = \"reg{}\"", left);
-  pen.end_after(3000ms);
+  pen.end_after((3000 - lost) * 1ms);
   add_takes(pen, 400, 2200);
+  if (!restores) add_cues(pen, kRecovered);  // a restore cancels them, which the judge would not know
+  for (int count = pen.roll(-1, 2); count > 0; --count) {
+    const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(500, 2500);
+    add_lock(pen, at_ms(at), fmt::format("lock{}", count), pen.roll(1, 4));
+  }
   if (changed) add_guest(pen, pen.roll(500, 1200));
   if (changed && pen.dice.chance(0.6)) take_guest(pen, pen.roll(1600, 2200));
+  if (pen.dice.chance(0.5)) {
+    const int away = pen.roll(2800, kRecovered);
+    pen.begin("partition", at_ms(away));
+    pen.add(R"(target = "out{}", peer = "role:registry", control_only = true)", pen.roll(1, 2));
+    pen.end_after((kRecovered + pen.roll(0, 2500) - away) * 1ms);
+  }
   pen.begin("kill", at_ms(2900));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
   pen.end_after(pen.roll(100, 1000) * 1ms);
-  const bool restores = pen.dice.chance(0.4);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
-  ask(6500, left,
+  ask(kRecovered, left,
       fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",
                   restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
-  add_takes(pen, 10'000, 10'500, kMustPass);
-  pen.longest = 9s;
+  add_takes(pen, kRecovered + 300, 10'000);
+  post(pen, at_ms(10'500), "unlock", R"(id = "unlock", destinations = ["mon1", "mon2", "mon3", "mon4"])");
+  add_takes(pen, 11'000, 11'500, kMustPass);
+  pen.longest = 10s;
 }
 
 }  // namespace fabric::lab

@@ -49,6 +49,7 @@ void add_status(Commands& commands);
 void add_watch(Commands& commands);
 void add_export(Commands& commands);
 void add_recovery(Commands& commands);
+void add_unpack(Commands& commands);
 void add_check(Commands& commands);
 
 }  // namespace fabric::cli

@@ -184,7 +184,8 @@ struct Backup {
 }  // namespace
 
 void add_recovery(Commands& commands) {
-  commands.add<Backup>("backup", "Save every route in a file", "  fabric backup routes.json --dir run");
+  commands.add<Backup>("backup", "Save the plant file and every route in a file",
+                       "  fabric backup routes.json --dir run");
   commands.add<Restore>("restore",
                         "Put a backup's routes in place of the registry's, with or without a quorum",
                         "  fabric restore routes.json --dir run\n"

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <boost/json/serialize.hpp>
 #include <charconv>
 
 #include "plant/describe.h"
 #include "web/api/operations_json.h"
+#include "web/api/plant_text.h"
 #include "web/api/router.h"
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
@@ -69,6 +71,8 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
   json.key("time").plain(plant.time_zone.format("%F %T %Z", status.time()));
   json.key("lineage").plain(std::to_string(status.contents().era.lineage));
+  json.key("plant_file").open('{').key("toml").text(plant.edition.text.toml);
+  json.key("files").raw(serialize(files_of(plant.edition.text))).close('}');
   json.key("routes").open('[');
   for (const DestinationId id : present(plant.destinations))
     write_route(json, names, id, status.destination(id).wanted);

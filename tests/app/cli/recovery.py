@@ -5,10 +5,12 @@ import select
 import shutil
 import signal
 import subprocess
+import tempfile
 import unittest
+from pathlib import Path
 from typing import Any
 
-from running_plant import ROOT, RunningPlant, wait_until
+from running_plant import FABRIC, ROOT, RunningPlant, wait_until
 
 REPLICAS = ("reg1", "reg2", "reg3")
 
@@ -132,10 +134,12 @@ class Recovery(unittest.TestCase):
         self.plant.wait_for("mon2", video="cam3")
         self.take("alone", "mon3", "cam4")
         self.assertEqual(self.plant.call("GET", "/api/v1/salvos/kept")[0], 200)
-        self.assertEqual(self.plant.call("GET", "/api/v1/salvos/lost")[0], 404)
+        self.assertEqual(self.plant.get("/api/v1/salvos/lost")["routes"][0]["destination"], "mon2")
 
         self.start("reg2", "reg3")
         self.wait_for_all()
+        for name in REPLICAS:
+            self.assertTrue((Path(self.plant.processes[name]["data_dir"]) / "set-aside/1/log.sqlite").exists())
         self.kill("reg1")
         self.plant.url = self.plant.processes["reg2"]["url"]
         self.take("after", "mon4", "cam2")
@@ -220,6 +224,21 @@ class Recovery(unittest.TestCase):
         self.run_fabric(0, "restore", self.backup, "--confirm")
         self.plant.wait_for("mon1", video="cam2")
 
+    def test_a_backup_alone_rebuilds_a_plant_that_has_been_changed(self) -> None:
+        changed = self.plant.dir / "changed.toml"
+        changed.write_text(self.plant.plant_file.read_text().replace("cam{1..4}", "cam{1..5}"))
+        self.run_fabric(0, "apply", str(changed))
+        self.take("saved", "mon1", "cam5")
+        self.run_fabric(0, "backup", self.backup)
+        folder = self.plant.dir / "rebuilt"
+        unpacked = subprocess.run([FABRIC, "unpack", self.backup, folder], capture_output=True, text=True)
+        self.assertEqual(unpacked.returncode, 0, unpacked.stderr)
+
+        self.plant = RunningPlant(next(folder.glob("*.toml")))
+        self.addCleanup(self.plant.stop)
+        self.run_fabric(0, "restore", self.backup, "--confirm", says="Its cuts are salvo restore-")
+        self.plant.wait_for("mon1", video="cam5")
+
     def test_bad_backups_are_refused_or_their_bad_routes_named(self) -> None:
         self.run_fabric(1, "backup", str(self.plant.dir / "missing/backup.json"), says="cannot write")
         self.run_fabric(0, "backup", self.backup)
@@ -236,6 +255,32 @@ class Recovery(unittest.TestCase):
                 file.write(text)
                 file.flush()
                 self.run_fabric(code, "restore", self.backup, says=says)
+
+
+class Unpack(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.dir = Path(folder.name)
+
+    def unpack(self, **backup: Any) -> subprocess.CompletedProcess[str]:
+        text = json.dumps({"fabric_backup": 1, "routes": [], **backup})
+        command = [FABRIC, "unpack", "-", str(self.dir / "out")]
+        return subprocess.run(command, input=text, capture_output=True, text=True)
+
+    def test_files_are_written_where_the_plant_file_finds_them_and_only_inside_the_folder(self) -> None:
+        outside = self.dir / "outside.sdp"
+        files = {"sdp/a.sdp": "a", "../../b.sdp": "b", str(outside): "c"}
+        run = self.unpack(plant="studio", plant_file={"toml": "text", "files": files})
+        self.assertIn(f"to {outside}", run.stdout)
+        self.assertEqual([each.name for each in self.dir.iterdir()], ["out"])
+        plant = next(self.dir.rglob("studio.toml"))
+        self.assertEqual([(plant.parent / name).read_text() for name in list(files)[:2]], ["a", "b"])
+        self.assertIn("is not empty", self.unpack(plant_file={"toml": "other", "files": {}}).stderr)
+        self.assertEqual(plant.read_text(), "text")
+
+    def test_an_older_backup_says_that_it_has_no_plant_file(self) -> None:
+        self.assertIn("holds no plant file", self.unpack().stderr)
 
 
 class KeptFolder(unittest.TestCase):

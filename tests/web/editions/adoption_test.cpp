@@ -66,8 +66,9 @@ TEST_F(Adopted, ALostLockAndCueAreListedAndKept) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   run(6s);
   EXPECT_EQ(playing("mon1") + playing("far1"), "cam2 cam2cam2 cam2");
-  EXPECT_EQ(salvo("cue").at("who"), "ada");
-  for (const json::value& route : salvo("cue").at("routes").as_array())
+  const json::value record = salvo("cue");
+  EXPECT_EQ(record.at("who"), "ada");
+  for (const json::value& route : record.at("routes").as_array())
     EXPECT_EQ(route.at("frame"), request.frame->value);
   EXPECT_EQ(state_of("cue"), "cut");
 }
