@@ -110,7 +110,7 @@ void write_recovery(Pen& pen) {
     pen.add(R"(via = "reg{}", {})", replica, rest);
     pen.end();
   };
-  const int lost = changed ? 0 : pen.roll(0, 2000);
+  const int lost = changed ? 0 : std::max(0, pen.roll(-500, 2000));
   pen.begin("kill", at_ms(lost));
   pen.add("target = \"reg{}\"", left);
   pen.end_after((3000 - lost) * 1ms);
@@ -130,7 +130,8 @@ void write_recovery(Pen& pen) {
   }
   pen.begin("kill", at_ms(2900));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
-  pen.end_after(pen.roll(100, 1000) * 1ms);
+  // Beside a disk that lacks nothing, two empty ones would make a quorum with nothing to recover.
+  pen.end_after(pen.roll(100, 1000) * 1ms + (lost == 0 ? 0ms : 4000ms));
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
   ask(kRecovered, left,
       fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",

@@ -26,6 +26,7 @@ Take decode(const pb::Take& take) {
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
+          .route = take.route(),
           .tags = fabric::decode(take.tags())};
 }
 
@@ -279,6 +280,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_closing(take.closing);
   out.set_overdue(take.overdue);
   out.set_yields(take.yields);
+  out.set_route(take.route);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());

@@ -50,7 +50,7 @@ struct Take {
   // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
   std::uint32_t awaited : kMaxLevels = 0;
 
-  std::uint32_t route = 0;  // only in the registry, and not stored: where to look first in its salvo's record
+  std::uint32_t route = 0;  // its place among its salvo's routes, or 0 if an earlier release stored it
 
   StreamTags tags;  // the streams that `flows` mean
 };

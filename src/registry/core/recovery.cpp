@@ -110,7 +110,7 @@ void restore_routes(const Context& context, State& state, const Restored& restor
   encode_heading({.result = salvo}, *restore.mutable_salvo());
   restore.set_overrides(restored.overrides);
   restore.set_has_settings(restored.settings.has_value());
-  state.restore_routes(std::move(restore), routes, restored.left);
+  state.restore_routes(std::move(restore), std::move(routes), restored.left);
 }
 
 void restore_locks(State& state, const Restored& restored) {
@@ -234,8 +234,6 @@ void start_epoch(Context& context, const Restored* restored) {
     restore_routes(context, state, *restored);
     if (restored->locks) restore_locks(state, *restored);
   }
-
-  state.tag_routes();
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);

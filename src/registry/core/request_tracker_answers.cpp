@@ -6,6 +6,7 @@
 #include "registry/core/request_tracker.h"
 #include "registry/planning/warnings.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 
 namespace fabric::registry {
 
@@ -119,8 +120,13 @@ std::shared_ptr<const SalvoResult> RequestTracker::answer_cancel(const Stopping&
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
       only_settings ? !cancel.near : any([](const RouteResult& route) { return is_called_off(route.state); });
-  const bool some_stand = any([](const RouteResult& route) { return stands(route.state); });
-  const bool unheard = !context_.same_plant() || any(std::bind_front(&RequestTracker::is_unheard, this));
+  // A route that a forced recovery has lost may have cut, or else waits only at a node that is not yet
+  // adopted.
+  const bool is_ahead = result.time > context_.time();
+  const bool some_stand =
+      any([&](const RouteResult& route) { return stands(route.state) && !(is_ahead && is_blank(route)); });
+  const bool unheard = !context_.same_plant() || any(std::bind_front(&RequestTracker::is_unheard, this)) ||
+                       (any(is_blank) && !context_.state.unadopted().empty());
   const auto refuse = [&](const char* reason) {
     result.outcome = Outcome::rejected;
     result.refusal = Refusal::too_late;

@@ -33,16 +33,6 @@ void add_route(pb::Hint& hint, const RouteRequest& route) {
   append_flows(*hint.mutable_flows(), route.flows);
 }
 
-void add_heading(const History& history, SalvoKey key, pb::Push& push) {
-  const auto record = history.record(key);
-  if (!record) return;
-  Pooled<pb::Record> heading;
-  encode_heading(*record, *heading);
-  pb::Heading& added = *push.add_salvos();
-  added.set_key(key);
-  heading->SerializeToString(added.mutable_record());
-}
-
 }  // namespace
 
 std::vector<RouteRequest> routes_in(const Plant& plant, const pb::Hint& notice) {
@@ -301,8 +291,21 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   }
   std::ranges::sort(salvos);
   salvos.erase(std::unique(salvos.begin(), salvos.end()), salvos.end());
-  for (const SalvoKey key : salvos) add_heading(context_.state.history(), key, push);
+  for (const SalvoKey key : salvos) add_heading(key, push);
   context_.channel.send(node, *message);
+}
+
+// It is made once for all the nodes of a salvo.
+void Publisher::add_heading(SalvoKey key, pb::Push& push) {
+  if (last_heading_.key() != key) {
+    const auto record = context_.state.history().record(key);
+    if (!record) return;
+    Pooled<pb::Record> heading;
+    encode_heading(*record, *heading);
+    last_heading_.set_key(key);
+    heading->SerializeToString(last_heading_.mutable_record());
+  }
+  *push.add_salvos() = last_heading_;
 }
 
 const Settings::OfNode& Publisher::settings_of(ProcessId node) const {
@@ -336,6 +339,7 @@ void Publisher::probe(ProcessId node) {
 void Publisher::resume() {
   for (const ProcessId node : std::exchange(waiting_, {})) gathered_[node].destinations.clear();
   late_.clear();
+  last_heading_.Clear();
   unseen_through_ = context_.state.revision();
   resumed_at_ = context_.time();
   for (ProcessId node = 0; node < revisions_.size(); ++node) {

@@ -63,6 +63,7 @@ class Publisher {
   bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
             const pb::Push& heading = {});
+  void add_heading(SalvoKey key, pb::Push& push);
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
   bool is_late(DestinationId destination, const Take& take) const;
@@ -71,6 +72,7 @@ class Publisher {
   const Rush& rush_;
   std::vector<Gathered> gathered_;  // by node
   std::vector<ProcessId> waiting_;  // the nodes that have any
+  pb::Heading last_heading_;
   SteadyTime send_by_ = SteadyTime::max();
   std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
   std::vector<bool> wants_whole_;    // by node: it could not fill out an abridged one

@@ -1,5 +1,7 @@
 #include "registry/state/drafts.h"
 
+#include "registry/state/heading.h"
+
 namespace fabric::registry {
 
 Record* Drafts::record(SalvoKey key) {
@@ -42,6 +44,18 @@ RouteResult* Drafts::take(SalvoKey key, DestinationId destination, std::uint32_t
   }
   const auto place = places.find(destination);
   return place == places.end() ? nullptr : &routes[place->second];
+}
+
+std::uint32_t Drafts::add_take(Record& record, DestinationId destination, std::uint32_t place) {
+  std::vector<RouteResult>& routes = record.result.routes;
+  if (place >= routes.size() || !is_blank(routes[place])) {
+    place = routes.size();
+    history_.add_route(record);
+  }
+  routes[place] = {.destination = destination};
+  if (const auto searched = places_.find(record.key); searched != places_.end())
+    searched->second[destination] = place;
+  return place;
 }
 
 }  // namespace fabric::registry

@@ -13,6 +13,9 @@ class Drafts {
   Record* record(SalvoKey key);
   RouteResult* take(SalvoKey key, DestinationId destination, std::uint32_t likely_place = 0);
 
+  // Puts a take on a record that lacks it, at `place` if that is blank. Returns its place.
+  std::uint32_t add_take(Record& record, DestinationId destination, std::uint32_t place);
+
   // Those that are closing, were aside or that a lock has met, in order of key.
   std::vector<Record*> finish();
 

@@ -7,20 +7,14 @@
 
 namespace fabric::registry {
 
-inline void encode_heading(const Record& record, pb::Record& out) {
-  const SalvoResult& salvo = record.result;
-  out.set_content(record.content);
-  out.set_entry(record.entry);
-  pb::Result& result = *out.mutable_result();
-  result.set_id(salvo.id);
-  result.set_outcome(static_cast<std::uint32_t>(salvo.outcome));
-  result.set_frame(salvo.frame.value);
-  result.set_time(epoch_ns(salvo.time));
-  result.set_who(salvo.who);
-  result.set_asked(epoch_ns(salvo.asked));
-  result.set_verb(static_cast<std::uint32_t>(salvo.verb));
-  if (!salvo.subject.empty()) result.set_subject(salvo.subject);
-  result.set_require_all(salvo.require_all);
+void encode_heading(const Record& record, pb::Record& out);
+
+// Every route keeps its place, since clients match an answer's routes to their own by that. Each is blank
+// until its take is adopted.
+SalvoResult decode_heading(const pb::Record& heading);
+
+inline bool is_blank(const RouteResult& route) {
+  return route.state == TakeState::unknown && route.destination == kNoDestination && route.name.empty();
 }
 
 }  // namespace fabric::registry

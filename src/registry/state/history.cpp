@@ -82,9 +82,9 @@ Record* History::edit(SalvoKey key) {
   return &records_.edit(*at);
 }
 
-RouteResult& History::add_route(Record& edited, DestinationId destination) {
+void History::add_route(Record& edited) {
   ++load_of(edited).routes;
-  return edited.result.routes.emplace_back(RouteResult{.destination = destination});
+  edited.result.routes.emplace_back();
 }
 
 std::set<SalvoKey> History::last_of_each_user() const {

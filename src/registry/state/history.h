@@ -69,8 +69,8 @@ class History {
 
   // Adds it, or replaces the one with its key. A snapshot may hold a salvo whose user has sent a later one.
   void put(Record record, bool may_be_last = true);
-  Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay
-  RouteResult& add_route(Record& edited, DestinationId destination);  // but for this
+  Record* edit(SalvoKey key);      // null if there is none; its key and number of routes must stay
+  void add_route(Record& edited);  // but for this
   void add(const Stub& stub);
 
   // The records that have been added or edited since `forget_touched`. Some may be listed twice.

@@ -35,7 +35,7 @@ class State {
   void await_adoption(const std::string& node, const pb::Unadopted::Log& recovered);
   void note_relocked(std::span<const DestinationId> destinations);
   // Cancels every take that waits, and puts these routes on by one salvo.
-  void restore_routes(pb::Unadopted::Restore restore, std::span<const RouteRequest> routes,
+  void restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
                       const std::set<DestinationId>& left);
 
   void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
@@ -46,7 +46,6 @@ class State {
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
   void set_settings(Settings settings, PlantTime now);
-  void tag_routes();  // any that were made outside the log get the streams that their spares have now
   void skip_revision() { ++revision_; }  // so that what is edited next is newer than the last entry
 
   log::SnapshotPieces snapshot();

@@ -1,6 +1,7 @@
 // What a forced recovery or a restore does to the state, and the entry that then adopts each node.
 #include "control/codec.h"
 #include "control/digest.h"
+#include "registry/state/heading.h"
 #include "registry/state/state.h"
 
 namespace fabric::registry {
@@ -32,17 +33,23 @@ pb::Unadopted* State::unadopted_of(DestinationId id) {
   return found == unadopted_.end() ? nullptr : &found->second;
 }
 
-// With no routes as yet, and a revision of its own, by which timelines find it.
+// It gets a revision of its own, by which timelines find it.
 Record& State::put_heading(const pb::Record& heading) {
   const SalvoKey key = digest(heading.result().id());
-  if (!history_.record(key)) history_.put({key, heading.content(), ++revision_, decode(heading.result())});
+  if (!history_.record(key))
+    history_.put({key, heading.content(), ++revision_, decode_heading(heading)}, false);
   return *history_.edit(key);
 }
 
-void State::restore_routes(pb::Unadopted::Restore restore, std::span<const RouteRequest> routes,
+void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
                            const std::set<DestinationId>& left) {
   const Record& salvo = put_heading(restore.salvo());
   restore.mutable_salvo()->set_entry(salvo.entry);
+  const TagsByKey inputs = input_tags();
+  Changed tagged;
+  tag_routes(inputs, tagged);
+  const TagsByFlow streams = by_flow(inputs, catalog());
+  for (RouteRequest& route : routes) fill_in(route.tags, {route.flows.begin(), route.flows.end()}, streams);
   takes().restore(salvo.key, routes);
   for (auto& [name, node] : unadopted_) {
     const bool had_settings = node.restore().has_settings();

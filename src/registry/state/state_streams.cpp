@@ -43,11 +43,6 @@ TagsByKey State::input_tags() const {
   return inputs;
 }
 
-void State::tag_routes() {
-  Changed changed;
-  tag_routes(input_tags(), changed);
-}
-
 void State::tag_routes(const TagsByKey& inputs, Changed& changed) {
   const TagsByFlow streams = by_flow(inputs, catalog());
   if (streams.empty()) return;

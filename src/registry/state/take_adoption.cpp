@@ -92,8 +92,11 @@ class TakeChanges::Adoption {
     for (Take take : held_.takes) {
       if (own_.find_withdrawn(take.key) != nullptr) continue;
       Record* record = changes_.drafts_.record(take.key);
-      RouteResult* route = changes_.drafts_.take(take.key, id_);
-      if (record != nullptr && route == nullptr) route = &changes_.history_.add_route(*record, id_);
+      RouteResult* route = changes_.drafts_.take(take.key, id_, take.route);
+      if (record != nullptr && route == nullptr) {
+        take.route = changes_.drafts_.add_take(*record, id_, take.route);
+        route = &record->result.routes[take.route];
+      }
       if (route == nullptr || !is_pending(route->state)) {
         // A node is not told when a take is settled. It lacks a heading only if it had just missed a push.
         if (route != nullptr ? is_over(route->state) : due(take) <= now_ && !take.yields) fold(next_, take);
@@ -213,7 +216,8 @@ void TakeChanges::add_take_of(SalvoKey restore, DestinationId id, const Flows& f
     return;
   Record& record = *drafts_.record(restore);
   const FrameNumber frame = schedule_.first_due(id, record.result.time);
-  history_.add_route(record, id).frame = frame;
+  const std::uint32_t route = drafts_.add_take(record, id, record.result.routes.size());
+  record.result.routes[route].frame = frame;
   schedule_.edit(id, [&](Timeline& added_to) {
     insert_by_place(added_to, {.key = restore,
                                .entry = record.entry,
@@ -224,7 +228,7 @@ void TakeChanges::add_take_of(SalvoKey restore, DestinationId id, const Flows& f
                                .force = true,
                                .immediate = true,
                                .awaited = kAllLevels,
-                               .route = static_cast<std::uint32_t>(record.result.routes.size() - 1),
+                               .route = route,
                                .tags = tags});
     added_to.revision = revision_;
     added_to.failed = false;

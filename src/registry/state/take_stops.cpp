@@ -1,6 +1,8 @@
 // Taking takes back, by a cancel or a lock. One that is far enough off is withdrawn at once. Any other is
 // `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
 // An all-or-nothing salvo whose closing take then misses is withdrawn whole, and what had cut is put back.
+#include <fmt/core.h>
+
 #include "control/codec.h"
 #include "registry/state/as_run.h"
 #include "registry/state/take_changes.h"

@@ -22,6 +22,11 @@ class Adopted : public RecoveryWithoutANode {
     return request;
   }
 
+  // Every destination has the same link offset.
+  std::int64_t cut_of(std::int64_t house_frame) const {
+    return first_due(plant.destinations[0], frame_start(FrameNumber{house_frame}, plant.house_rate)).value;
+  }
+
   json::value salvo(const std::string& id) { return await(send(survivor, "GET", "/api/v1/salvos/" + id)); }
   std::string state_of(const std::string& id, std::size_t route = 0) {
     const Answer answer = ask<SalvoResult>(
@@ -69,7 +74,7 @@ TEST_F(Adopted, ALostLockAndCueAreListedAndKept) {
   const json::value record = salvo("cue");
   EXPECT_EQ(record.at("who"), "ada");
   for (const json::value& route : record.at("routes").as_array())
-    EXPECT_EQ(route.at("frame"), request.frame->value);
+    EXPECT_EQ(route.at("frame"), cut_of(request.frame->value));
   EXPECT_EQ(state_of("cue"), "cut");
 }
 
@@ -90,10 +95,29 @@ TEST_F(Adopted, ACancelOfALostCueReachesANodeThatReturnsLater) {
   cut_node_off();
   lose_the_others();
   confirm();
-  ASSERT_EQ(verdict(await(send(survivor, "DELETE", "/api/v1/salvos/cue"))), "\"accepted\"");
+  ASSERT_EQ(await(send(survivor, "DELETE", "/api/v1/salvos/cue")).at("outcome"), "unknown");
   tap = nullptr;
   EXPECT_THAT(watch("mon1", 10s), testing::ElementsAre("cam1 cam1"));
-  EXPECT_EQ(state_of("cue", 1), "cancelled");
+  EXPECT_EQ(state_of("cue", 0), "cancelled");
+}
+
+TEST_F(Adopted, ALostSalvosRoutesKeepTheirPlaces) {
+  lose_survivor();
+  cue(15s, {route("mon1", "cam2"), route("far1", "wide"), route("far2", "cam2")});
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  const auto routes = [&] {
+    std::string all;
+    const json::value record = salvo("cue");
+    for (const json::value& route : record.at("routes").as_array())
+      all += serialize(route.at("destination")) + serialize(route.at("state"));
+    return all;
+  };
+  EXPECT_EQ(routes(), R"("""accepted""""rejected""far2""accepted")");
+  expect_on_return("cam1");
+  EXPECT_EQ(routes(), R"("mon1""accepted""""rejected""far2""accepted")");
+  EXPECT_EQ(await(send(survivor, "DELETE", "/api/v1/salvos/cue")).at("outcome"), "accepted");
 }
 
 TEST_F(Adopted, ALockSinceTheRecoveryStopsALostCueOnItsNodesReturn) {
@@ -168,7 +192,7 @@ TEST_F(Adopted, ARestoreIsOneSalvoOnOneFrame) {
   const json::value made = salvo(id);
   ASSERT_GE(made.at("routes").as_array().size(), 3);
   for (std::size_t i = 0; i < made.at("routes").as_array().size(); ++i) {
-    EXPECT_EQ(made.at("routes").at(i).at("frame"), made.at("frame"));
+    EXPECT_EQ(made.at("routes").at(i).at("frame"), cut_of(made.at("frame").as_int64()));
     EXPECT_EQ(state_of(id, i), "cut");
   }
   for (const char* name : {"mon1", "mon2", "mon3", "far1"}) EXPECT_EQ(seen_by(survivor, name), "cam1");
