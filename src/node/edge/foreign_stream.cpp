@@ -3,6 +3,7 @@
 #include "node/edge/foreign_stream.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 namespace fabric::edge {
 
@@ -54,7 +55,7 @@ InputTrouble ForeignStream::trouble(PlantTime now) const {
 // While the stream plays, what a filter drops is only another sender.
 void ForeignStream::note_filtered(PlantTime now, std::uint32_t host) {
   ++counts_.filtered;
-  if (!active(now)) troubles_.note(now, InputFault::filtered, host);
+  if (!active(now)) troubles_.note(now, InputFault::filtered, boost::endian::big_to_native(host));
 }
 
 PlantTime ForeignStream::stamped_origin() const {

@@ -1,4 +1,5 @@
 // Legs are merged before anything is timed, and a sender is known by what runs on.
+#include "plant/networks.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -312,10 +313,11 @@ TEST(SecondSender, WithTheSameSsrcNumbersAndTimestampsNeverPlaysWhileTheFirstRun
 TEST(SourceFilter, CountsWhatItDropsAndNamesItsAddressWhileNothingPlays) {
   Studio studio;
   studio.edges.inputs().bind(1, {{{"127.0.0.1", Studio::kAudio}, 97, 0, {1}}});
-  studio.audio({.until = 2s, .peer = 9 << 16});
+  const std::string stranger = "192.0.2.9";
+  studio.audio({.until = 2s, .peer = EdgePeer{hosts_of({&stranger, 1})[0]} << 16});
   studio.audio({.from = 1s, .ssrc = 2, .peer = 1 << 16});
   studio.play(900ms);
-  EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::filtered, 9}));
+  EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::filtered, 0xC000'0209}));
   studio.play(2500ms);
   EXPECT_EQ(studio.trouble(1), InputTrouble{});
   EXPECT_EQ(studio.count("edge_packets_filtered"), 2000);
