@@ -100,7 +100,8 @@ class ClockAuthor {
     if (dice_.chance(together_ ? 0.7 : 0.3)) add_outage();
   }
 
-  // A whole venue steps and comes back, all while both of its uplinks are cut, paused or rerouted.
+  // A whole venue steps and comes back, all while both of its uplinks are cut, paused or rerouted. One may
+  // instead be just back from a long cut, and not yet measured.
   void add_hidden_blip() {
     const bool east = dice_.chance(0.7);
     const std::string_view venue = east ? "east" : "west";
@@ -117,10 +118,16 @@ class ClockAuthor {
       add_at(from_us - before,
              fmt::format("{}, duration_us = {}", event, before + length_us + between(0, 20'000)));
     };
-    for (const char* plane : {"red", "blue"}) {
+    const std::string_view returning = dice_.pick(Names{"red", "blue", "", "", "", "", "", ""});
+    for (const std::string_view plane : {"red", "blue"}) {
       std::array ends{fmt::format("{}-{}", venue, plane), fmt::format("core-{}", plane)};
       if (dice_.chance(0.5)) std::swap(ends[0], ends[1]);
       const std::string link = fmt::format(R"(target = "{}", peer = "{}")", ends[0], ends[1]);
+      if (plane == returning) {
+        const int back_us = from_us - between(50'000, 600'000);
+        add_at(back_us - 1'700'000, fmt::format(R"(kind = "link_cut", {}, duration_ms = 1700)", link));
+        continue;
+      }
       const int choice = between(1, 5);
       if (choice <= 3) cover(fmt::format(R"(kind = "link_cut", {}, one_way = {})", link, choice == 3));
       const bool paused = choice == 5 || dice_.chance(0.4);

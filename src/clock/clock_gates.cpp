@@ -63,7 +63,7 @@ unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   if (step_detector.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
   if (step_detector.was_out(now) || neighbour.had_long_gap(now)) return ClockStamp::void_;
   if (step_detector.broken(now, neighbour.link()))
-    return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
+    return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::leaning;
   return step_detector.thin(now) ? ClockStamp::thin : 0;
 }
 
@@ -98,7 +98,8 @@ ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) con
   const unsigned flaws = flaws_of(now, neighbour);
   if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
-  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, step_detector.objects(now));
+  if ((flaws & ClockStamp::void_) == ClockStamp::void_)
+    return ClockStamp::Gate::broken(outward, step_detector.objects(now));
   if (!neighbour.peer_watches() || !step_detector.can_vouch(now, neighbour.link()))
     return ClockStamp::Gate(flaws);
   if (!locked() || stepped_) return ClockStamp::Gate::broken(outward, false);
