@@ -28,8 +28,10 @@ they catch many blips of 9 to 14 ms. What is left is [an assumption](unmeasurabl
 **Cost.** A stamp says only how far a clock is confirmed, and cannot leave out a stretch. So the link stays void until the last destination has played the frames of the
 gap, which also mutes a frame or two that were captured after it, and more at a destination whose link offset is shorter than the plant's longest.
 
-**Not covered.** A link that is being measured, for about 0.6 s after it starts, still leans on the others while its ends hear one root. To void it would mute every route with one plane
-whenever its media moves to a restarted router.
+**A link that is not yet measured** has no gap, and no evidence either. For about 0.6 s it leans on the other links that join its ends, and it stopped doing so only when they missed their root, after 0.2 s.
+A blip inside a 100 ms cut of the other plane so misaligned 5 frames, in 4 of 6 timings that we tried. To void such a link would mute every route with one plane whenever its media moves to a restarted router.
+Its confirmation is now marked as leaning, and a destination does not use it if the other plane has just stopped confirming. A route with one plane cannot tell that, which is a known issue.
+Watching an unmeasured link's raw delays for a jump would narrow it, and was not tried.
 
 ## First round trips
 
