@@ -1,238 +1,37 @@
 #include "registry/core/reconciler.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "control/switching.h"
 #include "control/timing.h"
 #include "registry/core/adoption.h"
-#include "registry/state/miss_cause.h"
+#include "registry/core/set_aside_takes.h"
 
 namespace fabric::registry {
 
 SteadyTime Reconciler::poll() {
-  follow_time();
+  stranded_.follow_time();
   if (!leader_.active()) {
-    gatherings_.clear();
-    closings_.clear();
-    undecided_.clear();
-    hearsay_.forget();
-    stranded_since_.reset();
-    news_ = may_be_stranded_ = true;
+    rescheduler_.forget();
+    withdrawer_.forget();
+    stranded_.forget();
+    reports_.hearsay().forget();
+    news_ = true;
     return SteadyTime::max();
   }
-  met_by_locks_.reset();
-  if (std::exchange(news_, false) || !gatherings_.empty() || !closings_.empty()) {
-    close_takes();
-    reschedule_misses();
-    fail_takes_set_aside();
-    confirm_cancels();
+  stops_.begin_poll();
+  const auto is_waiting = [&] { return rescheduler_.is_waiting() || withdrawer_.is_waiting(); };
+  if (std::exchange(news_, false) || is_waiting()) {
+    withdrawer_.close_takes();  // first, since it finds the salvos that must get no new frame
+    rescheduler_.reschedule_misses();
+    fail_takes_set_aside(context_, reports_, amendments_);
+    withdrawer_.confirm_cancels([this] { on_news(); });
     repair();
     adopt();
   }
-  look_for_stranded();
-  if (context_.steady() >= next_settle_) settle();
-  return gatherings_.empty() && closings_.empty() ? next_settle_
-                                                  : std::min(next_settle_, context_.steady() + kProbeRepeat);
-}
-
-bool Reconciler::is_current(ProcessId node) const {
-  return context_.evidence.age(node) <= timing::kContact && context_.evidence.of(node).era == context_.era();
-}
-
-bool Reconciler::is_present(FlowId flow) const {
-  if (flow >= context_.plant.flows.size() || context_.plant.flows[flow].removed) return false;
-  const ProcessId sender = context_.plant.flows[flow].node;
-  return !context_.evidence.silent_for(sender, timing::kContact) &&
-         !context_.evidence.of(sender).reports_absent(flow);
-}
-
-// A miss of the frame that is named now is final: without another entry, that take can never fire.
-std::vector<std::pair<SalvoKey, Reconciler::Misses>> Reconciler::open_misses() const {
-  std::map<SalvoKey, Misses> open;
-  const PlantTime soon = context_.time() + timing::kMissGather;
-  for (const auto& [node, said] : context_.evidence.takes().troubled()) {
-    if (said->takes.empty() || !is_current(node)) continue;
-    for (const auto& [which, report] : said->takes) {
-      const auto [id, key] = which;
-      if (report.state() != static_cast<std::uint32_t>(TakeState::missed) || amending_.contains(key))
-        continue;
-      const auto& takes = context_.state.timeline(id).takes;
-      const auto take = std::ranges::find(takes, key, &Take::key);
-      if (take == takes.end() || take->named_by != report.named_by()) continue;
-      // A node whose clock has jumped ahead passes frames that are still to come.
-      if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
-      open[key][id] = &report;
-    }
-  }
-  std::vector<std::pair<SalvoKey, Misses>> in_order(std::move_iterator(open.begin()),
-                                                    std::move_iterator(open.end()));
-  std::ranges::stable_sort(in_order, {},
-                           [](const auto& each) { return each.second.begin()->second->miss().due(); });
-  return in_order;
-}
-
-ReportedTake Reconciler::reported_on(DestinationId destination, const Take& take) const {
-  const ReportedTake reported =
-      context_.evidence.takes().of(context_.plant, context_.era(), destination, take);
-  return reported.state == TakeState::accepted ? hearsay_.of(destination, take) : reported;
-}
-
-// A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
-bool Reconciler::is_stopping(const Record& salvo) const {
-  return leader_.is_cancelling(salvo.key) || undecided_.contains(salvo.key) ||
-         (under_way_.is_locking_any() &&
-          std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
-            return under_way_.is_locking(route.destination);
-          }));
-}
-
-// All who missed one salvo get one new frame, so the leader first hears from each of its nodes.
-void Reconciler::reschedule_misses() {
-  const SteadyTime now = context_.steady();
-  // Misses come when the leader is busiest, so looking at them takes about a tenth of its time at most.
-  constexpr Nanos kRestPerRoute = 4us;
-  if (!gatherings_.empty() && now < next_look_) return;
-  next_look_ = now;
-  auto before = std::exchange(gatherings_, {});
-  for (auto& [key, misses] : open_misses()) {
-    next_look_ += kRestPerRoute * misses.size();
-    if (amending_.size() >= kMostAmending) {
-      gatherings_[key] = before.try_emplace(key, Gathering{now, now}).first->second;
-      continue;
-    }
-    const auto salvo = context_.state.history().record(key);
-    if (!salvo || is_stopping(*salvo)) continue;
-    next_look_ += kRestPerRoute * salvo->result.routes.size();
-    std::erase_if(misses, [&](const auto& miss) { return salvo->closed_by.contains(miss.first); });
-    if (misses.empty()) continue;
-    Gathering gathering = before.try_emplace(key, Gathering{now, now}).first->second;
-    const std::set<ProcessId> awaited = unheard(*salvo, misses);
-    // A frame that is named before the media has come would be another guess.
-    const bool fetching =
-        std::ranges::any_of(misses, [](const auto& each) { return each.second->miss().fetching(); });
-    const Nanos patience =
-        timing::kMissGather + (fetching ? 2 * context_.transit.to_farthest_node(context_.self) : 0ns);
-    if (((awaited.empty() && !fetching) || now - gathering.began >= patience) &&
-        (now - gathering.began >= timing::kContact || !awaits_withdrawal(*salvo))) {
-      amend(*salvo, misses);
-      continue;
-    }
-    if (now >= gathering.next_probe) {
-      gathering.next_probe = now + std::max(kProbeRepeat, now - gathering.began);
-      for (ProcessId node : awaited) publisher_.probe(node);
-    }
-    gatherings_[key] = gathering;
-  }
-}
-
-std::set<ProcessId> Reconciler::unheard(const Record& salvo, const Misses& misses) const {
-  std::set<ProcessId> nodes;
-  const PlantTime soon = context_.time() + timing::kMissGather;
-  for (const RouteResult& route : salvo.result.routes) {
-    if (route.destination == kNoDestination || misses.contains(route.destination)) continue;
-    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
-    const Destination& destination = context_.plant.destinations[route.destination];
-    // A node that has been silent for this long is not slow but gone.
-    if (take == nullptr || context_.evidence.silent_for(destination.node, timing::kContact)) continue;
-    if (due_at(destination, take->frame) < soon &&
-        reported_on(route.destination, *take).state == TakeState::accepted)
-      nodes.insert(destination.node);
-  }
-  return nodes;
-}
-
-std::vector<DestinationId> Reconciler::overtaken(const Record& salvo) const {
-  std::vector<DestinationId> destinations;
-  for (const RouteResult& route : salvo.result.routes) {
-    if (route.state != TakeState::accepted) continue;
-    const Destination& destination = context_.plant.destinations[route.destination];
-    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
-    if (take != nullptr && is_current(destination.node) &&
-        due_at(destination, take->frame) <= context_.time() + kWriteAhead &&
-        is_one_of(reported_on(route.destination, *take).state, {TakeState::overtaken, TakeState::replaced}))
-      destinations.push_back(route.destination);
-  }
-  return destinations;
-}
-
-// Whether one of its routes is overtaken by a take that missed and is being stopped. Until its node has that
-// withdrawal, the route would let a new frame pass, and then cut after the rest.
-bool Reconciler::awaits_withdrawal(const Record& salvo) const {
-  for (const DestinationId id : overtaken(salvo)) {
-    const Timeline& timeline = context_.state.timeline(id);
-    const Take* end = timeline.takes.data() + timeline.takes.size();
-    for (const Take& later : std::span(timeline.find(salvo.entry) + 1, end)) {
-      if (!has_missed(reported_on(id, later).state)) continue;
-      const auto other = context_.state.history().record(later.key);
-      if (other && (other->closed_by.contains(id) || is_stopping(*other))) return true;
-    }
-  }
-  return false;
-}
-
-// The instant that those of its takes are waiting for whose misses were heard of sooner.
-PlantTime Reconciler::named_for_others(const Record& salvo) const {
-  PlantTime time;
-  for (const RouteResult& route : salvo.result.routes) {
-    if (route.state != TakeState::accepted || !route.rescheduled) continue;
-    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
-    if (take != nullptr && take->reschedules > 0)
-      time = std::max(time, due_at(context_.plant.destinations[route.destination], take->frame - 1) + 1ns);
-  }
-  return time;
-}
-
-void Reconciler::amend(const Record& salvo, const Misses& misses) {
-  pb::Entry entry;
-  pb::AmendEntry& amend = *entry.mutable_amend();
-  amend.set_key(salvo.key);
-  std::vector<DestinationId> rescheduled;
-  int growths = 0;
-  std::map<std::string, std::uint32_t> causes;
-  for (const auto& [destination, report] : misses) {
-    const Nanos starved{report->starved()};
-    const Destination& spec = context_.plant.destinations[destination];
-    const bool present = is_present(report->miss().flow());
-    const Take& take = *context_.state.timeline(destination).find(salvo.entry);
-    // A forced take that has waited behind another cuts on its new frame.
-    if (!take.force &&
-        starved >= (present ? timing::starvation_if_present(spec.link_offset) : timing::kStarvation)) {
-      amend.add_failed(destination);
-      if (present) amend.add_unreached(destination);
-      spdlog::warn("the take to \"{}\" failed: its source is {}", spec.name,
-                   present ? "out of reach" : "absent");
-      continue;
-    }
-    // More notice helps an entry that came too late, but would only put off the verdict on an absent source.
-    const int reschedules = take.reschedules;
-    growths = std::max(growths, std::min(reschedules, starved > 0ns ? 2 : timing::kMostDoublings));
-    rescheduled.push_back(destination);
-    const auto [cause, is_new] =
-        causes.try_emplace(describe_miss(context_.plant, spec.node, report->miss()), amend.causes_size());
-    if (is_new) amend.add_causes(cause->first);
-    amend.add_cause_of(cause->second);
-  }
-  // Those that a later take has overtaken get the frame too. If that one is withdrawn, they cut with the
-  // rest.
-  if (!rescheduled.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(rescheduled));
-  PlantTime time = frames_.earliest(rescheduled) + timing::kRescheduleLead * (1 << growths);
-  time = std::max(time, named_for_others(salvo));
-  for (DestinationId destination : rescheduled) {
-    const FrameNumber missed = context_.state.timeline(destination).find(salvo.entry)->frame;
-    time = std::max(time, due_at(context_.plant.destinations[destination], missed) + 1ns);
-  }
-  for (DestinationId destination : rescheduled) {
-    amend.add_rescheduled(destination);
-    amend.add_frames(first_due(context_.plant.destinations[destination], time).value);
-  }
-  entry.set_reach_by(epoch_ns(time - kWriteAhead));
-  propose_amend(entry);
-}
-
-void Reconciler::propose_amend(pb::Entry& entry) {
-  const SalvoKey key = entry.amend().key();
-  if (leader_.propose(entry, [this, key] { amending_.erase(key); })) amending_.insert(key);
+  stranded_.look_for_stranded();
+  const SteadyTime next = settler_.poll();
+  return is_waiting() ? std::min(next, context_.steady() + NodeReports::kProbeRepeat) : next;
 }
 
 void Reconciler::adopt() {
@@ -256,7 +55,7 @@ void Reconciler::repair() {
   for (const auto& [node, said] : context_.evidence.takes().troubled()) {
     for (const pb::Stray& stray : said->strays) {
       const DestinationId id = stray.destination();
-      if (is_current(node) && stray.revision() == context_.state.timeline(id).revision)
+      if (reports_.is_current(node) && stray.revision() == context_.state.timeline(id).revision)
         destinations.push_back(id);
     }
   }

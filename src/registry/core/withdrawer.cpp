@@ -1,25 +1,25 @@
-// Seeing a cancel or a lock through: each take that it stopped either cut, or ends withdrawn and confirmed.
+#include "registry/core/withdrawer.h"
+
 #include "control/timing.h"
-#include "registry/core/reconciler.h"
 
 namespace fabric::registry {
 
-void Reconciler::close_takes() {
+void Withdrawer::close_takes() {
   const SteadyTime now = context_.steady();
   auto before = std::exchange(closings_, {});
   std::set<ProcessId> awaited;
-  undecided_.clear();
+  stops_.forget_undecided();
   for (const SalvoKey key : context_.state.closing()) {
     SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
     const auto salvo = context_.state.history().record(key);
-    if (salvo && !amending_.contains(key)) close_takes(*salvo, since, awaited);
+    if (salvo && !amendments_.has(key)) close_takes(*salvo, since, awaited);
   }
   if (awaited.empty() || now < next_probe_) return;
-  next_probe_ = now + kProbeRepeat;
+  next_probe_ = now + NodeReports::kProbeRepeat;
   for (const ProcessId node : awaited) publisher_.probe(node);
 }
 
-void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited) {
+void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited) {
   std::vector<DestinationId> closing;
   for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
   // However slow the plant, a lock does not leave a take to cut this long after it.
@@ -33,7 +33,7 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const Destination& destination = context_.plant.destinations[id];
     const Take* take = context_.state.timeline(id).find(salvo.entry);
     assert(take != nullptr);
-    const TakeState said = reported_on(id, *take).state;
+    const TakeState said = reports_.of(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
     // A lock leaves a slow node the later frame that it was first given.
     const bool still_ahead =
@@ -41,41 +41,41 @@ void Reconciler::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const bool stands = can_be_settled(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {
-      next_settle_ = {};
+      settler_.hurry();
     } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
       entry.mutable_amend()->add_withdrawn(id);
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
       const bool is_due = due <= context_.time();
-      const bool inquired = !is_due || hearsay_.inquire(destination.node, awaited_since);
+      const bool inquired = !is_due || reports_.hearsay().inquire(destination.node, awaited_since);
       // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
       left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
                      (context_.awaits_adoption(destination.node) ||
-                      !hearsay_.is_complete(destination.node, context_.time() - due));
+                      !reports_.hearsay().is_complete(destination.node, context_.time() - due));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
       awaited.insert(destination.node);
     }
-    if (whole && !stands && !left_to_node) undecided_.insert(salvo.key);
+    if (whole && !stands && !left_to_node) stops_.note_undecided(salvo.key);
   }
   // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
   for (const DestinationId id : closing) {
     const Take* take = context_.state.timeline(id).find(salvo.entry);
-    if (!may_be_recalled(salvo.key) &&
-        is_one_of(reported_on(id, *take).state, {TakeState::cut, TakeState::skipped}) &&
+    if (!stops_.may_be_recalled(salvo.key) &&
+        is_one_of(reports_.of(id, *take).state, {TakeState::cut, TakeState::skipped}) &&
         due_at(context_.plant.destinations[id], take->frame) <= context_.time() &&
-        take >= std::to_address(finished_takes(id).end()))
+        take >= std::to_address(settler_.finished_takes(id).end()))
       entry.mutable_amend()->add_stood(id);
   }
   if (!entry.has_amend()) return;
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
-  propose_amend(entry);
+  amendments_.propose(entry);
 }
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.
-bool Reconciler::is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped) {
+bool Withdrawer::is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped) {
   for (const RouteResult& route : salvo.result.routes) {
     if (salvo.closes_whole && route.state == TakeState::accepted) stopped.push_back(route.destination);
   }
@@ -92,31 +92,8 @@ bool Reconciler::is_still_stoppable(const Record& salvo, std::vector<Destination
          std::ranges::none_of(salvo.result.routes, goes_on);
 }
 
-// Until the takes that a lock or cancel has met are decided, the rest of an all-or-nothing salvo may yet have
-// to be put back.
-bool Reconciler::may_be_recalled(SalvoKey key) const {
-  if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
-  if (!under_way_.is_locking_any()) return false;
-  if (!met_by_locks_) met_by_locks_ = find_met_by_locks();
-  const auto salvo = context_.state.history().record(key);
-  return salvo && salvo->result.require_all &&
-         (met_by_locks_->contains(key) ||
-          (under_way_.is_locking(kNoDestination) &&
-           std::ranges::count(salvo->result.routes, TakeState::relayed, &RouteResult::state) != 0));
-}
-
-// The salvos that have a take for a destination whose lock is on its way.
-boost::unordered_flat_set<SalvoKey> Reconciler::find_met_by_locks() const {
-  boost::unordered_flat_set<SalvoKey> keys;
-  for (const auto& [destination, entries] : under_way_.locking()) {
-    if (destination >= context_.state.destinations()) continue;
-    for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);
-  }
-  return keys;
-}
-
 // Each destination's withdrawals are confirmed in their order, and one entry serves many salvos.
-void Reconciler::confirm_cancels() {
+void Withdrawer::confirm_cancels(const std::function<void()>& look_again) {
   if (confirmations_ >= kConfirmationsAtOnce) return;
   const auto reported_of = [&](DestinationId id, const Withdrawal& withdrawal) {
     return context_.evidence.takes().of(context_.plant, context_.era(), id, withdrawal);
@@ -148,10 +125,10 @@ void Reconciler::confirm_cancels() {
     }
   }
   const std::size_t count = amend.confirmed_size();
-  const auto again = [this, heard, count] {
+  const auto again = [this, heard, count, look_again] {
     for (const DestinationId id : heard) confirming_.erase(id);
     confirmations_ -= count;
-    news_ = true;
+    look_again();
   };
   if (!leader_.propose(entry, again)) return;
   confirming_.insert(heard.begin(), heard.end());

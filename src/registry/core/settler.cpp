@@ -1,8 +1,9 @@
-// Folding the takes that are over into their timelines' bases.
+#include "registry/core/settler.h"
+
 #include "control/timing.h"
-#include "registry/core/reconciler.h"
 
 namespace fabric::registry {
+
 namespace {
 
 // Every replica applies an entry in one go, and no take should wait behind one for over a millisecond or so.
@@ -12,14 +13,15 @@ constexpr int kTakesAtOnce = 512;
 }  // namespace
 
 // A round over the busy destinations takes kSettlePeriod, in as many entries as it needs.
-void Reconciler::settle() {
+void Settler::settle() {
   const SteadyTime now = context_.steady();
   next_settle_ = now + timing::kSettlePeriod;
   const DestinationSet& busy = context_.state.busy();
   DestinationId id = busy.first_from(settle_from_);
   if (id == kNoDestination || settle_from_ == 0) {
     settle_from_ = 0;
-    if (settling_ > 0) return void(next_settle_ = now + kProbeRepeat);  // it would list the same takes again
+    if (settling_ > 0)
+      return void(next_settle_ = now + NodeReports::kProbeRepeat);  // it would list the same takes again
     id = busy.first_from(0);
   }
 
@@ -35,7 +37,7 @@ void Reconciler::settle() {
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
     inquire_if_silent(slice[done]);
     for (const Take& take : finished_takes(slice[done])) {
-      if (const ReportedTake reported = reported_on(slice[done], take); reported.report != nullptr) {
+      if (const ReportedTake reported = reports_.of(slice[done], take); reported.report != nullptr) {
         settle.add_reported(settle.entries_size());
         *settle.add_reports() = *reported.report;
       }
@@ -49,17 +51,17 @@ void Reconciler::settle() {
   if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
 }
 
-void Reconciler::inquire_if_silent(DestinationId id) {
+void Settler::inquire_if_silent(DestinationId id) {
   const Destination& destination = context_.plant.destinations[id];
   const auto& takes = context_.state.timeline(id).takes;
   if (!takes.empty() && due_at(destination, takes.front().frame) <= context_.time() &&
       context_.evidence.silent_for(destination.node, timing::kContact))
-    hearsay_.inquire(destination.node, {});
+    reports_.hearsay().inquire(destination.node, {});
 }
 
 // The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
 // may be on its way, and a take is finished only together with those that kept any of it off air.
-std::span<const Take> Reconciler::finished_takes(DestinationId id) const {
+std::span<const Take> Settler::finished_takes(DestinationId id) const {
   const Destination& destination = context_.plant.destinations[id];
   const Timeline& timeline = context_.state.timeline(id);
   const auto& takes = timeline.takes;
@@ -67,12 +69,12 @@ std::span<const Take> Reconciler::finished_takes(DestinationId id) const {
   PlantTime first_withdrawn = PlantTime::max();
   for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return !has_been_due(id, take) || !can_be_settled(reported_on(id, take).state) ||
-           may_be_recalled(take.key) || amending_.contains(take.key) ||
+    return !stranded_.has_been_due(id, take) || !can_be_settled(reports_.of(id, take).state) ||
+           stops_.may_be_recalled(take.key) || amendments_.has(take.key) ||
            first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
-    const ReportedTake reported = reported_on(id, *--take);
+    const ReportedTake reported = reports_.of(id, *--take);
     if (take->yields || (has_aired(reported.state) && reported.report == nullptr)) continue;
     Flows left = take->flows;
     for (std::size_t level = 0; level < left.size(); ++level) {
@@ -86,7 +88,7 @@ std::span<const Take> Reconciler::finished_takes(DestinationId id) const {
       strike_out(rest, later.flows);
       return rest != left && !later.yields &&
              (reported.state == TakeState::unknown ? due_at(destination, later.place) <= context_.time()
-                                                   : has_aired(reported_on(id, later).state));
+                                                   : has_aired(reports_.of(id, later).state));
     };
     if (!keeps_all(left) &&
         (reported.state == TakeState::replaced || std::any_of(end, takes.end(), had_some)))

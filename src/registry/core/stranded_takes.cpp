@@ -1,22 +1,22 @@
-// Takes that were asked for at once, and whose frames are far off since the plant's time has gone back.
+#include "registry/core/stranded_takes.h"
+
 #include "control/timing.h"
-#include "registry/core/reconciler.h"
 
 namespace fabric::registry {
 
-bool Reconciler::is_stranded(DestinationId destination, const Take& take) const {
+bool StrandedTakes::is_stranded(DestinationId destination, const Take& take) const {
   return take.immediate &&
          due_at(context_.plant.destinations[destination], take.place) > context_.time() + timing::kFarAhead;
 }
 
 // A node whose clock is ahead fires early, while a take may still be placed before that one.
-bool Reconciler::has_been_due(DestinationId destination, const Take& take) const {
+bool StrandedTakes::has_been_due(DestinationId destination, const Take& take) const {
   const PlantTime due = due_at(context_.plant.destinations[destination], take.place);
   const PlantTime now = context_.time();
   return due <= now || (due > now + timing::kFarAhead && (take.immediate || due <= gone_back_from_));
 }
 
-void Reconciler::follow_time() {
+void StrandedTakes::follow_time() {
   if (!context_.knows_time()) return;
   const PlantTime before = std::exchange(last_time_, context_.time());
   if (before - last_time_ < timing::kFarAhead / 2) return;
@@ -25,7 +25,7 @@ void Reconciler::follow_time() {
 }
 
 // A long schedule is slow to read, so it looks only on taking the lead, after a jump, and while any is left.
-void Reconciler::look_for_stranded() {
+void StrandedTakes::look_for_stranded() {
   const SteadyTime now = context_.steady();
   if (!may_be_stranded_ || now < next_search_) return;
   next_search_ = now + timing::kSettlePeriod;
@@ -40,10 +40,10 @@ void Reconciler::look_for_stranded() {
     for (const Take& take : context_.state.timeline(id).takes) {
       if (!is_stranded(id, take)) continue;
       may_be_stranded_ = true;
-      if (!is_current(node)) continue;
+      if (!reports_.is_current(node)) continue;
       if (!std::exchange(is_first, false) || take.closing) {
         held.insert(take.key);
-      } else if (!is_over(reported_on(id, take).state)) {
+      } else if (!is_over(reports_.of(id, take).state)) {
         ready[take.key].push_back(id);
       }
     }
@@ -55,13 +55,13 @@ void Reconciler::look_for_stranded() {
   if (now - *stranded_since_ < timing::kContact + timing::kReportPeriod) return;
   for (const auto& [key, destinations] : ready) {
     const auto salvo = context_.state.history().record(key);
-    if (salvo && !held.contains(key) && !amending_.contains(key) && !is_stopping(*salvo) &&
-        amending_.size() < kMostAmending)
+    if (salvo && !held.contains(key) && !amendments_.has(key) && !stops_.is_stopping(*salvo) &&
+        !amendments_.are_many())
       bring_forward(key, destinations);
   }
 }
 
-void Reconciler::set_settings_back() {
+void StrandedTakes::set_settings_back() {
   if (!context_.knows_time() || !context_.state.settings().has_stranded(gone_back_from_, context_.time()))
     return;
   may_be_stranded_ = true;
@@ -69,10 +69,10 @@ void Reconciler::set_settings_back() {
   pb::SetBack& set_back = *entry.mutable_amend()->mutable_set_back();
   set_back.set_from(epoch_ns(gone_back_from_));
   set_back.set_to(epoch_ns(context_.time()));
-  if (!amending_.contains(entry.amend().key())) propose_amend(entry);
+  if (!amendments_.has(entry.amend().key())) amendments_.propose(entry);
 }
 
-void Reconciler::bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations) {
+void StrandedTakes::bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations) {
   pb::Entry entry;
   pb::AmendEntry& amend = *entry.mutable_amend();
   amend.set_key(key);
@@ -91,7 +91,7 @@ void Reconciler::bring_forward(SalvoKey key, const std::vector<DestinationId>& d
     amend.add_cause_of(0);
   }
   entry.set_reach_by(epoch_ns(time - kWriteAhead));
-  propose_amend(entry);
+  amendments_.propose(entry);
 }
 
 }  // namespace fabric::registry

@@ -1,0 +1,46 @@
+// Folds the takes that are over into their timelines' bases.
+#pragma once
+
+#include "registry/core/stranded_takes.h"
+
+namespace fabric::registry {
+
+class Settler {
+ public:
+  Settler(Context& context, const UnderWay& under_way, CutScheduler& frames, Leader& leader,
+          NodeReports& reports, const Amendments& amendments, const PendingStops& stops,
+          const StrandedTakes& stranded)
+      : context_(context),
+        under_way_(under_way),
+        frames_(frames),
+        leader_(leader),
+        reports_(reports),
+        amendments_(amendments),
+        stops_(stops),
+        stranded_(stranded) {}
+
+  SteadyTime poll() {
+    if (context_.steady() >= next_settle_) settle();
+    return next_settle_;
+  }
+  void hurry() { next_settle_ = {}; }
+  std::span<const Take> finished_takes(DestinationId id) const;
+
+ private:
+  void settle();
+  void inquire_if_silent(DestinationId id);
+
+  Context& context_;
+  const UnderWay& under_way_;
+  CutScheduler& frames_;
+  Leader& leader_;
+  NodeReports& reports_;
+  const Amendments& amendments_;
+  const PendingStops& stops_;
+  const StrandedTakes& stranded_;
+  int settling_ = 0;  // entries
+  DestinationId settle_from_ = 0;
+  SteadyTime next_settle_;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,41 @@
+// Takes that were asked for at once, and whose frames are far off since the plant's time has gone back.
+#pragma once
+
+#include "registry/core/amendments.h"
+#include "registry/core/node_reports.h"
+#include "registry/core/pending_stops.h"
+
+namespace fabric::registry {
+
+class StrandedTakes {
+ public:
+  StrandedTakes(Context& context, CutScheduler& frames, const NodeReports& reports, Amendments& amendments,
+                const PendingStops& stops)
+      : context_(context), frames_(frames), reports_(reports), amendments_(amendments), stops_(stops) {}
+
+  void follow_time();  // whether or not this replica leads
+  void look_for_stranded();
+  bool has_been_due(DestinationId destination, const Take& take) const;
+  void forget() {
+    stranded_since_.reset();
+    may_be_stranded_ = true;
+  }
+
+ private:
+  bool is_stranded(DestinationId destination, const Take& take) const;
+  void set_settings_back();
+  void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
+
+  Context& context_;
+  CutScheduler& frames_;
+  const NodeReports& reports_;
+  Amendments& amendments_;
+  const PendingStops& stops_;
+  PlantTime last_time_;
+  PlantTime gone_back_from_;
+  bool may_be_stranded_ = true;
+  std::optional<SteadyTime> stranded_since_;
+  SteadyTime next_search_;
+};
+
+}  // namespace fabric::registry
