@@ -37,10 +37,18 @@ before it is due, and it must wait for silence like any other.
 - **A locked leader with a wrong clock** would have been matched at an offset, and so have kept out its good twin. Its packets are now refused before the merge.
 - Drawn steps found an older fault, in 12 of 1,500 seeds. The three frames before a small step of the picture is taken off seemed early, and set the usual arrival.
   A second small step was then taken for a new phase. None of 2,500 seeds shows it now.
-- **It is not smaller.** `ForeignStream` fell from about 1,250 lines to 520, but the input side as a whole grew by about a tenth. Offsets, new addresses and legs that lose in turn are the difference.
+- **It is not smaller.** `ForeignStream` fell from about 1,250 lines to 520, but the input side as a whole grew by about an eighth. Offsets, new addresses and legs that lose in turn are the difference.
 
 `Drawn.TwoLegsPlayWhatOneWouldGivenTheMergedPackets` compares the two inputs frame by frame. They may differ only in which frames they mark at a step,
-since a packet that fills a gap from before a step is not used. `FABRIC_EDGE_SEEDS` sets how many seeds it draws.
+since a packet that fills a gap from before a step is not used. `FABRIC_EDGE_SEEDS` sets how many seeds it draws. Each drawn test passed 3,000.
+Two early failures were faults of the draw: a slow leg that missed a locked input's two frames of buffer, and a locked step of over a second, which a lock refuses.
+
+A packet costs no more than before. These are nanoseconds in `on_rtp` for each packet of the stream, as the best of five runs on a shared machine:
+
+| | One leg, before | Now | Two legs, before | Now |
+|---|---|---|---|---|
+| stereo sound | 162 | 108 | 444 | 278 |
+| 720p50 | 289 | 201 | 450 | 397 |
 
 ## What cannot be measured
 
