@@ -984,6 +984,7 @@ components:
         reason: {type: string}
         lost_frames: {type: integer, description: "In the last 10 s, while it keeps losing them"}
         alarm: {type: string}
+        overbooked: {type: string, description: "A link of its route that is asked for more than its capacity"}
         lock: {$ref: "#/components/schemas/Lock"}
     Source:
       type: object

@@ -22,6 +22,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Keeping to what an SDP declares](pacing.md)
 - [The real runtime](runtime.md)
 - [Sockets on real networks](sockets.md)
+- [Measuring links, in place of believing the plant file](measured-links.md)
 - [Receivers, networks and controllers that are not ours](real-receivers.md)
 
 ## Clocks

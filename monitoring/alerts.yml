@@ -45,6 +45,12 @@ groups:
         annotations:
           summary: "The last take of {{ $value }} destinations has failed, and they keep their old sources."
           description: "Run `fabric status --status failed,unverified`. Take again, or run `fabric acknowledge`."
+      - alert: FabricLinkOverbooked
+        expr: max by (job) (fabric_status_overbooked_links and on (job, instance) fabric_status_confirmed == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} links are asked for more than their capacity."
+          description: "`fabric status` names each link and its routes. Mend what is down, or take routes off the link."
       - alert: FabricOutputsDegraded
         expr: >-
           max by (job) (fabric_status_destinations{status="degraded"}

@@ -15,4 +15,4 @@ Then routers were made to hold back the flows that a link had no capacity for, o
 went from `live` to `marked`, since a link may carry more than its stated capacity, as this one does. A router cannot tell, so that would mute what plays, and it was not kept.
 The other cure is to route by capacity, which needs every router to know every link's load.
 
-**Test.** `FullLinks.KnownIssueFlowsThatLeaveADeadRouterFitTheirDetour` is expected to fail.
+**Test.** It now has [an alarm](../measured-links.md#overbooked-links): `FullLinks.ADetourThatIsOverbookedHasAnAlarmUntilTheRouterIsBack`.

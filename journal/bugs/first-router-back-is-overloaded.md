@@ -21,4 +21,4 @@ with 20, 30 and 39 links down the replica was held for 295, 285 and 218 ms, agai
 A new failure still moves flows to a detour that nobody has checked.
 
 **Tests.** `registry.FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst` and `RoutesFitWhicheverOfManyDeadRoutersComesBackFirst`.
-`KnownIssueRoutesFitThoughManyDeadRoutersWouldEachDrawThem` is expected to fail.
+What is left has an alarm: `TheFirstOfManyDeadRoutersToComeBackHasAnAlarmIfItIsOverbooked`.

@@ -20,4 +20,4 @@ showed this, since a later change of strain set the time again in each.
 **What did not repeat it.** 500 simulated runs and 40 on real processes, with up to four squeezes, stalls of up to 1.5 s, delays and restarts each. All got both planes back,
 and none had an output that was `live` while it [kept losing frames](changes-lost-on-a-stalled-host.md).
 
-**Tests.** `drills.queue-on-a-longer-path` and `node.CongestionTest.AQueueEndsOnceMediaIsNoLaterThanBeforeIt`. `drills.KnownIssue.path-grows-in-a-queue` shows what is left.
+**Tests.** `drills.queue-on-a-longer-path` and `node.CongestionTest.AQueueEndsOnceMediaIsNoLaterThanBeforeIt`. `drills.path-grows-in-a-queue` passes since [links are measured](../measured-links.md).

@@ -33,7 +33,7 @@ Going on counting the old flow as gone until the node confirms would have mended
 link walks the takes that are under way.
 
 **What is left.** Outputs that share a dead source free its room only if all cut. If some cut and a cancel, lock or failure stops the rest, the link
-is overbooked once the node is back: `registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksNothing`. Admission cannot mend that. The routes that cut
+is overbooked once the node is back: `registry.FullLinks.ARescueThatCutsInPartHasAnAlarmIfItOverbooksALink`. Admission cannot mend that. The routes that cut
 stand, and those that were stopped keep their source, as promised, so the only choice is to refuse every such rescue and leave its outputs black. That was the
 first bug on this page. Routers that hold back what a link has no capacity for [were tried](detour-is-overloaded.md). They mute what plays, and this test still failed.
 

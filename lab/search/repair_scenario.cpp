@@ -1,5 +1,6 @@
 #include "lab/search/repair_scenario.h"
 
+#include "lab/drawn/link_kind.h"
 #include "lab/search/phrases.h"
 
 namespace fabric::lab {
@@ -14,7 +15,7 @@ defaults.link = {{ a = "hub", plane = "red" }}
 registry = [{{ name = "registry" }}]
 router = [{{ name = "hub" }}]
 node = [{{ name = "{{studio,remote,gallery}}" }}]
-link = [{{ b = ["registry", "studio", "gallery"] }}, {{ b = "remote", delay = "{delay}us", loss = {loss} }}]
+link = [{{ b = ["registry", "studio", "gallery"] }}, {{ b = "remote", {delay}, loss = {loss} }}]
 source = [
   {{ name = "big", node = "studio", video = "big" }},
   {{ name = "cam{{1..2}}", node = "remote", video = "small", audio = true }},
@@ -57,10 +58,11 @@ Scenario make_repair_scenario(std::uint64_t seed) {
     pen.add(R"(target = "mon", status = "live", active = "cam2")");
     pen.end();
   }
-  return {name,
-          fmt::format(kOnePlane, fmt::arg("rate", rate), fmt::arg("packets", packets),
-                      fmt::arg("offset", offset), fmt::arg("delay", delay), fmt::arg("loss", loss)),
-          fmt::format(kWithoutASource, name, seed, pen.events)};
+  return {
+      name,
+      fmt::format(kOnePlane, fmt::arg("rate", rate), fmt::arg("packets", packets), fmt::arg("offset", offset),
+                  fmt::arg("delay", delay_keys(draw_link_kind(seed), delay * 1us)), fmt::arg("loss", loss)),
+      fmt::format(kWithoutASource, name, seed, pen.events)};
 }
 
 }  // namespace fabric::lab

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "lab/drawn/link_kind.h"
 #include "lab/search/themes.h"
 
 namespace fabric::lab {
@@ -26,12 +27,12 @@ link = [
   {{ a = "red{first_end}", b = "reg1", plane = "red" }},
   {{ a = "blue1", b = "{{in1,in2}}", plane = "blue" }},
   {{ a = "blue{first_end}", b = "reg1", plane = "blue" }},
-  {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us", capacity = "{capacity}" }},
-  {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us", capacity = "{capacity}" }},
+  {{ a = "red1", b = "red2", plane = "red", {red}, jitter = "{jitter}us", capacity = "{capacity}" }},
+  {{ a = "blue1", b = "blue2", plane = "blue", {blue}, jitter = "{jitter}us", capacity = "{capacity}" }},
   {{ a = "red2", b = "{{out1,reg2}}", plane = "red" }},
   {{ a = "blue2", b = "{{out1,reg2}}", plane = "blue" }},
-  {{ a = "red2", b = "{{out2,reg3}}", plane = "red", delay = "{far}us" }},
-  {{ a = "blue2", b = "{{out2,reg3}}", plane = "blue", delay = "{far}us" }},
+  {{ a = "red2", b = "{{out2,reg3}}", plane = "red", {far} }},
+  {{ a = "blue2", b = "{{out2,reg3}}", plane = "blue", {far} }},
 ]
 source = [{{ name = "cam{{1..3}}", node = "in{{1..2}}" }}, {{ name = "cam4", node = "in1", audio.node = "in2" }}]
 destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}" }}]
@@ -106,7 +107,8 @@ class Author : Pen {
     const auto rate = one_of({"25", "50", "29.97", "59.94"});
     const int away_ms = theme_.farthest_ms > 0 ? roll(theme_.farthest_ms / 3, theme_.farthest_ms) : 0;
     const bool replica_away = away_ms <= 100;  // past that, the registry is kept in one place
-    const int offset = away_ms + roll(50, 80);
+    const LinkKind kind = draw_link_kind(seed_);
+    const int offset = away_ms * (kind == LinkKind::unstated ? 2 : 1) + roll(50, 80);
     const int red = 1000 * away_ms + roll(200, 4000);
     const int blue = red + roll(0, 3000);
     const int jitter = roll(0, 500);
@@ -114,11 +116,12 @@ class Author : Pen {
     const std::string_view house = !theme_.half_rate ? rate : european ? "50" : "59.94";
     const std::string own =
         theme_.half_rate ? fmt::format(R"(, rate = "{}")", european ? "25" : "29.97") : "";
-    return fmt::format(kPlant, fmt::arg("house", house), fmt::arg("own", own),
-                       fmt::arg("capacity", theme_.capacity), fmt::arg("offset", offset),
-                       fmt::arg("red", red), fmt::arg("first_site", replica_away ? "venue" : "room"),
-                       fmt::arg("first_end", replica_away ? 1 : 2), fmt::arg("blue", blue),
-                       fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));
+    return fmt::format(
+        kPlant, fmt::arg("house", house), fmt::arg("own", own), fmt::arg("capacity", theme_.capacity),
+        fmt::arg("offset", offset), fmt::arg("red", delay_keys(kind, red * 1us)),
+        fmt::arg("first_site", replica_away ? "venue" : "room"), fmt::arg("first_end", replica_away ? 1 : 2),
+        fmt::arg("blue", delay_keys(kind, blue * 1us)), fmt::arg("jitter", jitter),
+        fmt::arg("far", delay_keys(kind, roll(0, 2000) * 1us)));
   }
 
   void add_fault() {

@@ -4,6 +4,7 @@
 #include "registry/admission/check_plant.h"
 #include "registry/diagnosis/drain.h"
 #include "registry/diagnosis/why.h"
+#include "tests/known_issue.h"
 #include "tests/registry/diagnosis/small_plant.h"
 
 namespace fabric::test {
@@ -111,6 +112,18 @@ TEST(RealLinks, ALinkThatGrowsRefusesTakesUntilItIsShortAgain) {
   rig.run(3s);
   const Answer again = rig.submit(rig.process("reg"), {.id = "again", .routes = {rig.route("spare", "cam")}});
   EXPECT_EQ(again->routes.at(0).state, TakeState::accepted);
+}
+
+// The root is in the venue, so the room's clock leans both ways.
+TEST(RealLinks, KnownIssueARouteWithinAFarNodePlays) {
+  const test::KnownIssue issue("rig.marked_in(1s)");
+  std::string plant = across(kUnstated, kUnstated, 40);
+  constexpr std::string_view kSources = R"(source = [{ name = "cam", node = "in",)";
+  plant.replace(plant.find(kSources), kSources.size(),
+                R"(source = [{ name = "far", node = "in", video = "small" }, { name = "cam", node = "out",)");
+  SmallPlant rig(plant);
+  EXPECT_THAT(take_spare(rig)->routes.at(0).reason, HasSubstr("so it needs 6"));
+  EXPECT_EQ(rig.marked_in(1s), 0);
 }
 
 std::vector<Finding> check(std::string_view rest) {
