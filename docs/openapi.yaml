@@ -876,6 +876,7 @@ components:
       required: [name, description, require, count, revision, who, time]
       properties:
         keeps_levels: {const: true, description: "In a backup. Without it, `source` disconnects the levels that it lacks"}
+        streams: {type: array, items: {type: integer}, description: "In a backup. It stands for the streams that spare inputs had when it was saved"}
         name: {type: string}
         description: {type: string}
         require: {enum: [all, any]}
