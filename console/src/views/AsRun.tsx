@@ -1,22 +1,23 @@
-// The as-run log: what each level of each destination went from and to, and on which frame.
+// The as-run log: what each level of each destination went from and to, its outages, and the log's own gaps.
 import { useState } from "react";
 import type { Destination } from "../model/plant";
-import { apiPath, type Result } from "../model/salvos";
+import { apiPath } from "../model/salvos";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
 import { Headings } from "../parts/Headings";
 import { useKeys, usePoll, useSession } from "../parts/hooks";
 
 interface Line {
-  salvo: string;
+  salvo: string; // empty unless it is a take
   who: string;
+  action: string;
   destination: string;
   level: string | null; // null, with no sources, if the take's levels are not on record
   from: string | null;
   to: string | null;
   frame: number | null;
   local_time: string | null;
-  result: Result;
+  result: string;
   reason?: string;
 }
 
@@ -41,14 +42,31 @@ function LogLine({ line }: { line: Line }): React.JSX.Element {
   );
 }
 
+function EventLine({ line }: { line: Line }): React.JSX.Element {
+  const text = [line.to ?? line.from, line.reason].filter(Boolean).join(": ");
+  return (
+    <div className="columns log-event" data-action={line.action}>
+      <time>{line.local_time}</time>
+      <span title={line.destination}>{line.destination}</span>
+      <span>{line.level}</span>
+      <span title={text}>{text}</span>
+      <time>{line.frame}</time>
+      <span>
+        <span className={`fate ${line.result}`}>{line.result}</span>
+      </span>
+    </div>
+  );
+}
+
 export function AsRun(): React.JSX.Element {
   const { plant, records } = useSession();
   const [only, setOnly] = useState<Destination>();
   const finder = useFinder("destinations", plant.destinations, setOnly);
   useKeys({ d: () => finder.input.current?.focus(), Escape: () => setOnly(undefined) });
   const filter = only ? `&destination=${encodeURIComponent(only.name)}` : "";
-  const log = usePoll<Line[]>(`${apiPath("as-run")}?limit=${MOST_LINES}${filter}`, 2000);
+  const log = usePoll<Line[]>(`${apiPath("as-run")}?all=true&limit=${MOST_LINES}${filter}`, 2000);
   function show({ salvo }: Line): void {
+    if (!salvo) return;
     records.shown = salvo;
     location.hash = "salvos";
   }
@@ -72,7 +90,7 @@ export function AsRun(): React.JSX.Element {
           height={28}
           empty={log.emptyText("Nothing is on record.")}
           pick={show}
-          draw={(line) => <LogLine line={line} />}
+          draw={(line) => (line.salvo ? <LogLine line={line} /> : <EventLine line={line} />)}
         />
       </section>
     </main>

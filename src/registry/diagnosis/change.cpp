@@ -48,8 +48,8 @@ Route starting_route(const Plant& running, const Plant& next, const StatusSnapsh
   Route route;
   for (const Level& level : destination.levels) {
     const std::size_t same = std::ranges::find(had, level.name, &Level::name) - had.begin();
-    const bool stays = same < had.size() && had[same].format == level.format && is_flow(wanted[same]) &&
-                       !next.flows[wanted[same]].removed;
+    const bool stays = same < had.size() && can_feed(had[same].format, level.format) &&
+                       is_flow(wanted[same]) && !next.flows[wanted[same]].removed;
     route.push_back(stays ? wanted[same] : kNoFlow);
   }
   return route;

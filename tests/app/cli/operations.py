@@ -96,7 +96,7 @@ class Operations(WithPlant):
         wanted = [("video", "cam1", "cam3", "waiting"), ("audio", "cam1", "cam2", "cut")]
         wait_until(lambda: latest(200)[:2] == wanted, "the log has both takes")
         self.assertEqual(latest(1), wanted[1:])
-        sheet = self.plant.fabric("as-run", "mon3", "--csv", "--since", "1h").stdout
+        sheet = self.plant.fabric("as-run", "mon3", "--takes", "--csv", "--since", "1h").stdout
         *_, first, second = csv.DictReader(sheet.removeprefix("\ufeff").splitlines())
         self.assertEqual(first["salvo"], '\'=1+1,"é"')
         self.assertGreaterEqual(int(first["frame"]), cut["frame"])

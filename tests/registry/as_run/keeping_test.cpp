@@ -253,6 +253,20 @@ TEST_F(KeptLog, AFullDiskHoldsUpNoTakeAndLosesNoLine) {
   EXPECT_THAT(all(), IsSupersetOf(whole));
 }
 
+TEST_F(KeptLog, WhatCannotWaitForAFullDiskBecomesAGapUntilThereIsRoom) {
+  disk("reg3").set_full(true);
+  for (const char* id : {"first", "second", "third"}) {
+    take(id, "cam2");
+    push_out_of_history(id);
+  }
+  wait(6s);
+  EXPECT_THAT(all("reg3"), Contains("missing"));
+  EXPECT_THAT(all("reg3"), Not(Contains("first cut cam2")));
+  disk("reg3").set_full(false);
+  wait(20s);
+  EXPECT_THAT(all("reg3"), ElementsAre("first cut cam2", "second cut cam2", "third cut cam2"));
+}
+
 TEST_F(KeptLog, WhatHasExpiredIsPastTheHorizonAndIsNotFetchedAgain) {
   take("expired", "cam2");
   kill("reg1");

@@ -135,6 +135,11 @@ class Log(WithConsole):
         self.page.click(named(".log", "mon2"))
         self.page.see(named(".routes", "mon1"), "cam1 → cam2")
 
+    def test_the_as_run_log_has_what_an_output_started_on(self) -> None:
+        self.open("as-run")
+        self.page.type("d", "mon3", Keys.ENTER)
+        self.page.see('.log-event[data-action="start"]', "mon3video")
+
 
 if __name__ == "__main__":
     unittest.main()
