@@ -339,11 +339,14 @@ paths:
     get:
       operationId: listAsRun
       summary: A line for each level of each take, latest output first
+      description: See as-run.md for the other lines, and for the headers Fabric-Horizon, Fabric-Gaps and Fabric-More.
       parameters:
         - {name: destination, in: query, schema: {type: string}}
         - {name: who, in: query, description: A name from a From header, schema: {type: string}}
         - {name: since, in: query, description: "A plant time, as SECONDS:NANOSECONDS", schema: {type: string}}
-        - {name: limit, in: query, description: "Lines, rounded up to a whole take", schema: {type: integer, minimum: 1, maximum: 100000, default: 200}}
+        - {name: until, in: query, description: "Likewise, and not included", schema: {type: string}}
+        - {name: all, in: query, description: Starts and outages too, schema: {type: boolean, default: false}}
+        - {name: limit, in: query, description: "Lines, rounded up to a whole take, or with until to a whole instant", schema: {type: integer, minimum: 1, maximum: 100000, default: 200}}
       responses:
         "200":
           description: As this replica has it
@@ -929,7 +932,7 @@ components:
       properties:
         salvo: {type: string}
         who: {type: string}
-        action: *action
+        action: {enum: [take, fire, undo, start, apply, outage, log]}
         destination: {type: string}
         level: {type: [string, "null"], description: Null if the take's levels are not on record}
         from: {type: [string, "null"], description: Null if unrouted}
@@ -937,7 +940,11 @@ components:
         frame: {type: [integer, "null"], description: "The first new frame, or else the one named"}
         time: {$ref: "#/components/schemas/Time"}
         local_time: {type: string, description: "YYYY-MM-DD HH:MM:SS:FF in the plant's time zone"}
-        result: *result
+        result:
+          anyOf:
+            - *result
+            - {enum: [started, removed, marked, skipped, clear, unheard, heard, horizon, missing, more]}
+        since: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
     Plant:
       type: object

@@ -41,17 +41,17 @@ Retention counts covered time. By the date, one start with a wrong year would ha
 `build/as_run_bench FOLDER CHANGES SECONDS [DESTINATIONS]` writes Larkspur's mix of salvos, with random sources and ids. These are CPU times of one run each, with the file
 in the page cache, on a host whose load was over 100. So they say nothing of waiting for a disk, and the effect on take times was not measured.
 
-| | 600 a second, for 2 hours | 600, for DAYSPAN | 30,000, for 40 s |
-|---|---|---|---|
-| destinations | 9,000 | 9,000 | 90,000 |
-| writing, of one core | 0.4% | D1 | 23% |
-| a day on disk | 2.3 GB | D2 | 112 GB |
-| the last 200 lines | 5 ms | D3 | 161 ms |
-| the last 100,000 lines | 210 ms | D4 | 347 ms |
-| 200 lines from the first minute | 6 ms | D5 | 199 ms |
-| the last 50 lines of one destination | 12 ms | D6 | 18 ms |
-| all of one destination | 344 ms | D7 | 19 ms |
-| all of one that never switched | 0.3 ms | D8 | 0.2 ms |
+| | 600 a second, for 2 hours | 30,000, for 40 s |
+|---|---|---|
+| destinations | 9,000 | 90,000 |
+| writing, of one core | 0.4% | 23% |
+| a day on disk | 2.3 GB | 112 GB |
+| the last 200 lines | 5 ms | 161 ms |
+| the last 100,000 lines | 210 ms | 347 ms |
+| 200 lines from the first minute | 6 ms | 199 ms |
+| the last 50 lines of one destination | 12 ms | 18 ms |
+| all of one destination | 344 ms | 19 ms |
+| all of one that never switched | 0.3 ms | 0.2 ms |
 
 The last row is why a table says which ten minutes have a name at all. Without it, `fabric as-run NAME` of a quiet output would read the whole month.
 

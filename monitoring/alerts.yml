@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "A plane keeps losing packets on its way to {{ $labels.process }}."
           description: "The other plane hides it for now. The dashboard says which plane; check its links and interfaces."
+      - alert: FabricAsRunNotWritten
+        expr: fabric_as_run_failing == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} cannot write its as-run log."
+          description: "Make room on its disk, or start it with a smaller --as-run-days."
       - alert: FabricProtectionLost
         expr: >-
           max by (job) (sum by (job, instance) (fabric_status_live_destinations{protection=~"single|none"})
