@@ -133,7 +133,7 @@ class Unsound : public testing::Test, public test::Rig {
 // As 0.3.0 wrote it for a salvo that was too large, and overrode a third party's lock.
 TEST_F(Unsound, AFolderThatHoldsSuchAnEntryOpensAndItsIdStaysRefused) {
   pb::Entry entry;
-  entry.set_format(1);
+  entry.set_format(kStoredFormat);
   encode(*bare_result("big", Outcome::rejected, Refusal::invalid, "too large"),
          *entry.mutable_salvo()->mutable_result());
   entry.mutable_salvo()->add_third_parties()->set_route(44'999);

@@ -141,6 +141,16 @@ TEST_F(OldLog, SnapshotsStayOldUntilANewEntryHasApplied) {
 TEST_F(OldLog, AnEntryThatCannotApplyIsVoid) {
   salvo("nowhere", 9, 1);
   EXPECT_EQ(state.history().record(digest("nowhere"))->result.outcome, Outcome::rejected);
+
+  old::Entry entry;
+  entry.set_format(1);
+  frozen::encode({.id = "big", .outcome = frozen::Outcome::rejected, .reason = "too large"},
+                 *entry.mutable_salvo()->mutable_result());
+  entry.mutable_salvo()->add_third_parties()->set_route(44'999);
+  entry.mutable_salvo()->add_orders("\xff");
+  EXPECT_EQ(migration.replay(entry.SerializeAsString(), state).entry.salvo().orders_size(), 0);
+  migration.update(state);
+  EXPECT_EQ(state.history().record(digest("big"))->result.reason, "too large");
 }
 
 // A take that was replaced by a later one, one that waits, and one that is in doubt.
