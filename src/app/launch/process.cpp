@@ -294,6 +294,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                   .test_signal = options.plant.test_signal,
                   .url_of = url_of,
                   .as_operator = access_as(security::Rank::operator_, credentials),
+                  .as_admin = access_as(security::Rank::admin, credentials),
                   .web_context = &worker.context(),
                   .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
                   .hooks = hooks,

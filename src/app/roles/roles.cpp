@@ -55,23 +55,23 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   editions::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
-  const auto make =
-      [self, &io, &replica, &editions = *role.editions, threads = options.web_context != nullptr,
-       hooks = options.hooks, url_of = options.url_of, in_background = worker->poster(),
-       relay = api::Relay{options.web_context, options.as_operator.authority_file}](const Plant& edition) {
-        api::ProcessView view = view_of(edition, self, io, replica);
-        view.threads = threads;
-        view.url_of = url_of;
-        view.sender_on_air = editions::sender_on_air;
-        view.in_background = in_background;
-        api::Router routes =
-            api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
-              editions::add_routes(router, front, editions, hooks);
-              nmos_node::add_settings_api(router, front);
-              api::add_measure_route(router, view, replica.clock(), relay);
-            });
-        return api::make_handler(std::move(routes), edition);
-      };
+  const auto make = [self, &io, &replica, &editions = *role.editions,
+                     threads = options.web_context != nullptr, hooks = options.hooks, url_of = options.url_of,
+                     in_background = worker->poster(),
+                     relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
+    api::ProcessView view = view_of(edition, self, io, replica);
+    view.threads = threads;
+    view.url_of = url_of;
+    view.sender_on_air = editions::sender_on_air;
+    view.in_background = in_background;
+    api::Router routes =
+        api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
+          editions::add_routes(router, front, editions, hooks);
+          nmos_node::add_settings_api(router, front);
+          api::add_measure_route(router, view, replica.clock(), relay);
+        });
+    return api::make_handler(std::move(routes), edition);
+  };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));
 }

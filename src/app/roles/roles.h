@@ -26,6 +26,7 @@ struct RoleOptions {
 
   // In a plant with credentials: what a replica needs to call the nodes' web servers.
   http::Access as_operator;
+  http::Access as_admin;  // only to pass on an admin's own request
 
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;

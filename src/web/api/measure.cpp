@@ -17,18 +17,12 @@ ProcessId process_named(const Plant& plant, const std::string& name) {
   return found->second;
 }
 
-// With the caller's own token, so that the other process grants no more than it would to the caller.
 void pass_on(const ProcessView& process, const Relay& relay, ProcessId to, const web::Request& request,
              const web::Reply& reply) {
   const std::string& name = process.plant.processes[to].name;
   if (relay.context == nullptr) throw BadRequest(fmt::format("ask \"{}\" itself, or a replica", name), 404);
-  const auto client = std::make_shared<http::Client>(
-      *relay.context, process.url_of(to),
-      http::Access{.authority_file = relay.authority_file, .within_plant = true});
-  web::Request passed{request.method, request.target};
-  if (const auto token = request.headers.find("authorization"); token != request.headers.end())
-    passed.headers.insert(*token);
-  client->send(std::move(passed), [client, name, reply](const http::Result& result) {
+  const auto client = std::make_shared<http::Client>(*relay.context, process.url_of(to), relay.access);
+  client->send({request.method, request.target}, [client, name, reply](const http::Result& result) {
     if (result.response) return reply(web::Ready{{result.response->status, result.response->body}});
     reply(web::Ready{http::error_response(result.sent ? 502 : 409,
                                           fmt::format("\"{}\" did not answer: {}", name, result.error))});

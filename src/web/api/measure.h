@@ -13,7 +13,7 @@ namespace fabric::api {
 // How a replica reaches the process that a request names.
 struct Relay {
   boost::asio::io_context* context = nullptr;  // without one, it answers only for itself
-  std::filesystem::path authority_file;
+  http::Access access;
 };
 
 // Every process answers for its own links, with or without the registry.

@@ -2,12 +2,13 @@
 import json
 import os
 import signal
+import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 from typing import Any
 
-from running_plant import PLANT_FILE, RunningPlant, wait_until
+from running_plant import FABRIC, PLANT_FILE, RunningPlant, wait_until
 
 LINK = "/api/v1/nodes/in/links/hub/measure"
 
@@ -76,6 +77,19 @@ class Measuring(unittest.TestCase):
         os.kill(plant.processes["in"]["pid"], signal.SIGKILL)
         wait_until(lambda: says(1, "the link is down", "hub", "in"), "a dead link is refused")
         wait_until(lambda: says(1, '"in" did not answer', "in", "hub"), "a dead end is named")
+
+    def test_with_credentials_it_needs_the_admin_token(self) -> None:
+        secrets = self.folder / "secrets"
+        subprocess.run([FABRIC, "credentials", self.file, secrets], check=True, capture_output=True)
+        plant = RunningPlant(self.file, options=["--credentials", str(secrets)])
+        self.addCleanup(plant.stop)
+
+        def measure(rank: str) -> "subprocess.CompletedProcess[str]":
+            access = ["--ca", str(secrets / "authority.pem"), "--token-file", str(secrets / f"{rank}.token")]
+            return plant.fabric("measure", "in", "hub", *access)
+
+        wait_until(lambda: measure("admin").returncode == 0, "an admin has the link measured")
+        wait_until(lambda: "needs the admin token" in measure("operator").stderr, "an operator is refused")
 
 
 if __name__ == "__main__":
