@@ -18,6 +18,15 @@ LAUNCH_S = 32  # from the dates' check until the judged part
 WITNESS_S = 12  # to load the plant and open the rings, which for ten Larkspurs takes over 4 s
 STARVED = 0.2  # the share of its CPU time that a machine may lose to its host
 
+# A failed salvo counts as infinitely slow, so the limit on p99 also lets no more than 1% fail.
+LIMITS = """
+[at_least]
+clean_share = 0.9999
+
+[at_most]
+take_ms.salvo.p99 = 200
+"""
+
 
 def prepare(options: argparse.Namespace) -> None:
     """The last address is the operators' machine, and the rest are dealt out by hosts.py."""
@@ -35,6 +44,7 @@ def prepare(options: argparse.Namespace) -> None:
         "salvo_routes = 500, cold_share = 0.25, surge_factor = 5, zipf = 0.8, fixed_share = 0.1, "
         f"breakaway_share = {options.breakaways}"
         + (f", regions = {regions} }}\n" if regions > 1 else " }\n")
+        + LIMITS
     )
     (folder / "seed").write_text(str(options.seed))
     credentials = [options.build / "fabric", "credentials", folder / "plant.toml", folder / "secrets"]

@@ -11,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+INCONCLUSIVE = 3  # as a drill exits
+
 Report = dict[str, Any]
 
 
@@ -37,10 +39,6 @@ def describe_takes(samples: list[float]) -> str:
     return f"{failed} of {len(ordered)} takes failed; frames over the floor p50 {p50:.2f}, p99 {p99:.2f}"
 
 
-def broken_promises(report: Report) -> list[Report]:
-    return [violation for violation in report["violations"] if violation["kind"] != "limit"]
-
-
 def describe(report: Report) -> str:
     if "error" in report:
         return f"seed {report['seed']}: {report['error']}"
@@ -52,7 +50,7 @@ def describe(report: Report) -> str:
     ]
     failed = [take for take in takes["worst"] if take["take_ms"] is None]
     lines += ["{id} failed: {slowest}".format(**take) for take in failed[:2]]
-    broken = broken_promises(report)
+    broken = sorted(report["violations"], key=lambda each: each["kind"] == "limit")
     lines += ["{promise} {kind} at {at_s:.3f} s, {where}: {what}".format(**each) for each in broken[:2]]
     return "\n    ".join(lines)
 
@@ -69,15 +67,15 @@ def main() -> int:
     arguments, options = parser.parse_known_args()
 
     samples: list[float] = []
-    sound = True
+    outcomes: set[str] = set()
     with ThreadPoolExecutor(arguments.jobs) as pool:
         seeds = range(arguments.first, arguments.first + arguments.seeds)
         for report in pool.map(lambda seed: run(arguments.lab, arguments.drill, seed, options), seeds):
             print(describe(report), flush=True)
-            sound = sound and "error" not in report and not broken_promises(report)
+            outcomes.add(report.get("outcome", "failed"))
             samples += [] if "error" in report else frames_over(report)
     print(f"all: {describe_takes(samples)}")
-    return 0 if sound else 1
+    return 1 if "failed" in outcomes else INCONCLUSIVE if "inconclusive" in outcomes else 0
 
 
 if __name__ == "__main__":

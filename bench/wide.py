@@ -47,8 +47,12 @@ def drill(
     seconds: float,
     beside: Optional[Callable[[Plant], None]] = None,
     edited: str = "",
+    failed_share: float = 0.01,
 ) -> Any:
-    """Runs the plant under the judge, and returns its report. The script may apply `edited.toml`."""
+    """Runs the plant under the judge, and returns its report. The script may apply `edited.toml`.
+
+    No more than `failed_share` of its takes may fail.
+    """
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "plant.toml").write_text(plant)
@@ -78,7 +82,9 @@ def drill(
         report = json.loads((folder / "report.json").read_text())
     broken = [each for each in report["violations"] if each["kind"] != "limit"]
     check(not broken, f"{json.dumps(report['violation_counts'])} {cost(report)}")
-    outcomes.append(report["outcome"])
+    timed_takes = report["frames_over_floor"]
+    too_many = timed_takes["failed"] > failed_share * timed_takes["count"]
+    outcomes.append("failed" if too_many else report["outcome"])
     return report
 
 
@@ -154,7 +160,8 @@ def leader_death(seconds: float) -> str:
         for at in range(0, int(seconds), 3)
     )
     return summary(
-        drill(LARKSPUR, "traffic = { salvo_routes = 0 }\njudge.big_salvo = 500\n" + events, seconds)
+        drill(LARKSPUR, "traffic = { salvo_routes = 0 }\njudge.big_salvo = 500\n" + events, seconds,
+              failed_share=1 / 30)
     )
 
 
