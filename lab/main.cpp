@@ -139,7 +139,8 @@ void add_drill_command(CLI::App& app, int& exit_code) {
   auto* simulate =
       command->add_flag("--simulate", arguments->simulate, "Run in virtual time, in this process");
   command
-      ->add_option("--keep", arguments->real.keep, "A new folder in which to keep the plant's logs and data")
+      ->add_option("--keep", arguments->real.keep,
+                   "A new folder in which to keep the plant's logs and data, even if it passes")
       ->excludes(simulate);
   command->add_option("--base-port", arguments->real.base_port,
                       "The plant's first port; by default a free one");

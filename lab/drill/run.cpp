@@ -13,6 +13,7 @@
 #include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
+#include "lab/harness/files.h"
 #include "lab/harness/real_weather.h"
 #include "lab/judge/grid.h"
 
@@ -176,8 +177,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
   for (const ProcessId id : crashed) {
-    add_violation(report, {"drill", "crashed", plant.processes[id].name, 0,
-                           "it ended by itself; --keep keeps its log"});
+    add_violation(report, {"drill", "crashed", plant.processes[id].name, 0, "it ended by itself"});
   }
   for (const Violation& violation : history.check(begin, verdict.undo_routes))
     add_violation(report, violation);
@@ -224,6 +224,11 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
     throw;
   }
   conclude(drill, leeway, report);
+  // A real run cannot be repeated, so what it leaves is all that its charges can ever be traced by.
+  if (const auto kept = report.at("outcome") == "failed" ? harness->keep_folder() : std::nullopt) {
+    report["kept"] = kept->string();
+    write_file(*kept / "report.json", serialize(report) + "\n");
+  }
   return report;
 }
 
@@ -296,6 +301,8 @@ std::string summarise(const boost::json::object& report) {
     ++shown;
   }
   if (violations.size() > shown) text += "  and more, in the report\n";
+  if (const auto* kept = report.if_contains("kept"))
+    text += fmt::format("  its logs, requests and outputs are kept in {}\n", value_to<std::string>(*kept));
   return text;
 }
 

@@ -73,6 +73,10 @@ class Harness {
   // Ends the processes that it started, so that they leave the host to the judge.
   virtual void halt() {}
 
+  // Keeps a real plant's folder, with its logs, the replicas' data and the judge's trace, and says where it
+  // is. A simulation needs none, since its seed repeats it.
+  virtual std::optional<std::filesystem::path> keep_folder() { return {}; }
+
   // From the first call to the second, the times at which the host kept real processes from running.
   virtual void watch_host() {}
   virtual std::vector<Window> host_stalls() { return {}; }

@@ -20,6 +20,10 @@ class PlantProcesses {
   bool found();  // whether `up` has listed its processes; throws if it has given up
 
   const std::filesystem::path& dir() const { return dir_; }
+  const std::filesystem::path& keep_dir() {
+    temporary_ = false;
+    return dir_;
+  }
   const std::string& url(ProcessId process) const { return processes_[process].url; }
   pid_t pid(ProcessId process) const { return processes_[process].pid; }
   bool alive(ProcessId process) const { return processes_[process].pid != 0; }

@@ -23,6 +23,7 @@ class RealPlant final : public RealTime {
         told_(plant.processes.size()),
         judge_(judge),
         weather_(seed) {
+    judge.trace_to(processes_.dir());
     processes_.launch(options, seed);
     while (!processes_.found()) {
       if (now() > launched() + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
@@ -72,6 +73,7 @@ class RealPlant final : public RealTime {
 
   std::vector<ProcessId> crashed() const override { return processes_.crashed(); }
   void halt() override { processes_.kill_all(); }
+  std::optional<std::filesystem::path> keep_folder() override { return processes_.keep_dir(); }
   Usage usage() override { return processes_.usage(); }
   double load_seconds() override { return processes_.load_seconds(); }
 

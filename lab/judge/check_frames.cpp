@@ -15,13 +15,6 @@ constexpr Nanos kLastingMute = 2s;
 
 constexpr Nanos kAftermath = 3s;  // a frame lost this soon after a fault is put down to it
 
-std::string cause_of(Flaw flaw, Mark mark) {
-  constexpr std::string_view kMarks[] = {
-      "", "", "no_routes_yet", "missing", "incomplete", "clock_unconfirmed", "clock_bound"};
-  if (flaw != Flaw::marked) return std::string(name_of(flaw));
-  return fmt::format("marked_{}", kMarks[static_cast<std::size_t>(mark)]);
-}
-
 // An added destination has used up its time to join once it has played a clean frame.
 Window time_on_duty(const Hearing& hearing, DestinationId id) {
   Window stay = stay_of(hearing, hearing.options.destination_stays, id);

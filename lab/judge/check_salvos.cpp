@@ -29,6 +29,13 @@ bool is_starved(const Hearing& hearing, Window window) {
   return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window);
 }
 
+// Whether the registry still has it as to come, and the run ended before the plant had the means to cut it.
+bool is_still_waiting(const Hearing& hearing, const Take& take, Window last) {
+  const Tape& tape = hearing.tapes[*take.destination];
+  return !take.replaced && !take.said_cut &&
+         (is_starved(hearing, last) || meets(times_of_loss({&tape, 1}, {last}), last));
+}
+
 // A take that missed its frame is dropped if later ones claim its levels before it is rescheduled.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool or_while_starved) {
   const Tape& tape = hearing.tapes[id];
@@ -67,7 +74,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
   // A starved plant may yet give it a frame. The drill fails either way.
-  if (!take.replaced && meets(hearing.overruns, {settled, hearing.finished})) {
+  if (is_still_waiting(hearing, take, {settled, hearing.finished})) {
     return hearing.accuse(
         "drill", "still_waiting", where, due,
         fmt::format("salvo {} had not cut, and the plant was still overloaded", take.salvo->id));
@@ -78,10 +85,13 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
         fmt::format("salvo {} waited over 2 s on a starved host, and a later take then replaced it",
                     take.salvo->id));
   }
-  hearing.accuse_on_record(
-      take, std::max(take.salvo->sought, due + kRescheduleWithin), "P1", "lost_change", due,
-      fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}", take.salvo->id,
-                  fmt::join(take.named, ", "), take.replaced ? "; it is on record as replaced" : ""));
+  hearing.accuse_on_record(take, std::max(take.salvo->sought, due + kRescheduleWithin), "P1", "lost_change",
+                           due,
+                           fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}",
+                                       take.salvo->id, fmt::join(take.named, ", "),
+                                       take.replaced   ? "; it is on record as replaced"
+                                       : take.said_cut ? "; it is on record as cut"
+                                                       : ""));
 }
 
 void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& destination) {

@@ -117,7 +117,7 @@ FlowId Inspector::labelled_flow(std::size_t level, const SlotLevel& label) {
 
 void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
   const auto mark = static_cast<Mark>(label.mark);
-  if (!is_blank(destination_.levels[level].format, bytes) || mark > Mark::clock_bound)
+  if (!is_blank(destination_.levels[level].format, bytes) || mark > kLastMark)
     return frame.blame(Flaw::corrupt);
   route_[level] = mark == Mark::unrouted ? kNoFlow : labelled_flow(level, label);
   if (mark == Mark::unrouted) return;

@@ -10,6 +10,7 @@
 #include "lab/judge/hearing.h"
 #include "lab/judge/record.h"
 #include "lab/judge/ring_reader.h"
+#include "lab/judge/trace.h"
 
 namespace fabric::lab {
 namespace {
@@ -24,6 +25,17 @@ constexpr Nanos kRescheduledBy = 2s;
 constexpr Nanos kTakeFiresWithin = 200ms;
 constexpr std::size_t kLastLookups = 100;
 constexpr std::size_t kLastAsRun = 24;
+
+// Only these can end the lookups for a take that they seem to have replaced. Any other may just name the old
+// source, and yet be rejected or fail. The earlier take then gets a new frame, which only a lookup can tell.
+std::vector<Take*> done_with(std::span<Take* const> timeline, const Tape& tape) {
+  std::vector<Take*> done;
+  std::ranges::copy_if(timeline, std::back_inserter(done), [&](const Take* take) {
+    if (take->named.empty()) return false;
+    return take->said_cut || tape.cuts_on(take->named.back());
+  });
+  return done;
+}
 
 }  // namespace
 
@@ -61,8 +73,9 @@ struct Judge::State {
 
   std::vector<ProcessId> malformed;  // nodes whose ring contradicts the plant
 
-  std::mutex mutex;              // for the next four
+  std::mutex mutex;              // for the next five
   boost::json::array exchanges;  // of a witness
+  std::optional<Trace> trace;
   Ledger ledger;
   FaultLog faults;
   Window measured{TrueTime::max(), TrueTime::max()};
@@ -118,7 +131,7 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
       return salvo.found > salvo.due + kRescheduledBy && was_live_before_lookup(salvo, *take.destination);
     const auto held = ring->lock();
     const Tape& tape = tapes[*take.destination];
-    const Standing standing = standing_of(take, tape, ledger.takes_for(*take.destination));
+    const Standing standing = standing_of(take, tape, done_with(ledger.takes_for(*take.destination), tape));
     if (standing != Standing::applied && standing != Standing::superseded) return false;
     if (standing == Standing::applied && tape.cuts_on(take.named.back())) return true;
     // With no cut to be seen it may have missed, and only look settled because the sources are the same.
@@ -232,10 +245,16 @@ void Judge::end(TrueTime now) {
   state_->measured.until = now;
 }
 
+void Judge::trace_to(const std::filesystem::path& folder) {
+  const std::lock_guard held(state_->mutex);
+  state_->trace.emplace(state_->plant, folder);
+}
+
 void Judge::record(const Exchange& exchange) {
   const boost::json::value reply = parse_or_null(exchange.reply);
   const std::lock_guard held(state_->mutex);
   state_->ledger.record(exchange, reply);
+  if (state_->trace) state_->trace->add(exchange);
   if (state_->options.witness) state_->exchanges.push_back(save_exchange(exchange));
 }
 
@@ -322,6 +341,7 @@ Verdict Judge::finish(TrueTime now) {
   verdict.judge_stalls = state.stalls;
   verdict.longest_judge_stall = state.longest_stall;
   std::ranges::stable_sort(verdict.violations, {}, &Violation::at_s);
+  if (state.trace) state.trace->close(hearing);
   return std::move(verdict);
 }
 

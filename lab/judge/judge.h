@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
+#include <filesystem>
 #include <functional>
 #include <memory>
 
@@ -41,6 +42,9 @@ class Judge {
   // Frames due between these two instants are counted. Promises are checked from begin to finish.
   void begin(TrueTime now);
   void end(TrueTime now);
+
+  // From now on writes the evidence into this folder, which must exist.
+  void trace_to(const std::filesystem::path& folder);
 
   // Call once for every request, when it is answered or given up. It parses the reply.
   void record(const Exchange& exchange);

@@ -336,6 +336,9 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
         take.state != Take::State::unknown && (take.state == Take::State::rejected) != rejected;
     take.state = std::max(take.state, state);
     take.replaced |= field(routes[i], "replaced") == true;
+    take.said_cut |= std::ranges::any_of(items(field(routes[i], "levels")), [](const json::value& level) {
+      return number(field(level, "frame")).has_value();
+    });
     take.stopped |= state == Take::State::cancelled && field(routes[i], "unconfirmed") != true &&
                     field(routes[i], "fired") != true;
     if (rejected || !take.destination) continue;

@@ -38,7 +38,7 @@ Enum load_enum(const json::value& saved, Enum last) {
 void load_field(const json::value& saved, Nanos& time) { time = Nanos{saved.as_int64()}; }
 void load_field(const json::value& saved, TrueTime& time) { time = TrueTime{Nanos{saved.as_int64()}}; }
 void load_field(const json::value& saved, Flaw& flaw) { flaw = load_enum(saved, Flaw::unread); }
-void load_field(const json::value& saved, Mark& mark) { mark = load_enum(saved, Mark::clock_bound); }
+void load_field(const json::value& saved, Mark& mark) { mark = load_enum(saved, kLastMark); }
 template <class Plain>
 void load_field(const json::value& saved, Plain& plain) {
   plain = value_to<Plain>(saved);

@@ -19,6 +19,31 @@ std::string_view name_of(Flaw flaw) {
   return kNames[static_cast<std::size_t>(flaw)];
 }
 
+// With no default, so that a new mark does not compile until it has a name.
+std::string cause_of(Flaw flaw, Mark mark) {
+  if (flaw != Flaw::marked) return std::string(name_of(flaw));
+  switch (mark) {
+    case Mark::none:
+    case Mark::unrouted:
+      break;
+    case Mark::no_routes_yet:
+      return "marked_no_routes_yet";
+    case Mark::missing:
+      return "marked_missing";
+    case Mark::incomplete:
+      return "marked_incomplete";
+    case Mark::clock_unconfirmed:
+      return "marked_clock_unconfirmed";
+    case Mark::clock_bound:
+      return "marked_clock_bound";
+    case Mark::out_of_step:
+      return "marked_out_of_step";
+    case Mark::other_stream:
+      return "marked_other_stream";
+  }
+  return "marked_" + std::to_string(static_cast<int>(mark));
+}
+
 void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) {
   if (!runs_.empty() && finding.frame < runs_.back().end) {
     if (repeats_.size() < kMostRepeats) repeats_.push_back(finding);

@@ -3,6 +3,7 @@
 
 #include <boost/json/fwd.hpp>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -28,6 +29,9 @@ enum class Flaw : std::uint8_t {
 };
 
 std::string_view name_of(Flaw flaw);
+
+// The report's name for it: a marked frame goes by its mark. A ring's byte may hold any value.
+std::string cause_of(Flaw flaw, Mark mark);
 
 inline bool is_clock_mark(Mark mark) { return mark == Mark::clock_bound || mark == Mark::clock_unconfirmed; }
 

@@ -1,4 +1,5 @@
 set(here ${CMAKE_CURRENT_SOURCE_DIR})
+set(must_fail ${here}/must_fail.sh)
 set(every_event --plant ${PROJECT_SOURCE_DIR}/drills/plants/small.toml --events ${here}/every-event.jsonl)
 
 # The drills here, and the seeds that the search once found.
@@ -13,10 +14,9 @@ function(failing_drills folder kind)
   file(GLOB drills CONFIGURE_DEPENDS ${folder}/*.toml)
   foreach(drill ${drills})
     cmake_path(GET drill STEM name)
-    add_test(NAME drills.${kind}.${name} COMMAND fabric-lab drill ${drill} --simulate)
     file(STRINGS ${drill} expected REGEX "^# Expected: ")
     string(REPLACE "# Expected: " "" expected ${expected})
-    set_tests_properties(drills.${kind}.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED.*${expected}")
+      add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
   endforeach()
 endfunction()
 failing_drills(known KnownIssue)  # bugs that are still open
@@ -72,31 +72,32 @@ foreach(bug kind IN ZIP_LISTS bugs kinds)
   set_tests_properties(drills.search.${bug} PROPERTIES ENVIRONMENT FABRIC_SABOTAGED=1)
 endforeach()
 
-add_test(NAME drills.audio-is-taken-late COMMAND fabric-lab-sabotaged drill --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1 --simulate)
-set_tests_properties(drills.audio-is-taken-late PROPERTIES
-  ENVIRONMENT FABRIC_SABOTAGE=audio-is-taken-late PASS_REGULAR_EXPRESSION "P3 misaligned[^\n]*one steady clock")
+# Without the defence, the drill must see that violation.
+function(sabotaged name defence violation)
+  add_test(NAME drills.${name} COMMAND ${must_fail} ${violation} ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged drill ${ARGN} --simulate)
+  set_tests_properties(drills.${name} PROPERTIES ENVIRONMENT FABRIC_SABOTAGE=${defence})
+endfunction()
+sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
 
 # On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
 add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
-add_test(NAME drills.real-loss COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
+add_test(NAME drills.real-loss COMMAND ${must_fail} "P6 lost_frames" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
 add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/apply-after-restarts.toml --timing ignore)
 add_test(NAME drills.real-big-pictures COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/big-pictures.toml --timing ignore)
 set_tests_properties(drills.real drills.real-loss drills.real-apply drills.real-big-pictures PROPERTIES PROCESSORS 2)
 set_tests_properties(drills.real drills.real-apply drills.real-big-pictures PROPERTIES SKIP_RETURN_CODE 3)
-add_test(NAME drills.real-limit COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/limit.toml)
-set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2 PASS_REGULAR_EXPRESSION "FAILED.*limit[^\n]*frames.total")
-set_tests_properties(drills.real-loss PROPERTIES PASS_REGULAR_EXPRESSION "FAILED.*P6 lost_frames")
+add_test(NAME drills.real-limit COMMAND ${must_fail} "limit[^\n]*frames.total" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/limit.toml)
+set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2)
+add_test(NAME drills.real-verdicts COMMAND ${python} ${here}/verdicts.py)
+set_tests_properties(drills.real-verdicts PROPERTIES PROCESSORS 2 ENVIRONMENT BUILD=${PROJECT_BINARY_DIR})
 
 fabric_test(drill fabric_search)
 
 # The clock drills, with the longest cut short, and each again without the defence that it tests.
 function(clock_drill name seconds)
-  set(arguments drill ${name} --simulate --seconds ${seconds})
-  add_test(NAME drills.${name} COMMAND fabric-lab ${arguments})
+  add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds ${seconds})
   foreach(defence ${ARGN})
-    add_test(NAME drills.${name}.${defence} COMMAND fabric-lab-sabotaged ${arguments})
-    set_tests_properties(drills.${name}.${defence} PROPERTIES
-      ENVIRONMENT FABRIC_SABOTAGE=${defence} PASS_REGULAR_EXPRESSION "P3 misaligned|P6 lost_frames")
+    sabotaged(${name}.${defence} ${defence} "P3 misaligned|P6 lost_frames" ${name} --seconds ${seconds})
   endforeach()
 endfunction()
 clock_drill(leader-handover 120 clock-handover-jumps)
@@ -120,9 +121,7 @@ add_test(NAME drills.salvo-failover COMMAND fabric-lab drill salvo-failover --si
 
 # Each must see the promise broken that its defence keeps.
 function(bites name seconds defence violation)
-  add_test(NAME drills.${name}.${defence} COMMAND fabric-lab-sabotaged drill ${name} --simulate --seconds ${seconds})
-  set_tests_properties(drills.${name}.${defence} PROPERTIES
-    ENVIRONMENT FABRIC_SABOTAGE=${defence} PASS_REGULAR_EXPRESSION ${violation})
+  sabotaged(${name}.${defence} ${defence} ${violation} ${name} --seconds ${seconds})
 endfunction()
 bites(salvo-late 22 always-vouch "P2 split_salvo")
 bites(cut-off 108 unconfirmed-status "P4 live_without_quorum")

@@ -470,5 +470,42 @@ TEST(Takes, OneThatAnOverloadedPlantHasYetToCutFailsTheDrillButIsNotCalledLost) 
   EXPECT_THAT(judged(false, 390), ElementsAre("lost_change"));
 }
 
+TEST(Takes, OneThatWaitsOnAStalledHostOrForAStarvedOutputFailsTheDrillButIsNotCalledLost) {
+  const auto judged = [](std::int64_t stall, std::int64_t skip) {
+    Stage stage({.strict = false});
+    stage.judge().note_host_stalls({{stage.due(stall), stage.due(stall + 1)}});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.play(400, on("mon1", skip, skip + 5, [](Shot& shot) { shot.skip = true; }));
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(380, 200), ElementsAre("still_waiting"));
+  EXPECT_THAT(judged(200, 380), ElementsAre("still_waiting"));
+  EXPECT_THAT(judged(200, 200), ElementsAre("lost_change"));
+}
+
+TEST(Takes, OneThatIsOnRecordAsCutIsLostHoweverOverloadedThePlant) {
+  Stage stage({.strict = false});
+  stage.judge().note_full_cpus({stage.due(0), stage.due(400)});
+  stage.post("a", 10, "accepted", 10, kOne);
+  boost::json::value reply = boost::json::parse(stage.reply("a", "accepted", 10, kOne));
+  reply.at("routes").at(0).as_object()["levels"] = {{{"level", "video"}, {"frame", stage.absolute(10)}}};
+  stage.record("GET", "/api/v1/salvos/a", "", 395, 200, serialize(reply));
+  stage.play(400, on("mon1", 390, 391, lose));
+  const Verdict verdict = stage.finish();
+  ASSERT_THAT(kinds(verdict), ElementsAre("lost_change"));
+  EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as cut"));
+}
+
+TEST(Takes, ASalvoForTheOldSourceThatIsNotKnownToHaveCutEndsNoLookups) {
+  for (const char* outcome : {"", "accepted"}) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("back", 11, outcome, 10, {{"mon1", "cam1"}});
+    stage.play(160);
+    stage.ask("GET", "a", 150, "accepted", 10, kOne);
+    EXPECT_THAT(stage.judge().lookups(stage.due(160)), testing::Contains("a")) << outcome;
+  }
+}
+
 }  // namespace
 }  // namespace fabric::lab
