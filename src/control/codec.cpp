@@ -302,6 +302,10 @@ void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeli
   out.set_node_behind(timeline.node_behind);
   if (timeline.lock) *out.mutable_lock() = *timeline.lock;
   out.set_cut(epoch_ns(timeline.cut));
+  for (std::size_t level = 0; level < timeline.level_cuts.size(); ++level) {
+    out.add_level_cuts((timeline.level_cuts[level].due - timeline.cut).count());
+    out.add_level_salvos(timeline.level_cuts[level].salvo);
+  }
 }
 
 void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
@@ -320,6 +324,11 @@ Timeline decode(const pb::Timeline& timeline) {
                .tags = decode(timeline.tags())};
   out.term = timeline.term();
   if (timeline.has_lock()) out.lock = std::make_shared<const pb::Lock>(timeline.lock());
+  out.level_cuts = LevelCuts({out.cut});
+  out.level_cuts.assign(std::min(timeline.level_cuts_size(), timeline.level_salvos_size()), [&](int level) {
+    return LevelCut{out.cut + decode_time(timeline.level_cuts(level)).time_since_epoch(),
+                    timeline.level_salvos(level)};
+  });
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())

@@ -39,6 +39,13 @@ inline bool is_sender(const pb::Setting& setting) { return setting.key().starts_
 
 inline bool is_receiver(const pb::Setting& setting) { return setting.key().starts_with("receiver "); }
 
+// What a spare input's picture is said to be, where an activation says other than the one that gave it its
+// stream.
+inline bool is_colour(const pb::Setting& setting) { return setting.key().starts_with("colour "); }
+
+// An IS-04 resource takes its version from the time of such a setting, so an empty value stands for none.
+inline bool gives_version(const pb::Setting& setting) { return is_sender(setting) || is_colour(setting); }
+
 inline bool is_delay(const pb::Setting& setting) { return setting.key().starts_with("delay "); }
 
 // Of a receiver's activations that have had their time, the last and the one that an undo goes back to count.
@@ -72,6 +79,9 @@ namespace setting_key {
 inline std::string delay(const std::string& source) { return "delay " + source; }
 inline std::string input(const std::string& source, const std::string& level) {
   return "input " + level + ' ' + source;
+}
+inline std::string colour(const std::string& source, const std::string& level) {
+  return "colour " + level + ' ' + source;
 }
 inline std::string sender(const std::string& source, const std::string& level) {
   return "sender " + level + ' ' + source;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "control/level_cuts.h"
 #include "control/salvo.h"
 
 namespace fabric {
@@ -77,6 +78,7 @@ struct Timeline {
   PlantTime cut;                                  // when the latest of the takes in `base` was due
   std::vector<Withdrawal> withdrawn;
   StreamTags tags;  // the streams that `base` means
+  LevelCuts level_cuts;
   std::shared_ptr<const pb::Lock> lock;
   std::uint64_t term = 0;  // only at a node: of the push that brought it
 
@@ -119,6 +121,18 @@ inline void overlay(StreamTags& tags, const Take& take) {
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     if (take.flows[level] != kKeepFlow) tags.set(level, take.tags[level]);
   }
+}
+
+// Lays a take that has fired over the base.
+inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
+  timeline.level_cuts.assign(timeline.base.size(), [&](std::size_t level) {
+    const bool changes = take.flows[level] != kKeepFlow && (take.flows[level] != timeline.base[level] ||
+                                                            take.tags[level] != timeline.tags[level]);
+    return changes ? LevelCut{due, take.key} : timeline.level_cuts[level];
+  });
+  overlay(timeline.base, take.flows);
+  overlay(timeline.tags, take);
+  timeline.cut = cut_after(timeline.cut, due);
 }
 
 // Leaves in `changes` only the levels that `later` does not set.

@@ -17,6 +17,7 @@ enum class InputFault : std::uint8_t {
   unreadable,         // its packets are not of the level's essence
   filtered,           // the IPv4 address that its packets come from, which no leg states
   unrelated,          // to its picture, but by arrival, which its source does not accept
+  stranger,           // likewise, which the registry does not show to be its registered sender
   early,              // by how many milliseconds
   late,               // how many milliseconds of input buffer it needed
   lossy,              // every leg loses packets

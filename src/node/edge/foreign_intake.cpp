@@ -9,13 +9,27 @@ namespace fabric::edge {
 ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes,
                                            EdgePeer from) {
   ++counts_.received;
+  const std::size_t leader = legs_.leader();
+  const std::optional<Identity> sender = sender_check ? legs_.sender(leader) : std::nullopt;
   const Legs::Admitted admitted =
       legs_.admit(arrived, leg_index, bytes, from, {active(arrived), last_arrival_}, troubles_);
   if (admitted.take_back_from && running_)
     buffer_->drop_from(steps_.ticks_of(*admitted.take_back_from) - steps_.phase_ticks());
+  has_moved_ = has_moved_ || (sender_check && legs_.sender(leader) != sender);
   if (admitted.as == Legs::Admitted::As::nothing) return Event::none;
   if (admitted.as == Legs::Admitted::As::newcomer) return take_newcomer(admitted, from);
+  if (has_moved_ && admitted.leg == legs_.leader()) {
+    // Two senders that are locked to one time may run on from each other. A twin shows that these do not.
+    has_moved_ = !is_admitted(arrived, legs_.sender(admitted.leg).value_or(Identity{}));
+    if (has_moved_ && (legs_.size() == 1 || legs_.unprotected(arrived))) return Event::none;
+  }
   return take_own(steps_.read(admitted.arrival), admitted.leg);
+}
+
+bool ForeignStream::is_admitted(PlantTime now, const Identity& sender) {
+  if (!sender_check || sender_check->admits(now, sender)) return true;
+  if (!active(now)) troubles_.note(now, InputFault::stranger, ntohl(host_of(sender.peer)));
+  return false;
 }
 
 ForeignStream::Event ForeignStream::take_newcomer(const Legs::Admitted& admitted, EdgePeer from) {
@@ -27,6 +41,7 @@ ForeignStream::Event ForeignStream::take_newcomer(const Legs::Admitted& admitted
     ++counts_.malformed;
     return Event::none;
   }
+  if (!is_admitted(first.time, {first.packet.header.ssrc, from})) return Event::none;
   if (!keeps_plant_time(first, !was_active)) return Event::none;
   const bool had_ssrc = legs_.report_offset(leg, first.packet.header.ssrc).has_value();
   const bool announced = last_heard_ && (!had_ssrc || last_heard_->arrived > last_arrival_);

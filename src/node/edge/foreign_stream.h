@@ -7,6 +7,7 @@
 #include "node/edge/placement.h"
 #include "node/edge/reported_clock.h"
 #include "node/edge/rtcp.h"
+#include "node/edge/sender_check.h"
 #include "node/edge/step_bridge.h"
 #include "node/edge/survey.h"
 
@@ -45,6 +46,8 @@ class ForeignStream final : public Input {
   std::optional<PlantTime> placed(PlantTime captured) const override { return placement_.start_at(captured); }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
+
+  std::optional<SenderCheck> sender_check;  // for a source that takes a registered sender
 
   const Flow& flow() const { return flow_; }
   const Buffer& buffer() const { return *buffer_; }
@@ -103,6 +106,7 @@ class ForeignStream final : public Input {
   bool start(Piece piece, std::size_t leg);
   Event follow(Piece piece, std::size_t leg);
   bool store(const Piece& piece, std::size_t leg);
+  bool is_admitted(PlantTime now, const Identity& sender);
   void forget_content();
   void note_step(PlantTime now);
   void take_report();
@@ -127,6 +131,7 @@ class ForeignStream final : public Input {
   std::uint32_t generation_ = 0;
   bool running_ = false;
   bool held_back_ = false;
+  bool has_moved_ = false;  // its leading sender, to an address that has yet to be admitted
   PlantTime last_arrival_;
   PlantTime started_;
   PlantTime disturbed_;

@@ -98,6 +98,12 @@ void Inputs::add(const Plant& plant, FlowId id) {
     foreign.stream = std::make_unique<ForeignStream>(flow, counts_);
     foreign.source->add(*foreign.stream);
   }
+  std::optional<SenderCheck>& check = foreign.stream->sender_check;
+  if (plant.source_of(id).sender.empty()) {
+    check.reset();
+  } else if (!check) {
+    check.emplace();
+  }
   const Binding binding = flow.spare ? foreign.binding : stated_binding(plant, flow);
   const Flow& before = foreign.stream->flow();
   if (binding != foreign.binding || flow.input_buffer != before.input_buffer ||
@@ -119,7 +125,22 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
   foreign.stream->leave();
+  if (foreign.stream->sender_check) foreign.stream->sender_check.emplace();
   open(foreign, foreign.stream->flow(), binding);
+}
+
+Inputs::Strangers Inputs::strangers() const {
+  Strangers all;
+  for (const auto& [flow, foreign] : flows_) {
+    if (!foreign.stream->sender_check) continue;
+    for (const Identity& sender : foreign.stream->sender_check->strangers()) all.emplace_back(flow, sender);
+  }
+  return all;
+}
+
+void Inputs::note_verdict(FlowId flow, const Identity& sender, bool vouched) {
+  if (ForeignStream* stream = find(flow); stream != nullptr && stream->sender_check)
+    stream->sender_check->note_verdict(sender, vouched);
 }
 
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
@@ -276,6 +297,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
+      if (auto& check = foreign->stream->sender_check; check && check->take_news()) has_new_stranger_ = true;
       const bool is_back = !was_active && foreign->stream->active(arrived);  // and has lost its cohort
       if (is_back) cohorts_reviewed_ = {};
       if (is_due || is_back) review_cohorts(arrived);

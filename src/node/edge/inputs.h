@@ -36,6 +36,12 @@ class Inputs {
   void pair(FlowId flow, FlowId leader, bool shielded, bool leader_too = false);
   std::map<FlowId, FlowId> leaders() const;  // as last given here, or to the process before
 
+  // Senders that wait for a look-up: see SenderCheck. The second is true once for each that is new.
+  using Strangers = std::vector<std::pair<FlowId, Identity>>;
+  Strangers strangers() const;
+  bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
+  void note_verdict(FlowId flow, const Identity& sender, bool vouched);
+
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
 
@@ -92,6 +98,7 @@ class Inputs {
   PlantTime tried_at_;
   PlantTime cohorts_reviewed_;
   bool rebound_ = false;
+  bool has_new_stranger_ = false;
   std::int64_t starts_ = 0;
 };
 

@@ -71,4 +71,7 @@ inline std::int64_t on_plant_time(const Flow& flow, std::uint32_t timestamp, Pla
   return unwrap(timestamp, RtpTicks{ticks_in(flow, near.time_since_epoch())}).value;
 }
 
+// A registry that can be reached has said who a new sender is by then, even one across an ocean.
+inline constexpr Nanos kLongestLookUp = 1s;
+
 }  // namespace fabric::edge

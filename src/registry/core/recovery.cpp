@@ -3,8 +3,10 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/input_stream.h"
 #include "control/timing.h"
 #include "registry/core/adoption.h"
+#include "registry/planning/loans.h"
 #include "registry/state/heading.h"
 
 namespace fabric::registry {
@@ -145,24 +147,42 @@ void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revi
   settings.put(std::move(dated));
 }
 
-// Takes of a spare wait for its last stream to pass, from when it was given another.
-void date_input(pb::Setting& restored, const Settings& before, PlantTime now) {
-  const SettingPtr old = find_setting(before.of(restored.node()).by_key, restored.key());
-  if (!old || old->values().empty()) return;
-  for (pb::Setting::Value& value : *restored.mutable_values())
-    value.set_asked(value.content() == old->values(0).content() ? old->values(0).asked() : epoch_ns(now));
+// A spare keeps its present stream for as long as it can: the restored one need only be there for the cut.
+void date_input(const Context& context, const Restored& restored, const Settings& before,
+                pb::Setting& input) {
+  const SettingPtr old = find_setting(before.of(input.node()).by_key, input.key());
+  if (!old || old->values().empty() || input.values().empty()) return;
+  pb::Setting::Value& value = *input.mutable_values(0);
+  if (tag_of(value.content()) == tag_of(old)) {
+    value.set_asked(old->values(0).asked());
+    value.set_begins(old->values(0).begins());
+    return;
+  }
+  const Plant& plant = context.plant;
+  Nanos lead{0};
+  for (const DestinationId id : present(plant.destinations)) {
+    for (const FlowId flow : restored.routes[id]) {
+      if (!is_flow(flow) || !plant.flows[flow].spare || input_key(plant, flow) != input.key()) continue;
+      const Destination& destination = plant.destinations[id];
+      lead = std::max(
+          lead, destination.link_offset + 2 * frame_period(destination.rate) + time_to_fill(context, flow));
+    }
+  }
+  value.set_begins(epoch_ns(std::max(context.time(), salvo_of(context, restored).time - lead)));
+  value.set_asked(value.begins());
 }
 
-void replace_settings(State& state, const std::vector<pb::Setting>& restored, PlantTime now) {
+void replace_settings(const Context& context, State& state, const Restored& restored) {
+  const PlantTime now = context.time();
   state.skip_revision();
   Settings settings;
-  for (pb::Setting setting : restored) {
+  for (pb::Setting setting : *restored.settings) {
     setting.set_revision(state.revision());
-    if (is_input(setting)) date_input(setting, state.settings(), now);
+    if (is_input(setting)) date_input(context, restored, state.settings(), setting);
     settings.put(std::move(setting));
   }
   for (const SettingPtr& old : state.settings().all()) {
-    if (is_sender(*old)) date_sender(settings, *old, now, state.revision());
+    if (gives_version(*old)) date_sender(settings, *old, now, state.revision());
     // The revision of a spare's input gives its flow's version, which must not go back either.
     if (is_input(*old) && !find_setting(settings.of(old->node()).by_key, old->key())) {
       pb::Setting cleared = *old;
@@ -230,7 +250,7 @@ void start_epoch(Context& context, const Restored* restored) {
   if (restored != nullptr) {
     cancel_relayed(context, state);
     if (restored->library) state.restore_library(*restored->library);
-    if (restored->settings) replace_settings(state, *restored->settings, context.time());
+    if (restored->settings) replace_settings(context, state, *restored);
     restore_routes(context, state, *restored);
     if (restored->locks) restore_locks(state, *restored);
   }

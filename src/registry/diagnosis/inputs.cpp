@@ -89,6 +89,12 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return {"has neither timestamps nor RTCP reports that relate it to its picture, so it is muted",
               "have its sender stamp both from one clock or send RTCP, or set sync_by_arrival = true in the "
               "plant file"};
+    case InputFault::stranger:
+      return {fmt::format(
+                  "comes from a new sender at {}.{}.{}.{}, which may not be the one that it has taken, so "
+                  "it is dropped",
+                  detail >> 24 & 0xFF, detail >> 16 & 0xFF, detail >> 8 & 0xFF, detail & 0xFF),
+              "see that its own sender is registered, and that no other is registered for the same port"};
     case InputFault::early:
     case InputFault::late:
       return mistimed(flow, trouble.fault == InputFault::early,

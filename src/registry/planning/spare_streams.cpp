@@ -123,7 +123,9 @@ PlantTime rid_of_last_stream(const Context& context, const SalvoRequest& request
   if (is_other_stream(had, stream_after(context, request, flow)))
     return context.time() + (request.frame ? 0ns : kToBind) + time_to_fill(context, flow) + to_pass;
   const PlantTime given{Nanos{input_setting(context, flow)->values(0).asked()}};
-  return given > context.time() ? PlantTime{} : given + kToBind + to_pass;  // unless the time has gone back
+  return given > context.time() + timing::kFarAhead
+             ? PlantTime{}
+             : given + kToBind + to_pass;  // unless the time has gone back
 }
 
 }  // namespace fabric::registry

@@ -76,7 +76,9 @@ SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bo
       if (are_sources) note(setting_key::delay(name), 0);
       for (const pb::Catalog::Level& level : catalog.shapes(static_cast<int>(items[id].shape())).levels()) {
         note((are_sources ? setting_key::sender : setting_key::receiver)(name, level.name()), id);
-        if (are_sources) note(setting_key::input(name, level.name()), id);
+        if (!are_sources) continue;
+        note(setting_key::input(name, level.name()), id);
+        note(setting_key::colour(name, level.name()), id);
       }
     }
   };

@@ -22,11 +22,6 @@ void insert_by_place(Timeline& timeline, Take take) {
   timeline.takes.insert(before, std::move(take));
 }
 
-void fold(Timeline& timeline, const Take& take) {
-  overlay(timeline.base, take.flows);
-  overlay(timeline.tags, take);
-}
-
 // Whether those that are on both are in the same order, on the same frames.
 [[maybe_unused]] bool keeps_takes(const Timeline& held, const Timeline& adopted) {
   const Take* last = nullptr;
@@ -99,7 +94,8 @@ class TakeChanges::Adoption {
       }
       if (route == nullptr || !is_pending(route->state)) {
         // A node is not told when a take is settled. It lacks a heading only if it had just missed a push.
-        if (route != nullptr ? is_over(route->state) : due(take) <= now_ && !take.yields) fold(next_, take);
+        if (route != nullptr ? is_over(route->state) : due(take) <= now_ && !take.yields)
+          fold(next_, take, due(take));
         continue;
       }
       route->frame = take.frame;

@@ -21,6 +21,15 @@ void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
   }
 }
 
+// A put-back names no flows, so only its node's report says which levels it changed.
+void note_put_back(Timeline& timeline, const Take& repair, std::span<const LevelChange> changes) {
+  timeline.level_cuts.assign(timeline.base.size(), [&](std::size_t level) {
+    const auto change = std::ranges::find(changes, level, &LevelChange::level);
+    return change != changes.end() && change->aired ? LevelCut{timeline.cut, repair.key}
+                                                    : timeline.level_cuts[level];
+  });
+}
+
 ReportedTake reported_in(const pb::TakeReport& report) {
   return {decode_enum(report.state(), kLastTakeState), &report};
 }
@@ -180,10 +189,8 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       }
       // A node that has just restarted may have left a closing take out.
       if (has_report || first.closing) folded.revision = revision_;
-      overlay(folded.base, first.flows);
-      overlay(folded.tags, first);
-      const PlantTime due = schedule_.due(destination, first.frame);
-      folded.cut = cut_after(folded.cut, due);
+      fold(folded, first, schedule_.due(destination, first.frame));
+      if (first.repair) note_put_back(folded, first, route->levels);
       folded.takes.erase(folded.takes.begin());
     });
   }

@@ -116,6 +116,10 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   out.base = translate(timeline.base, from, to, kNoFlow);
   out.tags = move_tags(timeline.tags, from, to);
   out.tags_before_last = move_tags(timeline.tags_before_last, from, to);
+  out.level_cuts.assign(out.base.size(), [&](int level) {
+    const auto was = find_level(from, to.levels(level).name());
+    return was ? timeline.level_cuts[*was] : LevelCut{};
+  });
   if (out.last_salvo != 0)
     out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
   for (Take& take : out.takes) {

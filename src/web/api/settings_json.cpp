@@ -63,7 +63,7 @@ bool is_next_activation(const pb::Setting& read, const pb::Setting& before) {
 
 // Whether it is of a source or a destination.
 bool has_owner(const pb::Setting& setting) {
-  return is_delay(setting) || is_input(setting) || is_sender(setting) || is_receiver(setting);
+  return is_delay(setting) || is_input(setting) || gives_version(setting) || is_receiver(setting);
 }
 
 std::map<std::string, ProcessId> nodes_by_key(const Plant& plant) {
@@ -72,6 +72,7 @@ std::map<std::string, ProcessId> nodes_by_key(const Plant& plant) {
     const Source& source = plant.sources[id];
     nodes[setting_key::delay(source.name)] = source.node;
     for (const FlowId flow : source.flows) {
+      nodes[setting_key::colour(source.name, plant.flows[flow].level)] = plant.flows[flow].node;
       nodes[input_key(plant, flow)] = nodes[setting_key::sender(source.name, plant.flows[flow].level)] =
           plant.flows[flow].node;
     }
@@ -95,7 +96,7 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
   json.open('[');
   for (const SettingPtr& setting : settings) {
     for (const pb::Setting::Value* value : standing_values(*setting, in_force)) {
-      if (is_sender(*setting) && value->content().empty()) continue;
+      if (gives_version(*setting) && value->content().empty()) continue;
       json.open('{').key("node").text(setting->node()).key("key").text(setting->key());
       json.key("since").plain(time_text(decode_time(value->time())));
       json.key("value").plain(boost::algorithm::hex(value->content())).close('}');
@@ -136,7 +137,7 @@ JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::ve
   std::map<std::pair<std::string_view, std::string_view>, std::pair<const pb::Setting*, const pb::Setting*>>
       all;
   for (const SettingPtr& setting : before) {
-    if (setting->values_size() > 0 && !(is_sender(*setting) && stays_at(*setting, now, "")))
+    if (setting->values_size() > 0 && !(gives_version(*setting) && stays_at(*setting, now, "")))
       all[{setting->node(), setting->key()}].first = setting.get();
   }
   for (const pb::Setting& setting : after) all[{setting.node(), setting.key()}].second = &setting;

@@ -243,7 +243,8 @@ json::object Resources::source(FlowId flow, PlantTime version) const {
 // An input's time can go back, as after a cancel, so its revision gives the version.
 json::object Resources::flow(FlowId flow, const SparePicture& spare) const {
   const Format& format = plant_->flows[flow].format;
-  json::object resource = flow_core(Kind::flow, flow, plant_->edition.made + Nanos{spare.revision});
+  json::object resource =
+      flow_core(Kind::flow, flow, std::max(plant_->edition.made, spare.since) + Nanos{spare.revision});
   resource["source_id"] = source_id(flow);
   resource["media_type"] = media_type(format);
   if (format.essence == Essence::video)

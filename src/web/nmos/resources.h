@@ -33,6 +33,10 @@ struct Subscription {
 struct SparePicture {
   Colorimetry colour;
   std::uint64_t revision = 0;  // of the log, when its input last changed; 0 if it never has
+  PlantTime since = {};        // when its colour's setting last did
+
+  // It grows with either.
+  std::uint64_t order() const { return revision + epoch_ns(since); }
 };
 
 // A MAC address that stands for a node's "red" or "blue".

@@ -190,6 +190,21 @@ class Job : public std::enable_shared_from_this<Job> {
     finish_step();
   }
 
+  // Of the spares that only these items' activations were to play.
+  void withdraw_colours(SalvoKey key, const Items& items, SalvoRequest& part) {
+    const Plant& plant = service_.plant();
+    std::set<FlowId> spares;
+    for (const Item* item : items) spares.insert(flow_of(plant, item->end->pending->connection));
+    for (const End& end : service_.mirror().ends()) {
+      if (end.pending && end.pending->salvo == key && std::ranges::count(items, &end, &Item::end) == 0)
+        spares.erase(flow_of(plant, end.pending->connection));
+    }
+    for (const FlowId flow : spares) {
+      if (is_flow(flow) && is_spare_picture(plant.flows[flow]))
+        part.settings.push_back({service_.mirror().node().name, colour_key(plant, flow)});
+    }
+  }
+
   // The rest of a bulk keeps its entry, and so its frame and its place among other takes.
   void cancel(const std::string& id, const Items& items) {
     const SalvoKey key = digest(id);
@@ -200,6 +215,7 @@ class Job : public std::enable_shared_from_this<Job> {
     part.order.request.id = id;
     if (std::ranges::count_if(service_.mirror().ends(), waits) > std::ssize(items)) {
       for (const Item* item : items) part.add(*item->end, {}, {});
+      withdraw_colours(key, items, part.order.request);
     }
     service_.cancel(std::move(part.order.request), [self = shared_from_this(), items,
                                                     key](const Result& result) {

@@ -72,6 +72,7 @@ bool Adopter::is_released_but_routed(const Source& source) {
 }
 
 void Adopter::on_round(const SenderWatch::Senders& senders) {
+  judge_strangers(senders);
   if (submitting_) return;
   std::erase_if(manifests_,
                 [&](const auto& each) { return !each.second.fetching && !senders.contains(each.first); });
@@ -186,9 +187,53 @@ bool Adopter::has_moved(const RegisteredSender& sender, const pb::Connection& in
   return !streams.empty();
 }
 
+// Those on which the input would hear another sender than its own, or than one that is to succeed that.
+std::vector<int> Adopter::rivalled_legs(const Source& source, const pb::Connection& input,
+                                        const RegisteredSender& other) {
+  const bool is_meant =
+      other.id == input.peer() || (other.group == input.group() && other.role == input.role()) ||
+      (source.sender != kAnySender && other.group != input.group() && is_named(other, source.sender));
+  std::vector<int> legs;
+  if (is_meant || sdp_of(other) == nullptr) return legs;
+  for (const SdpMedia& stream : manifests_[other.id].streams) {
+    for (int leg = 0; leg < input.legs_size(); ++leg) {
+      if (would_hear(input, leg, service_.mirror().node(), stream)) legs.push_back(leg);
+    }
+  }
+  return legs;
+}
+
+// Whether its sender is registered for its port, and no other has lately been. A sender that starts or moves
+// gets a new version, so the SDPs of the rest need not be fetched.
+bool Adopter::has_own_port(FlowId flow, const SenderWatch::Senders& senders) {
+  const pb::Connection& input = service_.mirror().input(flow);
+  const auto own = senders.find(input.peer());
+  if (own == senders.end() || has_moved(own->second, input)) return false;
+  return std::ranges::none_of(senders, [&](const auto& each) {
+    const RegisteredSender& other = each.second;
+    if (!other.is_recent || !other.active || other.id == input.peer()) return false;
+    return !rivalled_legs(service_.plant().source_of(flow), input, other).empty() ||
+           (manifests_[other.id].fetching && manifests_[other.id].tried != other.version);
+  });
+}
+
+// Only a scan shows that its own sender has not gone.
+void Adopter::judge_strangers(const SenderWatch::Senders& senders) {
+  for (const auto& stranger : service_.strangers()) {
+    const auto& [flow, sender] = stranger;
+    if (service_.plant().flows[flow].removed) continue;
+    const bool vouched = has_own_port(flow, senders);
+    if (vouched && (!watch_.has_just_scanned() || std::ranges::count(watch_.strangers(), stranger) == 0)) {
+      watch_.scan_now();
+    } else {
+      service_.note_verdict(flow, sender, vouched);
+    }
+  }
+}
+
 // A sender that has left the registry, or has moved where the node cannot follow, may still be sending. But
-// once another is registered as sending to the same place, what comes there is no longer its own. It gets its
-// legs back when it returns.
+// once another is registered as sending to the same place, what comes there is no longer its own, even from
+// the same address. It gets its legs back when it returns.
 void Adopter::close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                                    Order& order) {
   const Mirror& mirror = service_.mirror();
@@ -197,19 +242,14 @@ void Adopter::close_inherited_legs(const Source& source, FlowId flow, const Send
   if (binding_of(kept, mirror.node()).empty() ||
       std::ranges::count(order.request.settings, key, &SettingChange::key) != 0)
     return;
-  if (const auto own = senders.find(kept.peer()); own != senders.end() && !has_moved(own->second, kept))
-    return watch_.check_on(own->first);
+  if (const auto own = senders.find(kept.peer()); own != senders.end() && !has_moved(own->second, kept)) {
+    if (!has_own_port(flow, senders)) watch_.scan_next();  // its own may have gone since it was seen
+    return;
+  }
   pb::Connection connection = kept;
   for (const auto& [id, sender] : senders) {
-    const bool is_meant =
-        (sender.group == kept.group() && sender.role == kept.role()) ||
-        (source.sender != kAnySender && sender.group != kept.group() && is_named(sender, source.sender));
-    if (is_meant || sdp_of(sender) == nullptr) continue;
-    for (const SdpMedia& stream : manifests_[id].streams) {
-      for (int leg = 0; leg < kept.legs_size(); ++leg) {
-        if (would_hear(kept, leg, mirror.node(), stream)) connection.mutable_legs(leg)->set_enabled(false);
-      }
-    }
+    for (const int leg : rivalled_legs(source, kept, sender))
+      connection.mutable_legs(leg)->set_enabled(false);
   }
   if (std::string value = connection.SerializeAsString(); value != kept.SerializeAsString())
     order.request.settings.push_back({mirror.node().name, key, std::move(value)});
@@ -244,6 +284,7 @@ const std::string* Adopter::sdp_of(const RegisteredSender& sender) {
                          [this, &manifest, sender](const http::Result& result) {
                            --fetching_;
                            manifest.fetching = false;
+                           manifest.tried = sender.version;
                            const std::string failure = failure_of(result);
                            if (!failure.empty() || !result.response) {
                              manifest.sdp = manifest.sdp.value_or("");

@@ -27,6 +27,7 @@ class Adopter {
     std::string version;
     std::optional<std::string> sdp;  // empty if it could not be fetched
     std::vector<SdpMedia> streams;   // of that
+    std::string tried;               // the version for which that was last done, or failed
     bool fetching = false;
     std::string refusal;        // why a level last declined it
     std::string complained_of;  // the version that the log has been told about
@@ -36,6 +37,10 @@ class Adopter {
   void fill(const Source& source, const SenderWatch::Senders& senders, Held& held, Order& order);
   bool take(const Source& source, Group group, Order& order);
   bool has_moved(const RegisteredSender& sender, const pb::Connection& input);
+  std::vector<int> rivalled_legs(const Source& source, const pb::Connection& input,
+                                 const RegisteredSender& other);
+  bool has_own_port(FlowId flow, const SenderWatch::Senders& senders);
+  void judge_strangers(const SenderWatch::Senders& senders);
   void close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                             Order& order);
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);

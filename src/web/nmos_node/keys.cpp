@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/codec.h"
+#include "control/input_stream.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
 #include "plant/sdp.h"
@@ -29,6 +31,10 @@ std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
 
 std::string sender_key(const Plant& plant, FlowId flow) {
   return setting_key::sender(plant.source_of(flow).name, plant.flows[flow].level);
+}
+
+std::string colour_key(const Plant& plant, FlowId flow) {
+  return setting_key::colour(plant.source_of(flow).name, plant.flows[flow].level);
 }
 
 std::string delay_key(const Plant& plant, SourceId source) {
@@ -71,9 +77,19 @@ Colorimetry colour_of(const pb::Connection& connection) try {
   return {};  // a restore can bring any text
 }
 
-nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input) {
-  if (!input || !is_spare_picture(flow)) return {flow.colour};
-  return {colour_of(latest_connection(input)), input->revision()};
+nmos::SparePicture picture_of(const Plant& plant, FlowId flow, const SettingsByKey& settings, PlantTime now) {
+  const SettingPtr input =
+      is_spare_picture(plant.flows[flow]) ? find_setting(settings, input_key(plant, flow)) : nullptr;
+  if (!input) return {plant.flows[flow].colour};
+  nmos::SparePicture picture{colour_of(latest_connection(input)), input->revision()};
+  const SettingPtr colours = find_setting(settings, colour_key(plant, flow));
+  for (int at = 0; colours && at < colours->values_size() && decode_time(colours->values(at).time()) <= now;
+       ++at) {
+    const pb::Connection said = connection_of(colours->values(at));
+    if (said.stream() != kUntagged && said.stream() == tag_of(input)) picture.colour = colour_of(said);
+    picture.since = decode_time(version_of(colours->values(at)));
+  }
+  return picture;
 }
 
 nmos::Subscription sender_subscription(const pb::Connection& connection) {

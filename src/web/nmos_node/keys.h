@@ -8,9 +8,10 @@
 
 namespace fabric::nmos_node {
 
-// The last holds a count of samples. The others, like input_key, hold a pb::Connection.
+// The last holds a co of samples. The others, like input_key, hold a pb::Connection.
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver);
 std::string sender_key(const Plant& plant, FlowId flow);
+std::string colour_key(const Plant& plant, FlowId flow);
 std::string delay_key(const Plant& plant, SourceId source);
 
 // Nothing is enabled in one that cannot be read.
@@ -32,7 +33,7 @@ Colorimetry colour_of(const pb::Connection& connection);
 inline bool is_spare_picture(const Flow& flow) { return flow.spare && flow.format.essence == Essence::video; }
 
 // Any other flow keeps the plant file's colour, with no revision.
-nmos::SparePicture picture_of(const Flow& flow, const SettingPtr& input);
+nmos::SparePicture picture_of(const Plant& plant, FlowId flow, const SettingsByKey& settings, PlantTime now);
 
 // IS-04 lets a sender name its receiver only while it sends by unicast.
 nmos::Subscription sender_subscription(const pb::Connection& connection);

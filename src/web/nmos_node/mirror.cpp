@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
+#include "control/input_stream.h"
 #include "plant/networks.h"
 #include "plant/units.h"
 #include "web/api/router.h"
@@ -59,7 +60,7 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
          .key = sender_key(plant(), flow),
          .flow = flow,
          .format = plant().flows[flow].format,
-         .picture = picture_of(plant().flows[flow], nullptr)});
+         .picture = {plant().flows[flow].colour}});
     if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
   }
   for (const DestinationId id : node().destinations) {
@@ -104,6 +105,7 @@ void Mirror::fit_legs(const End& end, pb::Connection& connection) const {
 }
 
 std::vector<const End*> Mirror::apply(const Update& update) {
+  now_ = update.now;
   source_port_ = update.source_port;
   current_ = update.current;
   locked_ = update.locked;
@@ -112,6 +114,10 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   leaders_ = update.leaders;
   std::set<End*> touched;
   for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);
+  for (const auto& [key, starts] : update.late_starts) {
+    if (const auto sender = by_key_.find(key); sender != by_key_.end())
+      note_late_starts(*sender->second, starts);
+  }
   for (const DestinationView& view : update.destinations) {
     views_[view.id] = view;
     for (auto [each, end] = by_destination_.equal_range(view.id); each != end; ++each)
@@ -122,7 +128,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
     if (judge(*end, update.now)) changed.push_back(end);
   }
   for (const auto& [key, setting] : update.settings) {
-    if (const End* sender = take_picture(key, setting)) changed.push_back(sender);
+    if (const End* sender = take_picture(key)) changed.push_back(sender);
   }
   if (std::exchange(others_groups_, update.others_groups) != update.others_groups ||
       std::ranges::any_of(touched, &End::is_sender) ||
@@ -139,8 +145,9 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
       inputs_[spare->second] = input_of(setting, plant().flows[spare->second].format);
     if (plays(spare->second)) touch_receivers_of(spare->second, touched);
   }
-  if (!setting) delays_.erase(key);
-  if (setting && is_delay(*setting)) delays_[key] = setting;
+  if (!setting) of_sources_.erase(key);
+  if (setting && (is_delay(*setting) || is_input(*setting) || is_colour(*setting)))
+    of_sources_[key] = setting;
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return;
   End& end = *found->second;
@@ -153,15 +160,39 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
     fit_legs(end, record.connection);
     end.records.push_back(std::move(record));
   }
+  note_late_starts(end, std::exchange(end.late_starts, {}));
+}
+
+void Mirror::note_late_starts(End& sender, const LateStarts& starts) {
+  for (Record& record : sender.records) {
+    const auto began = starts.find(record.connection.salvo());
+    if (began == starts.end() || began->second > now_ + timing::kFarAhead) continue;  // or time has gone back
+    record.time = sender.late_starts[began->first] = std::max(record.time, began->second);
+    if (sender.active.salvo == record.salvo) sender.active.time = record.time;
+  }
 }
 
 // Returns the sender whose picture it has changed, if any.
-End* Mirror::take_picture(const std::string& key, const SettingPtr& setting) {
-  const auto spare = input_keys_.find(key);
+End* Mirror::take_picture(const std::string& key) {
+  const auto spare = std::ranges::find_if(input_keys_, [&](const auto& each) {
+    return each.first == key || (key.starts_with("colour ") && colour_key(plant(), each.second) == key);
+  });
   if (spare == input_keys_.end()) return nullptr;
   End* sender = by_key_.at(sender_key(plant(), spare->second));
-  const nmos::SparePicture picture = picture_of(plant().flows[spare->second], setting);
-  return std::exchange(sender->picture, picture).revision != picture.revision ? sender : nullptr;
+  const nmos::SparePicture picture = picture_of(plant(), spare->second, of_sources_, now_);
+  return std::exchange(sender->picture, picture).order() != picture.order() ? sender : nullptr;
+}
+
+bool Mirror::stays_coloured(FlowId spare, const pb::Connection& input, const Colorimetry& colour) const {
+  const StreamTag stream = tag_of(input.SerializeAsString());
+  bool stays = colour_of(input) == colour;
+  const SettingPtr colours = find_setting(of_sources_, colour_key(plant(), spare));
+  for (int at = 0; colours && at < colours->values_size(); ++at) {
+    const pb::Connection said = connection_of(colours->values(at));
+    if (said.stream() == stream)
+      stays = colour_of(said) == colour && (stays || decode_time(colours->values(at).time()) <= now_);
+  }
+  return stays;
 }
 
 // A sender that was never activated shows what "auto" would give it, and a controller may restate that.
@@ -216,25 +247,28 @@ bool Mirror::judge(End& end, PlantTime now) {
   // The version follows from the log alone, so that the replicas show the same one.
   const PlantTime version = end.is_sender() && latest != nullptr ? latest->version : view.cut;
   const bool renewed = std::exchange(end.version, version) != version;
-  if (end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0)) return renewed;
-
-  end.active = latest != nullptr ? *latest : made_up(end);
-  if (latest == nullptr) end.active.time = version;
-  if (latest != nullptr && !end.is_sender()) {  // its take may be gone, and cut on its first frame from then
-    const Destination& destination = plant().destinations[end.receiver.destination];
-    end.active.time = std::min(due_at(destination, first_due(destination, latest->time)), view.cut);
-  }
-  const TakeView* last = nullptr;
-  for (const TakeView& take : view.takes) {
-    if (take.fired && take.flows[end.receiver.level] != kKeepFlow) last = &take;
-  }
-  if (last != nullptr) end.active.time = last->due;
-  if (last != nullptr && latest != nullptr && last->key != latest->salvo) {  // a salvo has gone back to it
-    end.active.connection.set_mode(std::string(kImmediate));
-    end.active.connection.clear_requested_time();
-  }
+  const bool same = end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0);
+  if (!same) end.active = latest != nullptr ? *latest : made_up(end);
+  if (!end.is_sender()) date_activation(end, latest, view);
+  if (same) return renewed;
   if (end.staged_salvo != 0 && end.staged_salvo != end.active.salvo && !end.pending) end.staged.reset();
   return true;
+}
+
+// From the timeline alone, so that a node shows the same once it has restarted. An activation that left its
+// level as it was has only its own frame to go by.
+void Mirror::date_activation(End& receiver, const Record* latest, const DestinationView& view) const {
+  const LevelCut& cut = view.level_cuts[receiver.receiver.level];
+  receiver.active.time = cut.due;
+  if (latest == nullptr || cut.salvo == latest->salvo) return;
+  const Destination& destination = plant().destinations[receiver.receiver.destination];
+  const PlantTime own = std::min(due_at(destination, first_due(destination, latest->time)), view.cut);
+  if (cut.salvo == 0 || cut.due <= own) {
+    receiver.active.time = own;
+  } else {  // a salvo has gone back to it
+    receiver.active.connection.set_mode(std::string(kImmediate));
+    receiver.active.connection.clear_requested_time();
+  }
 }
 
 Record Mirror::made_up(const End& end) {

@@ -37,6 +37,8 @@ struct End {
   std::optional<Record> pending;
   PlantTime version;
 
+  LateStarts late_starts;  // of a sender's records, in this run of the node or an earlier one
+
   std::optional<boost::json::object> staged;  // once it has been patched
   SalvoKey staged_salvo = 0;                  // which activated it, unless it was patched since
   std::string staged_after;                   // the last activation that those values have outlasted
@@ -59,6 +61,8 @@ class Mirror {
 
   // Returns the ends whose active state or picture has changed.
   std::vector<const End*> apply(const Update& update);
+
+  void note_late_starts(End& sender, const LateStarts& starts);
 
   const Plant& plant() const { return resources_.plant(); }
   const nmos::Resources& resources() const { return resources_; }
@@ -83,7 +87,10 @@ class Mirror {
   bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
   FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
   bool awaits(FlowId flow) const;
-  Nanos delay(FlowId flow) const { return audio_delay(plant(), flow, delays_); }
+  Nanos delay(FlowId flow) const { return audio_delay(plant(), flow, of_sources_); }
+
+  // Whether the spare's picture will be of that colour whatever is cancelled, once it has the stream `input`.
+  bool stays_coloured(FlowId spare, const pb::Connection& input, const Colorimetry& colour) const;
 
   // What "auto" stands for on a leg.
   pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
@@ -100,13 +107,15 @@ class Mirror {
   void fit_legs(const End& end, pb::Connection& connection) const;
   void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
-  End* take_picture(const std::string& key, const SettingPtr& setting);
+  End* take_picture(const std::string& key);
   void note_kept_groups();
   bool judge(End& end, PlantTime now);
+  void date_activation(End& receiver, const Record* latest, const DestinationView& view) const;
   Record made_up(const End& end);
 
   nmos::Resources resources_;
   ProcessId self_;
+  PlantTime now_;  // of the last update
   std::uint16_t source_port_ = 0;
   bool current_ = false;
   bool locked_ = false;
@@ -118,7 +127,7 @@ class Mirror {
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
   mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
-  SettingsByKey delays_;
+  SettingsByKey of_sources_;  // delays, inputs and colours
   std::vector<FlowId> lent_;
   std::vector<FlowId> busy_;
   Leaders leaders_;

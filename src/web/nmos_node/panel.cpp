@@ -23,12 +23,17 @@ Flows put_back_of(const Crosspoint& crosspoint) {
 }
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
-  DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
-  for (const Take& take : crosspoint.timeline().takes) {
+  const Timeline& timeline = crosspoint.timeline();
+  DestinationView view{crosspoint.id(), *crosspoint.active()};
+  Timeline played{
+      .base = timeline.base, .cut = timeline.cut, .tags = timeline.tags, .level_cuts = timeline.level_cuts};
+  for (const Take& take : timeline.takes) {
     view.takes.push_back(
         {take.key, take.flows, due_at(destination, take.frame), crosspoint.has_fired(view.takes.size())});
-    if (view.takes.back().fired) view.cut = cut_after(view.cut, view.takes.back().due);
+    if (view.takes.back().fired) fold(played, take, view.takes.back().due);
   }
+  view.cut = played.cut;
+  view.level_cuts = std::move(played.level_cuts);
   view.put_back = put_back_of(crosspoint);
   return view;
 }
@@ -98,13 +103,14 @@ void Panel::poll(LocalTime now) {
     for (const auto& [key, value] : std::exchange(stand_ins_, {})) changed_settings_.insert(key);
     copy_due_ = true;
   }
+  for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
+    changed_settings_.insert(coming_.begin()->second);
   for (const std::string& key : changed_settings_) apply(key, time);
   if (agent_.is_informed() && std::exchange(copy_due_, false)) copy_delays();
   if (time >= next_binding_) bind_spares(time);
-  for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
-    changed_settings_.insert(coming_.begin()->second);
   if (!locked_ && clock_.locked()) locked_ = publish_due_ = true;
   if (!current_ && clock_.locked() && agent_.is_informed()) current_ = publish_due_ = true;
+  if (edges_.inputs().take_news_of_strangers()) publish_due_ = true;
   if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
     publish(time);
   changed_settings_.clear();
@@ -116,6 +122,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
       const Flow& flow = plant_->flows[id];
       uses_.emplace(sender_key(*plant_, id), std::pair(Use::sender, id));
       if (flow.spare) uses_.emplace(input_key(*plant_, id), std::pair(Use::input, id));
+      if (is_spare_picture(flow)) uses_.emplace(colour_key(*plant_, id), std::pair(Use::colour, id));
       if (flow.format.essence == Essence::audio)
         uses_.emplace(delay_key(*plant_, plant_->flow_sources[id]), std::pair(Use::delay, id));
     }
@@ -126,11 +133,15 @@ void Panel::apply(const std::string& key, PlantTime now) {
     const pb::Setting& values = found ? *found : pb::Setting::default_instance();
     if (use == Use::sender) set_sender(flow, values, now);
     if (use == Use::delay) set_delay(flow, values);
-    if (use != Use::input) continue;
+    if (use == Use::colour) note_coming(values, now);
+    if (use != Use::input && use != Use::colour) continue;
     if (const SettingPtr sender = setting(sender_key(*plant_, flow))) set_sender(flow, *sender, now);
-    spares_[flow].tag = tag_of(found);
-    spares_[flow].binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
-    std::erase_if(spares_[flow].binding, [&](const edge::LegAddress& leg) {
+    if (use != Use::input) continue;
+    spares_[flow].begins =
+        values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
+    spares_[flow].stored.tag = tag_of(found);
+    spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
+    std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
       const bool own = address == address_of_leg(*node_, 0) || address == address_of_leg(*node_, 1);
       return !own && !may_reach(*plant_, address);
@@ -142,11 +153,13 @@ void Panel::apply(const std::string& key, PlantTime now) {
 // Addresses are checked again, because the plant file may have changed since they were stored.
 void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
   edge::Schedule<edge::FlowOutput::Legs> schedule;
+  LateStarts late;
   std::erase_if(coming_, [&](const auto& each) { return each.second == setting.key(); });
   for (const pb::Setting::Value& value : setting.values()) {
-    const PlantTime time = decode_time(value.time());
-    if (time > now) coming_.emplace(time, setting.key());
     const pb::Connection connection = connection_of(value);
+    const PlantTime time = start_of(setting.key(), value, connection.salvo(), now);
+    if (time != decode_time(value.time())) late[connection.salvo()] = time;
+    if (time > now) coming_.emplace(time, setting.key());
     edge::FlowOutput::Legs& legs = schedule[time] = {};
     for (int index = 0; index < connection.legs_size(); ++index) {
       const pb::Connection::Leg& leg = connection.legs(index);
@@ -156,11 +169,34 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
       legs.back().plane = plane_of(leg, index);
     }
   }
+  late_starts_[setting.key()] = std::move(late);
+  followed_[setting.key()] = this->setting(setting.key());
   edge::FlowOutput& output = edges_.flow_output(*plant_, flow);
-  output.set_segmented(
-      picture_of(plant_->flows[flow], this->setting(input_key(*plant_, flow))).colour.segmented);
+  output.set_segmented(picture_of(*plant_, flow, agent_.settings(), now).colour.segmented);
   output.set(std::move(schedule));
   capture_.set_tap(flow, output);
+}
+
+// An activation that a running node hears of after its frame begins on the next, and is shown so.
+PlantTime Panel::start_of(const std::string& key, const pb::Setting::Value& value, const std::string& salvo,
+                          PlantTime now) {
+  const PlantTime named = decode_time(value.time());
+  const LateStarts& late = late_starts_[key];
+  if (const auto began = late.find(salvo); began != late.end())
+    return began->second > now + timing::kFarAhead ? named
+                                                   : std::max(named, began->second);  // or time went back
+  const SettingPtr followed = find_setting(followed_, key);
+  const bool is_known =
+      followed && std::ranges::count(followed->values(), value.content(), &pb::Setting::Value::content) != 0;
+  if (!current_ || is_known || named >= now) return named;
+  return frame_start(frame_at(now, plant_->house_rate) + 1, plant_->house_rate);
+}
+
+void Panel::note_coming(const pb::Setting& setting, PlantTime now) {
+  std::erase_if(coming_, [&](const auto& each) { return each.second == setting.key(); });
+  for (const pb::Setting::Value& value : setting.values()) {
+    if (const PlantTime time = decode_time(value.time()); time > now) coming_.emplace(time, setting.key());
+  }
 }
 
 void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
@@ -175,24 +211,32 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
 }
 
 // A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
-void Panel::bind(FlowId flow, Spare& spare) {
-  if (spare.captured != spare.tag) {
+// One that a restore has left with no stream keeps its last until the restore's salvo has left it.
+void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
+  const bool is_open = plant_->is_open_spare(flow);
+  const bool wanted = is_wanted(flow);
+  const bool is_cleared = spare.begins == PlantTime::max();
+  const bool is_early =
+      now < spare.begins && spare.begins < now + timing::kFarAhead;  // or time has gone back
+  if (is_early) next_binding_ = std::min(next_binding_, spare.begins);
+  if (!wanted || spare.captured.tag == kUntagged || !(is_early || (is_cleared && is_open))) {
     // The next stream may come to the same port, and nothing of the last may leave with its tag.
-    if (std::exchange(spare.captured, spare.tag) != kUntagged) edges_.inputs().bind(flow, {});
-    capture_.set_tag(flow, spare.tag);
+    if (spare.captured.tag != spare.stored.tag && spare.captured.tag != kUntagged)
+      edges_.inputs().bind(flow, {});
+    spare.captured = spare.stored;
+    capture_.set_tag(flow, spare.captured.tag);
   }
-  const bool listens = !plant_->is_open_spare(flow) || is_wanted(flow);
-  edges_.inputs().bind(flow, listens ? spare.binding : edge::Binding());
+  edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }
 
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
   for (auto& [flow, spare] : spares_) {
     try {
-      bind(flow, spare);
+      bind(flow, spare, now);
     } catch (const std::system_error&) {
       ++binds_failed_;
-      next_binding_ = now + kBindAgain;
+      next_binding_ = std::min(next_binding_, now + kBindAgain);
     }
   }
   if (!spares_.empty()) keep_spares_in_step(now);
@@ -273,10 +317,15 @@ void Panel::publish(PlantTime now) {
     if (agent_.active(id) != nullptr)
       update.destinations.push_back(view_of(agent_.crosspoint(id), plant_->destinations[id]));
   }
-  for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
+  for (const std::string& key : changed_settings_) {
+    update.settings.emplace(key, setting(key));
+    if (const auto late = late_starts_.find(key); late != late_starts_.end() && !late->second.empty())
+      update.late_starts.insert(*late);
+  }
   update.locked = locked_;
   update.lent = agent_.lent();
   update.busy = agent_.busy();
+  update.strangers = edges_.inputs().strangers();
   update.others_groups = agent_.others_groups();
   update.leaders = leaders_;
   update.plant = keep_alive(*plant_);
@@ -310,6 +359,11 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
     kept->id += kResent;
     io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
   });
+}
+
+void Panel::note_verdict(FlowId flow, const edge::Identity& sender, bool vouched) {
+  edges_.inputs().note_verdict(flow, sender, vouched);
+  publish_due_ = publish_due_ || vouched;
 }
 
 void Panel::cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done) {

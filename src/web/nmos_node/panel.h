@@ -24,9 +24,13 @@ struct DestinationView {
   DestinationId id = 0;
   Route active;
   PlantTime cut;  // of the last take that has fired
+  LevelCuts level_cuts;
   std::vector<TakeView> takes;
   Flows put_back;  // what it is to be put back on, with kKeepFlow where it plays what it should
 };
+
+// When a sender's activations began, of those that came after their frames. By the ids of their salvos.
+using LateStarts = std::map<std::string, PlantTime>;
 
 // What changed in one wake-up. The first has everything.
 struct Update {
@@ -34,13 +38,15 @@ struct Update {
   std::uint16_t source_port = 0;
   bool current = false;  // the node has the time, and its stored settings and routes; this stays true
   std::vector<DestinationView> destinations;
-  SettingsByKey settings;              // null where one is gone
-  std::vector<FlowId> lent;            // always all of them
-  std::vector<FlowId> busy;            // likewise
-  Agent::Groups others_groups;         // likewise
-  Leaders leaders;                     // likewise
-  std::shared_ptr<const Plant> plant;  // as keep_alive gives it
-  bool locked = false;                 // the node has the time; this stays true
+  SettingsByKey settings;                         // null where one is gone
+  std::map<std::string, LateStarts> late_starts;  // by the keys of those
+  std::vector<FlowId> lent;                       // always all of them
+  std::vector<FlowId> busy;                       // likewise
+  edge::Inputs::Strangers strangers;              // likewise
+  Agent::Groups others_groups;                    // likewise
+  Leaders leaders;                                // likewise
+  std::shared_ptr<const Plant> plant;             // as keep_alive gives it
+  bool locked = false;                            // the node has the time; this stays true
 };
 
 // Ends the id of a salvo that is sent again, for the earliest frame, since its own was too soon.
@@ -77,14 +83,19 @@ class Panel final : private AgentWatcher {
 
   void submit(LocalTime now, Order order, const SalvoCallback& done);
   void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
+  void note_verdict(FlowId flow, const edge::Identity& sender, bool vouched);
 
  private:
-  enum class Use : std::uint8_t { sender, input, delay };
+  enum class Use : std::uint8_t { sender, input, colour, delay };
 
-  struct Spare {
-    edge::Binding binding;  // by its setting
+  struct Stream {
+    edge::Binding binding;
     StreamTag tag = kUntagged;
-    StreamTag captured = kUntagged;  // the tag of what its buffers hold
+  };
+  struct Spare {
+    Stream stored;
+    PlantTime begins;  // of that: see pb::Setting::Value
+    Stream captured;
   };
 
   void on_setting(const std::string& key) override { changed_settings_.insert(key); }
@@ -93,10 +104,13 @@ class Panel final : private AgentWatcher {
 
   void apply(const std::string& key, PlantTime now);
   void set_sender(FlowId flow, const pb::Setting& setting, PlantTime now);
+  PlantTime start_of(const std::string& key, const pb::Setting::Value& value, const std::string& salvo,
+                     PlantTime now);
+  void note_coming(const pb::Setting& setting, PlantTime now);
   void set_delay(FlowId flow, const pb::Setting& setting);
   void bind_spares(PlantTime now);
   void keep_spares_in_step(PlantTime now);
-  void bind(FlowId flow, Spare& spare);
+  void bind(FlowId flow, Spare& spare, PlantTime now);
   bool is_wanted(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();
@@ -116,6 +130,8 @@ class Panel final : private AgentWatcher {
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
   std::map<FlowId, Spare> spares_;
+  SettingsByKey followed_;                         // senders' settings, as last applied
+  std::map<std::string, LateStarts> late_starts_;  // by the keys of those
   Leaders leaders_;
   PlantTime next_binding_ = PlantTime::max();
   std::uint64_t binds_failed_ = 0;
@@ -127,7 +143,7 @@ class Panel final : private AgentWatcher {
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;
   std::set<DestinationId> changed_destinations_;
-  std::multimap<PlantTime, std::string> coming_;  // senders' settings that are not yet in force
+  std::multimap<PlantTime, std::string> coming_;  // senders' and colours' settings that are not yet in force
 };
 
 }  // namespace fabric::nmos_node

@@ -52,10 +52,10 @@ void Registrar::on_change(const End& end) {
     versions_.erase(&end);
     gone_.emplace_back(end.kind, end.id);
   }
-  if (const auto listed = std::exchange(pictures_[&end], end.picture.revision);
-      listed != end.picture.revision) {
+  if (const auto listed = std::exchange(pictures_[&end], end.picture.order());
+      listed != end.picture.order()) {
     const nmos::Resources& resources = service_.mirror().resources();
-    if (end.picture.revision < listed) gone_.emplace_back(Kind::flow, resources.flow_id(end.flow));
+    if (end.picture.order() < listed) gone_.emplace_back(Kind::flow, resources.flow_id(end.flow));
     fixed_.emplace_back(Kind::flow, resources.flow(end.flow, end.picture));
   }
   if (!sending_ && is_attached()) send_next(200);
@@ -122,7 +122,7 @@ void Registrar::list_all(Kind from) {
   }
   for (const End& end : service_.mirror().ends()) {
     changed_.insert(&end);
-    pictures_[&end] = end.picture.revision;
+    pictures_[&end] = end.picture.order();
   }
 }
 

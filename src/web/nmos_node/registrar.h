@@ -60,7 +60,7 @@ class Registrar {
   std::set<const End*> changed_;
   const End* on_its_way_ = nullptr;
   std::map<const End*, PlantTime> versions_;      // as last sent
-  std::map<const End*, std::uint64_t> pictures_;  // their revisions, as last put in `fixed_`
+  std::map<const End*, std::uint64_t> pictures_;  // their order(), as last put in `fixed_`
   std::jthread browser_;
 };
 

@@ -28,11 +28,21 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
 
   // A receiver is connected whether or not its stream has begun.
   request.force = request.forces_only_spares = true;
-  const std::string input = (choice.stored ? mirror_.input(choice.flow) : connection).SerializeAsString();
-  request.routes[route->second].tags.set(end.receiver.level, tag_of(input));
+  const pb::Connection& input = choice.stored ? mirror_.input(choice.flow) : connection;
+  const StreamTag stream = tag_of(input.SerializeAsString());
+  request.routes[route->second].tags.set(end.receiver.level, stream);
   if (!choice.stored)
     request.settings.push_back(
         {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
+  const std::string colour = colour_key(plant_, choice.flow);
+  if (is_spare_picture(plant_.flows[choice.flow]) && !connection.sdp().empty() &&
+      !mirror_.stays_coloured(choice.flow, input, colour_of(connection)) &&
+      std::ranges::count(request.settings, colour, &SettingChange::key) == 0) {
+    pb::Connection said;
+    said.set_stream(stream);
+    said.set_sdp(connection.sdp());
+    request.settings.push_back({node_.name, colour, said.SerializeAsString(), route->second});
+  }
   if (choice.running) {
     for (const edge::LegAddress& leg : *choice.binding) order.rejoins.push_back(leg.port);
     return route->second;

@@ -12,7 +12,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
-constexpr std::size_t kChecksPerRound = 16;
+constexpr Nanos kBetweenRounds = 1s;
+constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -33,6 +34,11 @@ RegisteredSender read_sender(const json::object& given) {
                           .version = text_in(given, "version"),
                           .label = text_in(given, "label"),
                           .manifest = text_in(given, "manifest_href")};
+  json::error_code absent;
+  const json::value* subscription = given.if_contains("subscription");
+  const json::value* active =
+      subscription != nullptr ? subscription->find_pointer("/active", absent) : nullptr;
+  sender.active = active == nullptr || *active != false;
   sender.group = sender.id;
   const std::string hint = group_hint(given);
   if (const auto parts = split(hint, ':'); parts.size() > 1) {
@@ -49,6 +55,7 @@ SenderWatch::SenderWatch(Service& service, std::function<void(const Senders&)> o
     : service_(service), on_round_(std::move(on_round)), timer_(service.surroundings().context) {
   list_replicas();
   service.on_edition([this](const auto& /*gone*/) { list_replicas(); });
+  service.on_stranger([this] { look_up(); });
 }
 
 void SenderWatch::list_replicas() {
@@ -66,17 +73,17 @@ void SenderWatch::ask() {
   replicas_[current_].send({"GET", target}, [this](const http::Result& result) {
     if (!result.response || result.response->status != 200) {
       current_ = (current_ + 1) % replicas_.size();
-      return rest();
+      // A sender that waits for a verdict gets it from the next replica, if that answers.
+      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? kBetweenLookUps : kBetweenRounds);
     }
     if (read_page(*result.response)) return ask();
-    checked_.clear();
-    on_round_(senders_);
-    if (std::exchange(scan_next_, false) || ++rounds_ == kRoundsPerScan || hurried_) {
-      start_scan();
-    } else {
-      check(std::min(checked_.size(), kChecksPerRound));
+    if (!first_versions_) {
+      first_versions_.emplace();
+      for (const auto& [id, sender] : senders_) first_versions_->emplace(id, sender.version);
     }
-    std::exchange(hurried_, false) ? ask() : rest();
+    on_round_(senders_);
+    scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
+    rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
   });
 }
 
@@ -89,36 +96,37 @@ bool SenderWatch::read_page(const web::Response& page) {
   for (const json::value& each : list.get_array()) {
     if (!each.is_object() || !text_in(each.get_object(), "transport").starts_with("urn:x-nmos:transport:rtp"))
       continue;
-    const RegisteredSender sender = read_sender(each.get_object());
+    RegisteredSender sender = read_sender(each.get_object());
+    if (first_versions_) {
+      const auto first = first_versions_->find(sender.id);
+      sender.is_recent = first == first_versions_->end() || first->second != sender.version;
+    }
     if (service_.mirror().flow_of(sender.id) == kNoFlow) senders_[sender.id] = sender;
   }
   return std::exchange(cursor_, until->second) != until->second;
 }
 
-// One by one. If there are many, they take turns.
-void SenderWatch::check(std::size_t left) {
-  if (left == 0 || checked_.empty()) return;
-  const auto next = checked_.upper_bound(checked_last_);
-  checked_last_ = next != checked_.end() ? *next : *checked_.begin();
-  const std::string target = fmt::format("/x-nmos/query/v1.3/senders/{}?query.downgrade=v1.0", checked_last_);
-  replicas_[current_].send({"GET", target}, [this, left](const http::Result& result) {
-    if (!result.response) return;
-    if (result.response->status == 404) one_has_gone_ = true;
-    if (result.response->status == 200) check(left - 1);
-  });
+void SenderWatch::look_up() {
+  if (!resting_) return scan_now();
+  if (std::exchange(scan_next_, true) &&
+      timer_.expiry() - std::chrono::steady_clock::now() <= kBetweenLookUps)
+    return;
+  rest(kBetweenLookUps);
 }
 
 void SenderWatch::start_scan() {
   rounds_ = 0;
   senders_.clear();
   cursor_.clear();
+  strangers_ = service_.strangers();
 }
 
-void SenderWatch::rest() {
-  timer_.expires_after(1s);
+void SenderWatch::rest(Nanos time) {
+  resting_ = true;
+  timer_.expires_after(time);
   timer_.async_wait([this](boost::system::error_code error) {
-    if (error) return;
-    if (std::exchange(one_has_gone_, false)) start_scan();
+    if (error || !std::exchange(resting_, false)) return;
+    if (std::exchange(scan_next_, false)) start_scan();
     ask();
   });
 }

@@ -13,6 +13,8 @@ struct RegisteredSender {
   std::string role;
   std::string group;  // the same for the senders of one group, and for no others
   std::string manifest;
+  bool active = true;
+  bool is_recent = false;  // it has been registered or edited since this node first read the registry
 };
 
 // Asks the Query API once a second for what has changed, and now and then for everything.
@@ -27,16 +29,18 @@ class SenderWatch {
   // For `on_round`. Only a scan shows which senders have gone.
   bool has_just_scanned() const { return rounds_ == 0; }
   void scan_now() { hurried_ = true; }
-  void scan_next() { scan_next_ = true; }                        // after the usual rest
-  void check_on(const std::string& id) { checked_.insert(id); }  // a scan follows soon if it has gone
+  void scan_next() { scan_next_ = true; }  // after the usual rest
+
+  // Those of the inputs when the last scan began, so it shows the registry as it was after they had sent.
+  const edge::Inputs::Strangers& strangers() const { return strangers_; }
 
  private:
   void list_replicas();
   void ask();
   bool read_page(const web::Response& page);
-  void check(std::size_t left);
+  void look_up();
   void start_scan();
-  void rest();
+  void rest(Nanos time);
 
   Service& service_;
   std::function<void(const Senders&)> on_round_;
@@ -48,9 +52,9 @@ class SenderWatch {
   bool hurried_ = false;
   bool scan_next_ = false;
   Senders senders_;
-  std::set<std::string> checked_;  // as this round has asked
-  std::string checked_last_;
-  bool one_has_gone_ = false;
+  bool resting_ = false;
+  std::optional<std::map<std::string, std::string>> first_versions_;  // by id
+  edge::Inputs::Strangers strangers_;
 };
 
 }  // namespace fabric::nmos_node

@@ -45,7 +45,10 @@ void Service::on_update(const Update& update) {
   for (const End* end : mirror_->apply(update)) {
     if (listener_) listener_(*end);
   }
-  if (outlast_activations(*mirror_)) keep_staged([] {});
+  const edge::Inputs::Strangers known = std::exchange(strangers_, update.strangers);
+  const auto is_new = [&](const auto& stranger) { return std::ranges::count(known, stranger) == 0; };
+  if (stranger_listener_ && std::ranges::any_of(strangers_, is_new)) stranger_listener_();
+  if (outlast_activations(*mirror_) || (recalled_ && !update.late_starts.empty())) keep_staged([] {});
   for (const auto& task : std::exchange(early_, {})) task();
   if (mirror_->current()) {
     for (const auto& task : std::exchange(until_current_, {})) task();
@@ -123,6 +126,11 @@ void Service::cancel(SalvoRequest request, SalvoCallback done) {
   with_.io.post([this, request = std::move(request), done = back_here(std::move(done))](LocalTime now) {
     with_.panel.cancel(now, request, done);
   });
+}
+
+void Service::note_verdict(FlowId flow, const edge::Identity& sender, bool vouched) {
+  with_.io.post(
+      [this, flow, sender, vouched](LocalTime) { with_.panel.note_verdict(flow, sender, vouched); });
 }
 
 void Service::call_device(const std::string& url, web::Request request,

@@ -35,6 +35,11 @@ class Service {
   Mirror& mirror() { return *mirror_; }
   void on_change(std::function<void(const End&)> listener) { listener_ = std::move(listener); }
 
+  // The senders that inputs have not admitted. The listener is called when there is a new one.
+  const edge::Inputs::Strangers& strangers() const { return strangers_; }
+  void on_stranger(std::function<void()> listener) { stranger_listener_ = std::move(listener); }
+  void note_verdict(FlowId flow, const edge::Identity& sender, bool vouched);
+
   // After each later edition of the plant, with the resources that it removed.
   using OnEdition = std::function<void(const std::vector<std::pair<nmos::Kind, std::string>>& gone)>;
   void on_edition(OnEdition listener) { edition_listeners_.push_back(std::move(listener)); }
@@ -76,6 +81,8 @@ class Service {
   std::vector<std::function<void()>> until_current_;
   std::function<void(const End&)> listener_;
   std::vector<OnEdition> edition_listeners_;
+  edge::Inputs::Strangers strangers_;
+  std::function<void()> stranger_listener_;
   std::list<Waiter> waiters_;
   bool recalled_ = false;
   std::uint64_t stagings_ = 0;

@@ -69,14 +69,16 @@ void show_sdp(const api::Front& front, const Call& call, const web::Reply& reply
     if (is_spare_picture(flow) && std::ranges::any_of(request.levels, takes_it)) spares.push_back(id);
   }
   if (spares.empty()) return reply(web::Ready{api::destination_sdp(plant, request, {})});
-  front.with_status_within(kForQuorum, [front, request, spares, reply](const auto& /*status*/) {
+  front.with_status_within(kForQuorum, [front, request, spares, reply](const auto& status) {
     const Plant& edition = front.names->plant();
-    std::map<FlowId, SettingPtr> inputs;
-    for (const FlowId id : spares)
-      inputs[id] = find_setting(front.registry.settings(edition.flows[id].node), input_key(edition, id));
-    reply([names = front.names, request, inputs = std::move(inputs)] {
+    SettingsByKey settings;
+    for (const FlowId id : spares) {
+      for (const std::string& key : {input_key(edition, id), colour_key(edition, id)})
+        settings[key] = find_setting(front.registry.settings(edition.flows[id].node), key);
+    }
+    reply([names = front.names, request, spares, settings = std::move(settings), now = status->time()] {
       SpareColours colours;
-      for (const auto& [id, input] : inputs) colours[id] = picture_of(names->plant().flows[id], input).colour;
+      for (const FlowId id : spares) colours[id] = picture_of(names->plant(), id, settings, now).colour;
       return api::destination_sdp(names->plant(), request, colours);
     });
   });

@@ -73,12 +73,6 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const pb::Connection& input = service.mirror().input(choice.flow);
   choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
                                      input.peer() == connection.peer());
-  // The registry takes no new input for a spare that another node plays, or that a take waits for.
-  // An input holds at once and outlasts a cancel, so a scheduled activation leaves that of a stream on air.
-  const bool recoloured = !connection.sdp().empty() && colour_of(connection) != colour_of(input) &&
-                          (connection.mode() == kImmediate || !choice.running);
-  if (recoloured && !service.mirror().is_lent(choice.flow) && !service.mirror().awaits(choice.flow))
-    choice.stored = false;
   choice.reused = input.enabled() && binding_of(input, service.mirror().node()) != choice.binding;
   return choice;
 }

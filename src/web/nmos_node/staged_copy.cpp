@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "control/codec.h"
 #include "web/nmos_node/staging.h"
 
 namespace fabric::nmos_node {
@@ -22,11 +23,23 @@ boost::json::value as_patch(const Mirror& mirror, const End& end, boost::json::v
   return staged;
 }
 
+std::string late_key(const End& end, const std::string& salvo) { return end.id + " began " + salvo; }
+
+void restore_late_starts(Mirror& mirror, End& end, const boost::json::object& all) {
+  LateStarts starts;
+  for (const Record& record : end.records) {
+    if (const boost::json::value* time = all.if_contains(late_key(end, record.connection.salvo())))
+      starts[record.connection.salvo()] = decode_time(time->as_int64());
+  }
+  mirror.note_late_starts(end, starts);
+}
+
 }  // namespace
 
 std::string write_staged(Mirror& mirror) {
   boost::json::object all;
   for (const End& end : mirror.ends()) {
+    for (const auto& [salvo, time] : end.late_starts) all[late_key(end, salvo)] = epoch_ns(time);
     if (!end.removed && end.is_only_staged())
       all[end.id] = {{"after", end.staged_after}, {"staged", *end.staged}};
   }
@@ -47,6 +60,7 @@ void restore_staged(Mirror& mirror, std::string_view text) {
   if (text.empty()) return;
   const boost::json::value all = boost::json::parse(text);
   for (End& end : mirror.ends()) {
+    restore_late_starts(mirror, end, all.as_object());
     const boost::json::value* kept = all.as_object().if_contains(end.id);
     if (kept == nullptr || kept->at("after").as_string() != end.last_activation()) continue;
     try {

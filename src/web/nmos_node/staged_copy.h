@@ -1,4 +1,5 @@
-// The values that are only staged, as text for the node's next run. The log has those that were activated.
+// The values that are only staged, and the times of senders that began late, as text for the node's next run.
+// The log has the rest.
 #pragma once
 
 #include "web/nmos_node/mirror.h"

@@ -279,7 +279,7 @@ void Ledger::note_absence(const stored::Absence& news, Stamp time) {
 
 bool Ledger::is_news(const stored::OwnSender& told) const {
   return sender_version(told.flow()) < told.version() ||
-         picture_revision(told.flow()) < told.picture().revision();
+         picture_order(told.flow()) < order_of(told.picture());
 }
 
 // The sender and its flow each get a stamp only if they have changed.
@@ -292,7 +292,7 @@ void Ledger::note_sender(const stored::OwnSender& told, Stamp time) {
   stored::OwnSender next = activated ? told : known;
   next.set_flow(flow);
   if (activated) next.set_updated(stamp);
-  if (known.picture().revision() < told.picture().revision()) {
+  if (order_of(known.picture()) < order_of(told.picture())) {
     (*next.mutable_picture() = told.picture()).set_updated(stamp);
   } else if (known.has_picture()) {
     *next.mutable_picture() = known.picture();

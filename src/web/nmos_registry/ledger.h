@@ -136,8 +136,11 @@ class Ledger {
   void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
   void note_absence(const stored::Absence& news, Stamp time);
-  std::uint64_t picture_revision(FlowId flow) const {
-    return sender(flow) ? sender(flow)->picture().revision() : 0;
+  static std::uint64_t order_of(const stored::OwnSender::Picture& picture) {
+    return picture.revision() + picture.since();
+  }
+  std::uint64_t picture_order(FlowId flow) const {
+    return sender(flow) ? order_of(sender(flow)->picture()) : 0;
   }
   void note_sender(const stored::OwnSender& told, Stamp time);
   void keep_sender(stored::OwnSender sender);

@@ -56,8 +56,8 @@ stored::OwnSender sender_at(const Plant& plant, FlowId flow, const SettingsByKey
   sender.set_flow(flow);
   if (settings.empty()) return sender;
   if (nmos_node::is_spare_picture(plant.flows[flow])) {
-    const SparePicture picture =
-        nmos_node::picture_of(plant.flows[flow], find_setting(settings, input_key(plant, flow)));
+    const SparePicture picture = nmos_node::picture_of(plant, flow, settings, time);
+    sender.mutable_picture()->set_since(epoch_ns(picture.since));
     sender.mutable_picture()->set_revision(picture.revision);
     sender.mutable_picture()->set_colorimetry(picture.colour.colorimetry);
     sender.mutable_picture()->set_transfer(picture.colour.transfer);
@@ -148,7 +148,8 @@ void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink
   const SparePicture spare{{.colorimetry = picture.colorimetry(),
                             .transfer = picture.transfer(),
                             .segmented = picture.segmented()},
-                           picture.revision()};
+                           picture.revision(),
+                           version(picture.since())};
   sink(make_record(Kind::flow, resources_.flow(sender.flow(), spare), created,
                    std::max(created, picture.updated())));
   sink(make_record(

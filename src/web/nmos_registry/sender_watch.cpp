@@ -20,6 +20,8 @@ void SenderWatch::poll() {
     for (const FlowId flow : node.flows) {
       const auto found = settings.find(nmos_node::sender_key(context_.plant, flow));
       if (found != settings.end()) look_when_due(*found->second);
+      if (const SettingPtr colour = find_setting(settings, nmos_node::colour_key(context_.plant, flow)))
+        look_when_due(*colour);
       if (found != settings.end() || nmos_node::is_spare_picture(context_.plant.flows[flow]))
         consider(flow, settings);
     }

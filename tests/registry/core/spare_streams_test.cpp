@@ -242,6 +242,29 @@ TEST_F(SpareStreams, ANodeThatMissesARestorePlaysNoneOfTheStreamThatItBrings) {
   EXPECT_GT(heard["far"].other_stream, 0);
 }
 
+TEST_F(SpareStreams, OneThatARestoreChangesPlaysItsLastStreamAlmostUntilTheCut) {
+  const registry::Restored before = backup();
+  leave("mon1");
+  connect("mon1", 2);
+  heard.clear();
+  restore(before);
+  run(5s);
+  EXPECT_EQ(heard["mon1"].last, 1);
+  EXPECT_LE(heard["mon1"].marked, 10);  // its input buffer, and two frames
+}
+
+TEST_F(SpareStreams, OneThatARestoreEmptiesPlaysUntilTheCut) {
+  leave("mon1");
+  registry::Restored before = backup();
+  before.settings->clear();
+  connect("mon1", 2);
+  heard.clear();
+  restore(before);
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(heard["mon1"].marked, 0);
+}
+
 TEST_F(SpareStreams, ATakeJustAfterARestoreWaitsForTheLastStreamToPass) {
   const registry::Restored before = backup();
   leave("mon1");

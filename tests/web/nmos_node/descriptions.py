@@ -244,17 +244,16 @@ class SpareColour(Registering):
         self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
         self.assertEqual(self.expect("BT709", "BT709"), version)
 
-    @known_issue("'BT709' != 'BT2020'")
-    def test_known_issue_a_scheduled_activation_leaves_the_colour_once_it_has_cut(self) -> None:
+    def test_a_scheduled_activation_brings_its_colour_once_it_has_cut(self) -> None:
         self.connect("BT709")
         receiver = self.receiver("mon1 video")
         soon = {"mode": "activate_scheduled_relative", "requested_time": "1:0"}
         self.patch(receiver, self.coloured("BT2020", soon), 202)
         wait_until(lambda: self.get(receiver + "/staged")["activation"]["mode"] is None, "it has cut")
         self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT2020")
+        self.expect("BT2020", "UNSPECIFIED")
 
-    @known_issue("'BT2020' != 'BT709'")
-    def test_known_issue_a_cancelled_activation_recolours_a_resting_spare(self) -> None:
+    def test_a_cancelled_activation_does_not_recolour_a_resting_spare(self) -> None:
         self.connect("BT709")
         receiver = self.receiver("mon1 video")
         self.patch(receiver, self.to(None))
@@ -264,8 +263,7 @@ class SpareColour(Registering):
             self.patch(receiver, {"activation": {"mode": None}})
             self.assertEqual(self.resource("flows", "locked video")["colorspace"], "BT709")
 
-    @known_issue("'BT709' != 'BT2020'")
-    def test_known_issue_a_spare_that_another_node_plays_keeps_its_first_colour(self) -> None:
+    def test_a_spare_that_another_node_plays_takes_a_new_colour(self) -> None:
         self.connect("BT709")
         lend = ("take", "wall", "locked", "--force")
         wait_until(lambda: self.plant.fabric(*lend).returncode == 0, "it is lent")

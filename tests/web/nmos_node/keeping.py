@@ -6,7 +6,6 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
-from known_issue import known_issue
 from nmos_plant import NOW, TAI_LEAD_S, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
 
@@ -309,12 +308,22 @@ class ActivationTimes(Keeping):
         self.plant.wait_for("speaker", audio="cam2")
         self.assertEqual(*self.across_a_restart("speaker audio"))
 
-    @known_issue("activate_immediate")
-    def test_known_issue_a_salvo_back_to_the_first_route_keeps_its_time(self) -> None:
+    def test_a_salvo_back_to_the_first_route_keeps_its_time(self) -> None:
         self.receiver("mon1 audio")
         self.take("mon1", "cam2")
         self.take("mon1", "cam1")
         self.assertEqual(*self.across_a_restart("mon1 audio"))
+
+    def test_each_level_keeps_the_time_of_its_own_cut(self) -> None:
+        self.receiver("mon2 audio")
+        for level, source in (("audio", "cam2"), ("video", None)):
+            self.plant.post({"id": level, "routes": [{"destination": "mon2", level: source}]})
+            self.plant.wait_for("mon2", **{level: source})
+        picture = self.get(self.receiver("mon2 video") + "/active")["activation"]
+        before, after = self.across_a_restart("mon2 audio")
+        self.assertEqual(before, after)
+        self.assertNotIn(after["activation_time"], (None, picture["activation_time"]))
+        self.assertEqual(self.get(self.receiver("mon2 video") + "/active")["activation"], picture)
 
 
 class FreshPreview(Keeping):

@@ -5,7 +5,6 @@ import unittest
 from typing import Any
 
 from following import WithBox
-from known_issue import known_issue
 from nmos_plant import Device, free_port, packets, tone
 from running_plant import wait_until
 from streams import VIDEO_SDP
@@ -47,8 +46,7 @@ class DepartedSender(WithStranger):
 
 
 class Newcomer(WithStranger):
-    @known_issue("34 unexpectedly found")
-    def test_known_issue_one_that_sends_at_once_is_not_heard_under_a_departed_senders_name(self) -> None:
+    def test_one_that_sends_at_once_is_not_heard_under_a_departed_senders_name(self) -> None:
         for turn in range(3):  # so that it cannot pass by luck
             own = self.add_own()
             routes = [{"destination": "speaker", "source": "booth"}]
@@ -61,6 +59,24 @@ class Newcomer(WithStranger):
                 heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
             self.assertNotIn(0x22, heard)
             self.call("DELETE", f"resource/senders/{newcomer}")
+
+
+class Rival(WithStranger):
+    def test_a_restarted_sender_plays_unless_another_is_registered_for_its_port(self) -> None:
+        self.add_own()
+        routes = [{"destination": "speaker", "source": "booth"}]
+        self.plant.post({"id": "take", "force": True, "routes": routes})
+        for byte in (0x11, 0x12):
+            with tone(byte, self.legs["/A"]):
+                self.hear(byte)
+        rival = self.add_sender(self.owner, self.box, "B", "Talkback")
+        with tone(0x22, self.legs["/B"]):
+            heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
+            self.assertNotIn(0x22, heard)
+            wait_until(lambda: "a new sender" in self.plant.fabric("why", "speaker").stdout, "it says why")
+        self.call("DELETE", f"resource/senders/{rival}")
+        with tone(0x13, self.legs["/A"]):
+            self.hear(0x13)
 
 
 class MovedSender(WithStranger):

@@ -1,5 +1,6 @@
 """A destination that is put back, after a restore or a lock, plays no stream that nobody routed to it."""
 import contextlib
+import itertools
 import threading
 import time
 import unittest
@@ -7,7 +8,6 @@ import uuid
 from typing import Iterator
 
 from keeping import Keeping
-from known_issue import known_issue
 from nmos_plant import NOW, TAI_LEAD_S, audio_sdp, free_port, packets, request, tone, with_file
 from running_plant import wait_until
 
@@ -136,8 +136,7 @@ class TakenAfterRestore(SlowToLeave):
 
 
 class StaysThroughRestore(SlowToLeave):
-    @known_issue("samples of silence")
-    def test_known_issue_a_destination_that_stays_on_a_spare_is_silent_until_another_has_left(self) -> None:
+    def test_a_destination_that_stays_on_a_spare_does_not_wait_for_another_to_leave(self) -> None:
         backup = self.backup_before_b(speaker_stays=True)
         self.give("speaker", B)
         self.hear(B)
@@ -162,8 +161,7 @@ class RestoredElsewhere(ThreeStreams):
     def edited(cls, plant: str) -> str:
         return super().edited(plant).replace('name = "speaker"', 'name = "speaker", node = "in"')
 
-    @known_issue("it plays the other stream")
-    def test_known_issue_a_destination_on_another_node_plays_the_next_stream_of_its_spare(self) -> None:
+    def test_a_destination_on_another_node_does_not_play_the_next_stream_of_its_spare(self) -> None:
         self.give("mon1", A)
         backup = self.backup_of(mon1="spare1")
         self.leave("mon1")
@@ -171,9 +169,11 @@ class RestoredElsewhere(ThreeStreams):
         self.take("speaker", "spare1")
         self.hear(B)
         self.cut_off("in", 200)  # so that its put-back is sure to be late
-        self.restore(backup)
-        with self.assertRaises(AssertionError, msg="it plays the other stream"):
-            self.hear(A)
+        with self.going_to(0, never=A):
+            self.restore(backup)
+            self.plant.wait_for("mon1", audio="spare1")
+        heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
+        self.assertEqual(heard, {0})
 
 
 class LockedOnSpare(ThreeStreams):

@@ -9,7 +9,6 @@ import unittest
 import uuid
 from typing import Any
 
-from known_issue import known_issue
 from nmos_plant import (
     NOW,
     Device,
@@ -230,8 +229,7 @@ class LateSender(PlantTest):
     def edited(cls, plant: str) -> str:
         return "allow_faults = true\n" + plant
 
-    @known_issue("\\d+ != 0")
-    def test_known_issue_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
+    def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)
         for _ in range(3):  # so that it cannot pass by luck
@@ -239,6 +237,11 @@ class LateSender(PlantTest):
                 active = self.patch(sender, sending_to(red, blue, NOW))
                 self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
                 self.patch(sender, {"master_enable": False, "activation": NOW})
+        with listener() as red, listener() as blue:
+            active = self.patch(sender, sending_to(red, blue, NOW))
+        self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
+        self.restart("in")
+        self.assertEqual(self.get(sender + "/active")["activation"], active["activation"])
 
 
 class RegisteredSenders(PlantTest):

@@ -1,0 +1,50 @@
+#include "node/edge/sender_check.h"
+
+#include <algorithm>
+
+namespace fabric::edge {
+namespace {
+
+constexpr std::size_t kMostSenders = 4;  // two legs, each before and after a restart
+
+template <class Item>
+void keep(std::vector<Item>& items, Item item) {
+  if (items.size() == kMostSenders) items.erase(items.begin());
+  items.push_back(std::move(item));
+}
+
+}  // namespace
+
+// No media may depend on the registry, so with no verdict the same host plays, or any if none is known.
+bool SenderCheck::admits(PlantTime now, const Identity& sender) {
+  if (std::ranges::count(known_, sender) != 0) return true;
+  const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
+  if (stranger == strangers_.end()) {
+    keep(strangers_, {sender, now});
+    has_news_ = true;
+    return false;
+  }
+  const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
+  if (stranger->refused || abs(now - stranger->since) < kLongestLookUp ||
+      (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
+    return false;
+  note_verdict(sender, true);
+  return true;
+}
+
+std::vector<Identity> SenderCheck::strangers() const {
+  std::vector<Identity> senders;
+  std::ranges::transform(strangers_, std::back_inserter(senders), &Stranger::sender);
+  return senders;
+}
+
+void SenderCheck::note_verdict(const Identity& sender, bool vouched) {
+  const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
+  if (stranger == strangers_.end()) return;
+  stranger->refused = true;
+  if (!vouched) return;
+  strangers_.erase(stranger);
+  keep(known_, sender);
+}
+
+}  // namespace fabric::edge

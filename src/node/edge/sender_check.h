@@ -1,0 +1,32 @@
+// A source that takes a registered sender must not play whoever else comes to send to that sender's port.
+#pragma once
+
+#include "node/edge/leg.h"
+
+namespace fabric::edge {
+
+// A sender that it does not know waits for the verdict of a look-up in the registry.
+class SenderCheck {
+ public:
+  bool admits(PlantTime now, const Identity& sender);
+
+  // Those that have not been admitted, and whether there is a new one since the last call.
+  std::vector<Identity> strangers() const;
+  bool take_news() { return std::exchange(has_news_, false); }
+
+  // One that was refused may be vouched for later.
+  void note_verdict(const Identity& sender, bool vouched);
+
+ private:
+  struct Stranger {
+    Identity sender;
+    PlantTime since;
+    bool refused = false;
+  };
+
+  std::vector<Identity> known_;  // oldest first, as below
+  std::vector<Stranger> strangers_;
+  bool has_news_ = false;
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,39 @@
+#include "node/edge/sender_check.h"
+
+#include <gtest/gtest.h>
+
+namespace fabric::edge {
+namespace {
+
+constexpr PlantTime kStart{1'800'000'000s};
+constexpr Identity kOwn{1, EdgePeer{7} << 16 | 5000};
+constexpr Identity kRestarted{2, EdgePeer{7} << 16 | 5002};
+constexpr Identity kElsewhere{3, EdgePeer{8} << 16 | 5000};
+
+SenderCheck knowing_its_own() {
+  SenderCheck check;
+  EXPECT_FALSE(check.admits(kStart, kOwn));
+  check.note_verdict(kOwn, true);
+  EXPECT_TRUE(check.admits(kStart, kOwn));
+  return check;
+}
+
+TEST(SenderCheck, PlaysTheSameHostAndNoOtherIfNoRegistryAnswers) {
+  SenderCheck check = knowing_its_own();
+  for (const Identity& sender : {kRestarted, kElsewhere}) EXPECT_FALSE(check.admits(kStart, sender));
+  EXPECT_TRUE(check.admits(kStart + kLongestLookUp, kRestarted));
+  EXPECT_FALSE(check.admits(kStart + 1h, kElsewhere));
+}
+
+TEST(SenderCheck, KeepsOutOneThatWasRefusedUntilItIsVouchedFor) {
+  SenderCheck check = knowing_its_own();
+  EXPECT_FALSE(check.admits(kStart, kRestarted));
+  check.note_verdict(kRestarted, false);
+  EXPECT_FALSE(check.admits(kStart + 1h, kRestarted));
+  EXPECT_EQ(check.strangers(), std::vector{kRestarted});
+  check.note_verdict(kRestarted, true);
+  EXPECT_TRUE(check.admits(kStart + 1h, kRestarted));
+}
+
+}  // namespace
+}  // namespace fabric::edge
