@@ -579,11 +579,14 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [outcome, log, may_lose, skipped, differences]
+            required: [outcome, log, may_lose, kept, warnings, skipped, differences]
             properties:
               outcome: {enum: [preview, accepted, unknown]}
               log: {$ref: "#/components/schemas/Log"}
+              salvo: {type: string, description: The id of the salvo by which a restore cuts}
               may_lose: {type: array, items: {type: string}}
+              kept: {type: array, items: {type: string}, description: Locks and scheduled salvos that only the nodes still hold}
+              warnings: {type: array, items: {type: string}, description: "Sources that would go on air though they are absent, not heard or drained"}
               skipped: {type: array, items: {type: string}}
               differences:
                 type: array
@@ -665,6 +668,10 @@ components:
         fabric_backup: {const: 1}
         lineage: {type: string, description: "Which life of the plant it is from, in digits"}
         plant: {type: string}
+        plant_file:
+          type: object
+          required: [toml, files]
+          properties: {toml: {type: string}, files: {type: object, additionalProperties: {type: string}}}
         time: {type: string}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}

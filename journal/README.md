@@ -62,6 +62,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)
 - [A registry that went back in time](gone-back.md)
+- [Recovery copies the nodes' timelines](copying-timelines.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)
 - [What a start may decide by itself](starting-unattended.md)

@@ -1,5 +1,7 @@
 # A forced recovery mistook why a node plays what it does
 
+Adoption now [copies timelines](../copying-timelines.md), which also closed the two that this page leaves open.
+
 All five were found by a model that tested the core and had written none of it.
 
 | How it showed | Cause | Fix |
