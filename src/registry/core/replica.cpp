@@ -64,6 +64,10 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
                              .round_trip = round_trip(),
                              .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front(),
                              .lineage = log::LineageReader{lineage_in_snapshot, lineage_in_entry},
+                             .is_on_air =
+                                 [this](std::uint64_t lineage) {
+                                   return context.gleanings.lineages(context.steady()) == std::set{lineage};
+                                 },
                              .snapshot_pause = kSnapshotPause};
   context.log = log::make_raft(options, io, storage, *this, [this](log::Replica to, std::string bytes) {
     pb::Control message;

@@ -110,11 +110,7 @@ bool Replica::is_gleaning() const {
 
 bool Replica::is_of_another_life() const {
   const std::uint64_t own = context.log->status().lineage;
-  std::set<std::uint64_t> lineages;
-  for (const auto& [process, of] : context.gleanings.all()) {
-    if (of.has_routes() && context.steady() - of.heard <= timing::kEvidenceAge)
-      lineages.insert(of.era.lineage);
-  }
+  const std::set<std::uint64_t> lineages = context.gleanings.lineages(context.steady());
   return own != 0 && !lineages.empty() && !lineages.contains(own);
 }
 

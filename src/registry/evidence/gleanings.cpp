@@ -37,6 +37,14 @@ void Gleanings::take_edition() {
   }
 }
 
+std::set<std::uint64_t> Gleanings::lineages(SteadyTime now) const {
+  std::set<std::uint64_t> followed;
+  for (const auto& [process, of] : all_) {
+    if (of.has_routes() && now - of.heard <= timing::kEvidenceAge) followed.insert(of.era.lineage);
+  }
+  return followed;
+}
+
 bool Gleanings::Of::is_current() const {
   return holdings && decode(holdings->era()) == era && holdings->revision() == revision;
 }

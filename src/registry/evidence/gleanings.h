@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/setting.h"
 #include "control/steady.h"
@@ -38,6 +39,7 @@ class Gleanings {
 
   const std::map<ProcessId, Of>& all() const { return all_; }
   const Of& of(ProcessId process) const { return all_.at(process); }
+  std::set<std::uint64_t> lineages(SteadyTime now) const;  // that the nodes which are heard have followed
 
  private:
   std::map<ProcessId, Of> all_;

@@ -161,6 +161,8 @@ struct Options {
   // What the replicas' numbers refer to. Voters that were stored under another origin are ignored.
   std::uint64_t origin = 0;
   std::optional<LineageReader> lineage;  // without it, all logs are taken to be of one
+  std::function<bool(std::uint64_t lineage)>
+      is_on_air;  // whether the plant has moved to that one; may be unset
 
   // A snapshot is taken after this many entries or bytes, and at most twice as much is kept.
   std::size_t snapshot_entries = 20'000;

@@ -137,12 +137,16 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
   }
 }
 
-// Only a forced recovery may replace a log of another lineage, while it is under way or has a quorum. An
-// empty replica may have its epoch from a stranger.
+// Only a forced recovery may replace a log of another lineage, while it is under way or has a quorum, or once
+// the plant follows it: its replicas may be waiting for this one's vote. An empty replica may have its epoch
+// from a stranger.
 bool Raft::is_kin(const pb::Message& message) {
   const Lineage own = lineage_.of(local_, commit_);
   const bool later = message.epoch() > local_.ballot().epoch;
-  if (own.firm) return message.lineage() == own.id || (later ? message.forced() : message.lineage() == 0);
+  const auto prevails = [&] {
+    return message.forced() || (options_.is_on_air && options_.is_on_air(message.lineage()));
+  };
+  if (own.firm) return message.lineage() == own.id || (later ? prevails() : message.lineage() == 0);
   // A log that ended before its lineage was firm holds nothing of worth, but its terms could mislead.
   if (message.lineage() != 0 && !std::exchange(lineage_compared_, true) && unproven_ &&
       role_ != Role::leader && !following_.leader && local_.last() != 0 && own.id != message.lineage())

@@ -1,8 +1,6 @@
 // Forced recoveries on a replica that lacks some of what the nodes hold, in virtual time.
 #include "tests/web/editions/forced_recovery.h"
 
-#include "tests/known_issue.h"
-
 namespace fabric::test {
 namespace {
 
@@ -626,8 +624,7 @@ TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaEndsTheWaitAfterARestoreThatHeardN
   cut(second, "mon1", "cam4");
 }
 
-TEST_F(RecoveryFromAnEmptyDisk, KnownIssueTheLastReplicaEndsTheWaitAfterARecoveryThatHeardNoNode) {
-  const test::KnownIssue issue(R"(reply.at("outcome"))");
+TEST_F(RecoveryFromAnEmptyDisk, TheLastReplicaEndsTheWaitAfterARecoveryThatHeardNoNode) {
   rebuild_and_wait_for_the_last("recover", {});
   cut(second, "mon1", "cam4");
 }
