@@ -228,7 +228,7 @@ class Recovery(unittest.TestCase):
         changed = self.plant.dir / "changed.toml"
         changed.write_text(self.plant.plant_file.read_text().replace("cam{1..4}", "cam{1..5}"))
         self.run_fabric(0, "apply", str(changed))
-        self.take("saved", "mon1", "cam5")
+        self.take("saved", "mon1", "cam5", force=True)  # it may not be capturing yet
         self.run_fabric(0, "backup", self.backup)
         folder = self.plant.dir / "rebuilt"
         unpacked = subprocess.run([FABRIC, "unpack", self.backup, folder], capture_output=True, text=True)
