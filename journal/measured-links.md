@@ -43,6 +43,19 @@ step would then read as a delay of any size. That was not built.
 
 None gave a wrong answer. One known issue passed without further work: `both` never came back on a path that had grown during a queue.
 
+The theme `clocks` keeps injected links, since two clocks prove nothing across an unstated one. A trial hid up to 30 ms in its room's links alone. That added 20 failures in 600 seeds, all of them mutes
+or late protection, so one is kept as a known issue and the theme was left as it was.
+
+On a tenth of Larkspur, simulated for 30 s with one seed, where links grow after the start:
+
+| 38 big salvos | 0.6.0 | Measured |
+|---|---|---|
+| calm: failed; median | 0; 35 ms | 0; 35 ms |
+| one room 30 ms further | 38; none landed | 3; 114 ms |
+| all venues 100 ms further | 3 of 37; 498 ms | 2; 238 ms |
+
+In the last, 41 frames were also lost 0.3 to 0.4 s after the links grew, before any figure had moved. 0.6.0 lost none, and nor did four shorter runs with other seeds. That was not traced.
+
 ## What is left
 
 A lean is measured from the root, so it also costs routes that never cross the long link. In a site 43 ms from the root, a route within one node needs 88 ms. Not to lean would play it,

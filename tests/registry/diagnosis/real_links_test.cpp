@@ -79,11 +79,13 @@ TEST(RealLinks, StatingTheAsymmetryGivesTheTimeBack) {
   EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
 }
 
-// By slots, which the plant file says will do, its media would be late.
+// By the plant file, slots would do.
 TEST(RealLinks, ARouteThatIsTightOnlyAsMeasuredIsHurried) {
   constexpr std::string_view kShort = R"(hidden_delay = "12ms")";
   SmallPlant rig(across(kShort, kShort, 30));
+  const std::uint64_t before = rig.counter(rig.process("in"), "sends_hurried");
   EXPECT_EQ(rig.marked_in(3s), 0);
+  EXPECT_GT(rig.counter(rig.process("in"), "sends_hurried"), before + 100);
   EXPECT_EQ(rig.row("mon").status, Liveness::live);
 }
 
