@@ -35,6 +35,8 @@ The node holds the answer: a committed timeline, and the state of each take.
 
 - **A lost salvo first listed only its adopted routes.** The seeded search failed 21 of its first 33 seeds on that, since a client matches an answer's routes to its own
   by position. Each take now carries its place, and the record its number of routes and which were rejected. The rest stay blank.
+- **A lock that a registry took after it had gone back was lost** when the node's timeline replaced the log's. One seed in 448 showed it. A lock now stays if it was
+  made in a [sitting](gone-back.md) that the node never followed.
 - **A restore cannot simply withdraw what waits.** A cue that cut while there was no quorum is still pending in the log, and would be put back on an output
   that the restore leaves. Such a take is closed: it stands if it cut.
 - **The search's theme drew plants with nothing to recover.** Beside a disk that lacks nothing, two empty replicas make a quorum by themselves.

@@ -115,8 +115,9 @@ void write_recovery(Pen& pen) {
   pen.add("target = \"reg{}\"", left);
   pen.end_after((3000 - lost) * 1ms);
   add_takes(pen, 400, 2200);
-  // It must lack something, or two empty disks would make a quorum with it, and leave nothing to recover.
-  post(pen, at_ms(2500), "unlock", R"(id = "last", destinations = ["mon4"])");
+  // It must lack something of each node, or two empty disks would make a quorum with it, and leave nothing to
+  // recover.
+  post(pen, at_ms(2500), "unlock", R"(id = "last", destinations = ["mon2", "mon4"])");
   if (!restores) add_cues(pen, kRecovered);  // a restore cancels them, which the judge would not know
   for (int count = pen.roll(-1, 2); count > 0; --count) {
     const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(500, 2500);
@@ -132,7 +133,7 @@ void write_recovery(Pen& pen) {
   }
   pen.begin("kill", at_ms(2900));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
-  pen.end_after(pen.roll(100, 3000) * 1ms);
+  pen.end_after(pen.roll(100, 1000) * 1ms);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
   ask(kRecovered, left,
       fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",

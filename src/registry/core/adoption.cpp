@@ -138,8 +138,12 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_recovered(lead.recovered());
   entry.set_judged_at(state.revision());
   for (const pb::Timeline& timeline : held.timelines()) {
-    if (lead.covers(timeline) && fits_node(plant, node, timeline))
-      leave_out_removed(plant, *entry.add_timelines() = timeline);
+    if (!lead.covers(timeline) || !fits_node(plant, node, timeline)) continue;
+    leave_out_removed(plant, *entry.add_timelines() = timeline);
+    // A registry that has gone back takes locks, though it gives this node none.
+    const auto& lock = state.timeline(timeline.destination()).lock;
+    if (lead.is_in_all() && lock && sittings.has_opened_between(held.sitting(), decode_time(lock->since())))
+      entry.add_relocked(timeline.destination());
   }
   add_settings(plant, state, lead, held, entry);
   add_headings(state, held, entry);

@@ -29,6 +29,11 @@ bool Sittings::has_lost(Revision revision, SittingId sitting) const {
   return revision >= known_.back().first ? sitting < known_.back().id : sitting != of(revision);
 }
 
+bool Sittings::has_opened_between(SittingId after, PlantTime until) const {
+  const auto next = std::ranges::upper_bound(known_, after, {}, &Sitting::id);
+  return next != known_.end() && std::cmp_less_equal(next->id, epoch_ns(until));
+}
+
 std::string Sittings::piece() const {
   pb::Piece piece;
   for (const Sitting& sitting : known_) {

@@ -27,6 +27,8 @@ class Sittings {
   // that merely lags never says so.
   bool has_lost(Revision revision, SittingId sitting) const;
 
+  bool has_opened_between(SittingId after, PlantTime until) const;
+
   // When the last entry was made that only a leader with an open sitting makes.
   PlantTime last_active() const { return last_active_; }
 

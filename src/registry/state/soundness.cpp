@@ -78,6 +78,8 @@ std::string_view flaw_in_adoption(const pb::AdoptEntry& entry, const State& stat
         !fits(decode(timeline), state.timeline(id).base.size(), state.flows()))
       return kNotInPlant;
   }
+  const auto is_listed = [&](DestinationId id) { return listed.contains(id); };
+  if (!std::ranges::all_of(entry.relocked(), is_listed)) return kUneven;
   const auto is_heading = [](const pb::Record& each) { return each.result().destinations().empty(); };
   return std::ranges::all_of(entry.salvos(), is_heading) ? "" : kUneven;
 }

@@ -62,6 +62,7 @@ void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequ
 }
 
 Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
+  note_relocked({entry.relocked().data(), static_cast<std::size_t>(entry.relocked_size())});
   auto found = unadopted_.extract(entry.node());
   if (!found) return {};
   pb::Unadopted& node = found.mapped();

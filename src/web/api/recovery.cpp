@@ -18,8 +18,8 @@ namespace {
 
 using Snapshot = std::shared_ptr<const StatusSnapshot>;
 
-// For the nodes to send what they hold. After that the client is told to ask again.
-constexpr Nanos kTimeToFetch = 1s;
+// For the nodes to send what they hold, or to count as silent. After that the client is told to ask again.
+constexpr Nanos kTimeToFetch = timing::kContact + 2 * timing::kReportPeriod;
 
 // What a new epoch would do, and then what it did.
 struct Plan {

@@ -133,6 +133,16 @@ TEST_F(Adopted, ALockSinceTheRecoveryStopsALostCueOnItsNodesReturn) {
   EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/locks"))), HasSubstr("mon1"));
 }
 
+TEST_F(Adopted, ALockThatAnEmptyRegistryTookStaysAndStopsALostCue) {
+  cut(first, "mon1", "cam3");
+  cue(12s, {route("mon1", "cam2")});
+  lose_every_disk();
+  lock(survivor, "mon1");
+  confirm();
+  EXPECT_THAT(watch("mon1", 6s), testing::ElementsAre("cam3 cam3"));
+  EXPECT_THAT(serialize(await(take(survivor, "mon1", "cam4"))), HasSubstr("locked"));
+}
+
 TEST_F(Adopted, AnUnlockSinceTheRecoveryStays) {
   lock(first, "mon1");
   lose_survivor();
