@@ -139,7 +139,7 @@ class Recovery(unittest.TestCase):
         self.start("reg2", "reg3")
         self.wait_for_all()
         for name in REPLICAS:
-            self.assertTrue((Path(self.plant.processes[name]["data_dir"]) / "set-aside/1/log.sqlite").exists())
+            self.assertTrue(Path(self.plant.processes[name]["data_dir"], "set-aside/1/log.sqlite").exists())
         self.kill("reg1")
         self.plant.url = self.plant.processes["reg2"]["url"]
         self.take("after", "mon4", "cam2")
