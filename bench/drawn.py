@@ -50,7 +50,7 @@ def describe(report: Report) -> str:
     ]
     failed = [take for take in takes["worst"] if take["take_ms"] is None]
     lines += ["{id} failed: {slowest}".format(**take) for take in failed[:2]]
-    broken = sorted(report["violations"], key=lambda each: each["kind"] == "limit")
+    broken = sorted(report["violations"], key=lambda each: bool(each["kind"] == "limit"))
     lines += ["{promise} {kind} at {at_s:.3f} s, {where}: {what}".format(**each) for each in broken[:2]]
     return "\n    ".join(lines)
 

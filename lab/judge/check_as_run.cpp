@@ -51,9 +51,12 @@ void check_as_run(Hearing& hearing) {
   for (const AsRun& row : hearing.ledger.as_run) {
     const std::string fault = fault_in(hearing, row);
     if (fault.empty()) continue;
-    hearing.accuse("P1", "false_history", hearing.plant.destinations[*row.take->destination].name,
-                   row.take->salvo->due,
-                   fmt::format("the history of salvo {} says {}", row.take->salvo->id, fault));
+    // The history is read last, so it may know of a frame that was named after the last lookup.
+    std::int64_t frame = row.take->planned;
+    for (const AsRun::Level& said : row.levels) frame = std::max(frame, said.frame.value_or(frame));
+    hearing.accuse_on_record(*row.take, hearing.tapes[*row.take->destination].due(frame), "P1",
+                             "false_history", row.take->salvo->due,
+                             fmt::format("the history of salvo {} says {}", row.take->salvo->id, fault));
   }
 }
 

@@ -224,6 +224,13 @@ class CutCheck {
       case Fit::withdrawn:
         return blame("P5", "withdrawn_fired", "was cancelled or had failed");
       case Fit::rejected:
+        // An accepted take for the same flow may have been given this frame since its last lookup.
+        for (const Take* other : timeline_) {
+          if (fit(*other, cut) == Fit::unnamed && other->state == State::accepted && !other->fired &&
+              other->salvo->out_of_sight(cut.window.until))
+            return hearing_.accuse_on_record(*other, cut.window.until, "P5", "rejected_fired",
+                                             cut.window.until, what + "was rejected");
+        }
         return blame("P5", "rejected_fired", "was rejected");
       case Fit::unnamed:
         return hearing_.accuse_on_record(*take, cut.window.until, "P2", "unnamed_cut", cut.window.until,

@@ -25,15 +25,10 @@ Nanos time_played(const Tape& tape, std::int64_t from, std::int64_t until) {
   return frames * tape.grid().period();
 }
 
-bool is_starved(const Hearing& hearing, Window window) {
-  return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window);
-}
-
-// Whether the registry still has it as to come, and the run ended before the plant had the means to cut it.
-bool is_still_waiting(const Hearing& hearing, const Take& take, Window last) {
-  const Tape& tape = hearing.tapes[*take.destination];
-  return !take.replaced && !take.said_cut &&
-         (is_starved(hearing, last) || meets(times_of_loss({&tape, 1}, {last}), last));
+// Whether the plant was seen to lack the means to cut this output.
+bool is_starved(const Hearing& hearing, const Tape& tape, Window window) {
+  return meets(hearing.overruns, window) || hearing.faults.host_spoiled(window) ||
+         meets(times_of_loss({&tape, 1}, {window}), window);
 }
 
 // A take that missed its frame is dropped if later ones claim its levels before it is rescheduled.
@@ -51,7 +46,7 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool 
              (time_played(tape, take.named.back(), other->planned) < kRescheduleWithin ||
               hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
               hearing.faults.may_await_a_write(before) ||
-              (or_while_starved && is_starved(hearing, {tape.due(take.named.back()), before.until})));
+              (or_while_starved && is_starved(hearing, tape, {tape.due(take.named.back()), before.until})));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
   }
@@ -74,7 +69,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
   // A starved plant may yet give it a frame. The drill fails either way.
-  if (is_still_waiting(hearing, take, {settled, hearing.finished})) {
+  if (!take.replaced && !take.said_cut && is_starved(hearing, tape, {settled, hearing.finished})) {
     return hearing.accuse(
         "drill", "still_waiting", where, due,
         fmt::format("salvo {} had not cut, and the plant was still overloaded", take.salvo->id));
@@ -82,7 +77,7 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
   if (take.replaced && overtaken(hearing, take, id, true)) {
     return hearing.accuse(
         "drill", "replaced_late", where, due,
-        fmt::format("salvo {} waited over 2 s on a starved host, and a later take then replaced it",
+        fmt::format("salvo {} waited over 2 s in a starved plant, and a later take then replaced it",
                     take.salvo->id));
   }
   hearing.accuse_on_record(take, std::max(take.salvo->sought, due + kRescheduleWithin), "P1", "lost_change",

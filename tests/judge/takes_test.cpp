@@ -1,4 +1,6 @@
 // Cuts are held against what clients asked for and were told.
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 #include <cmath>
 
@@ -169,6 +171,22 @@ TEST(Takes, OneThatAStarvedHostReplacesLateFailsTheDrillButIsNotCalledLost) {
   EXPECT_THAT(judged(50, true), ElementsAre("replaced_late"));
   EXPECT_THAT(judged(210, true), ElementsAre("lost_change"));
   EXPECT_THAT(judged(50, false), ElementsAre("lost_change"));
+}
+
+TEST(Takes, OneThatIsReplacedLateAtAStarvedOutputFailsTheDrillButIsNotCalledLost) {
+  const auto judged = [](const std::string& starved) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("b", 200, "accepted", 200, {{"mon1", "cam3"}});
+    stage.ask("GET", "a", 220, "accepted", 10, {{.destination = "mon1", .source = "cam2", .replaced = true}});
+    stage.play(400, [&](Shot& shot) {
+      if (shot.destination == starved && shot.number == 50) lose(shot);
+      if (shot.destination == "mon1" && shot.number == 200) shot.show("cam3");
+    });
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("mon1"), ElementsAre("replaced_late"));
+  EXPECT_THAT(judged("mon2"), ElementsAre("lost_change"));
 }
 
 TEST(Takes, ATakeMayBeReplacedWhileASlowDisksLastWriteLasts) {
@@ -494,6 +512,25 @@ TEST(Takes, OneThatIsOnRecordAsCutIsLostHoweverOverloadedThePlant) {
   const Verdict verdict = stage.finish();
   ASSERT_THAT(kinds(verdict), ElementsAre("lost_change"));
   EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as cut"));
+}
+
+TEST(Takes, ACutThatCameAfterItsLastLookupFailsTheDrillButIsBlamedOnNoRejectedSalvoOrHistory) {
+  const auto judged = [](std::int64_t looked_up) {
+    Stage stage({.strict = false});
+    stage.post("refused", 5, "rejected", 5, {{"mon1", "cam2", "rejected"}});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.ask("GET", "a", looked_up, "accepted", 10, kOne);
+    stage.record(
+        "GET", std::string(kAsRun) + "a", "", 390, 200,
+        fmt::format(
+            R"({{"id": "a", "routes": [{{"result": "cut", "levels": [{{"level": "video", "frame": {}}}]}}]}})",
+            stage.absolute(300)));
+    stage.play(400, on("mon1", 300, 301, [](Shot& shot) { shot.show("cam2"); }));
+    return kinds(stage.finish());
+  };
+  const auto blamed = testing::AnyOf("rejected_fired", "false_history");
+  EXPECT_THAT(judged(250), testing::AllOf(testing::Contains("unasked"), testing::Each(testing::Not(blamed))));
+  EXPECT_THAT(judged(350), testing::IsSupersetOf({"rejected_fired", "false_history"}));
 }
 
 TEST(Takes, ASalvoForTheOldSourceThatIsNotKnownToHaveCutEndsNoLookups) {
