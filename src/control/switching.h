@@ -54,6 +54,7 @@ class MediaAccess {
   // How long before it is due a frame may be written, from now until well after the next report.
   virtual Nanos write_ahead() const { return kWriteAhead; }
   virtual bool is_swamped() const { return false; }
+  virtual bool is_giving_up_a_plane() const { return false; }  // for want of CPU time
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;

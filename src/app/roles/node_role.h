@@ -66,6 +66,7 @@ class NodeRole final : public Station, private MediaAccess {
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool is_swamped() const override { return strain() == Strain::swamped; }
+  bool is_giving_up_a_plane() const override { return strain() == Strain::overloaded; }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;

@@ -143,6 +143,8 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   seen.protection = std::min(weakest.value_or(Protection::none), sent);
   seen.unsent = sent == Protection::none;
   seen.carriers = carriers(slot, seen);
+  // What a node loses by trying to take two planes says nothing against one.
+  if (media_.is_giving_up_a_plane()) lost_frames_.forget_lack(destination);
   // A plane is charged only with a packet that came some other way. But if all that come together do not make
   // the frames, no plane would alone.
   if (is_lack_of_media(line.mark) ||

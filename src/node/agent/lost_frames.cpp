@@ -25,6 +25,10 @@ bool LostFrames::lacks_media(DestinationId destination, Rate rate, FrameNumber l
          latest + 1 - found->second.lacked_until <= timing::kLossRecovery / frame_period(rate);
 }
 
+void LostFrames::forget_lack(DestinationId destination) {
+  if (const auto found = records_.find(destination); found != records_.end()) found->second.lacked_until = {};
+}
+
 Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest, bool swamped) {
   const auto found = records_.find(destination);
   if (found == records_.end()) return {};

@@ -27,6 +27,7 @@ class LostFrames {
 
   // Whether it has lost a frame for want of media, and has not yet recovered. Call it after `review`.
   bool lacks_media(DestinationId destination, Rate rate, FrameNumber latest) const;
+  void forget_lack(DestinationId destination);
 
   void write_hand_over(pb::HandOverState& out) const;
   void inherit(const pb::HandOverState& old);

@@ -15,11 +15,15 @@ constexpr std::size_t kLengthBytes = 4;
 constexpr std::size_t kBestCompression = 1032;  // that zlib can reach, so a longer length is damaged
 
 // On one frame, a run of the old source ends before the take, and one of the new source begins after it.
-auto place_of(const Item& item) {
-  const int turn = item.kind() == Item::CLEAR ? -1 : item.kind();
-  return std::tuple(item.time(), turn, item.entry(), item.place(), std::string_view(item.destination()),
+int turn_of(const Item& item) { return item.kind() == Item::CLEAR ? -1 : item.kind(); }
+
+// Not by its entry, which a forced recovery may number afresh.
+auto identity_of(const Item& item) {
+  return std::tuple(item.time(), turn_of(item), std::string_view(item.destination()),
                     std::string_view(item.salvo()));
 }
+
+auto place_of(const Item& item) { return std::tuple(item.time(), turn_of(item), item.entry(), item.place()); }
 
 int certainty_of(const Item& item) {
   const auto progress = static_cast<Progress>(item.lines(0).progress());
@@ -33,7 +37,7 @@ Term term_of(Term kind, std::string_view name) {
 }  // namespace
 
 bool is_before(const Item& one, const Item& other) {
-  return one.time() != other.time() ? one.time() < other.time() : place_of(one) < place_of(other);
+  return one.time() != other.time() ? one.time() < other.time() : identity_of(one) < identity_of(other);
 }
 
 bool supersedes(const Item& one, const Item& other) { return certainty_of(one) > certainty_of(other); }
@@ -53,6 +57,11 @@ void put_in_order(Items& items) {
     }
   }
   items = std::move(best);
+}
+
+void put_in_output_order(Items& items) {
+  put_in_order(items);
+  std::ranges::stable_sort(items, {}, place_of);
 }
 
 std::string source_name(std::string_view source, std::span<const std::string> its_levels, std::size_t flow,

@@ -30,7 +30,7 @@ class Nearest {
 
   // The nearest first.
   Items& keep(std::size_t limit) {
-    put_in_order(items_);
+    put_in_output_order(items_);
     if (past_) std::ranges::reverse(items_);
     auto end = items_.begin();
     for (lines_ = 0; end != items_.end(); lines_ += end++->lines_size()) {

@@ -2,6 +2,7 @@
 
 #include "control/codec.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 
 namespace fabric::as_run {
 
@@ -14,7 +15,8 @@ bool is_open(const registry::Record& salvo) {
 }
 
 bool is_take(const SalvoResult& salvo, const RouteResult& route) {
-  return !is_edit(salvo.verb) && !is_one_of(route.state, {TakeState::rejected, TakeState::kept});
+  return !is_edit(salvo.verb) && !is_one_of(route.state, {TakeState::rejected, TakeState::kept}) &&
+         !registry::is_blank(route);
 }
 
 TakeNames::TakeNames(std::shared_ptr<const pb::Catalog> catalog) : catalog_(std::move(catalog)) {

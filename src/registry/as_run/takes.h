@@ -10,7 +10,8 @@ namespace fabric::as_run {
 constexpr bool is_open(TakeState state) { return is_pending(state) || state == TakeState::withdrawn; }
 bool is_open(const registry::Record& salvo);
 
-// A route that was rejected, or had nothing to cut, is no take.
+// A route that was rejected, or had nothing to cut, is no take. Nor is the blank for one that a recovery
+// lost.
 bool is_take(const SalvoResult& salvo, const RouteResult& route);
 
 // Names by a catalog, since a replica that is catching up applies the entries of other editions than its own.

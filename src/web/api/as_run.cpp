@@ -163,7 +163,7 @@ void show_as_run(const Front& front, const Call& call, const web::Reply& reply) 
 }  // namespace
 
 void add_as_run_route(Router& router, const Front& front) {
-  front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "until", "limit", "all"}},
+  front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "until", "all", "limit"}},
             show_as_run);
 }
 

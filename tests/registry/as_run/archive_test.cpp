@@ -74,6 +74,19 @@ TEST_F(StoredLog, KeepsEachItemOnceAndFindsADestinationsAmongDays) {
   EXPECT_THAT(stored(*options_.storage, {0, 2 * kStart, true, {destination_term("other")}}), IsEmpty());
 }
 
+TEST(Items, ATakeThatARecoveryHasNumberedAfreshIsStillOneTake) {
+  Items items(3);
+  for (Item& item : items) item.add_lines();
+  items[0].set_salvo("b");
+  items[0].set_entry(7);
+  items[1].set_salvo("a");
+  items[1].set_entry(8);
+  items[2].set_salvo("b");
+  items[2].set_entry(9);
+  put_in_output_order(items);
+  EXPECT_THAT(items, ElementsAre(testing::Property(&Item::salvo, "b"), testing::Property(&Item::salvo, "a")));
+}
+
 TEST_F(StoredLog, OnlyTheTimeThatItWatchedCountsTowardsRetention) {
   write({{5, "a"}, {20 * kDay, "a"}}, seconds(0, 21 * kDay));
   write({}, seconds(4000 * kDay, 4000 * kDay + 60));  // as by a wrong date
@@ -98,6 +111,7 @@ TEST_F(StoredLog, ADamagedFileIsSetAsideAndThenVouchesForNothing) {
 
 TEST_F(StoredLog, AnotherIsGivenAllThatItLacksButADamagedSecond) {
   std::vector<std::pair<Second, std::string>> events;
+  events.reserve(60'000);
   for (int i = 0; i < 60'000; ++i) events.emplace_back(i / 600, std::to_string(i * 2'654'435'761U));
   const auto ledger = write(events, seconds(0, 100));
   options_.storage->write({{Block{kStart + 50, {}, "not a block"}}}, ledger.SerializeAsString(), 0);

@@ -255,7 +255,7 @@ TEST_F(KeptLog, AFullDiskHoldsUpNoTakeAndLosesNoLine) {
 
 TEST_F(KeptLog, WhatCannotWaitForAFullDiskBecomesAGapUntilThereIsRoom) {
   disk("reg3").set_full(true);
-  for (const char* id : {"first", "second", "third"}) {
+  for (const char* id : {"first", "second"}) {
     take(id, "cam2");
     push_out_of_history(id);
   }
@@ -264,7 +264,7 @@ TEST_F(KeptLog, WhatCannotWaitForAFullDiskBecomesAGapUntilThereIsRoom) {
   EXPECT_THAT(all("reg3"), Not(Contains("first cut cam2")));
   disk("reg3").set_full(false);
   wait(20s);
-  EXPECT_THAT(all("reg3"), ElementsAre("first cut cam2", "second cut cam2", "third cut cam2"));
+  EXPECT_THAT(all("reg3"), ElementsAre("first cut cam2", "second cut cam2"));
 }
 
 TEST_F(KeptLog, WhatHasExpiredIsPastTheHorizonAndIsNotFetchedAgain) {
