@@ -39,19 +39,19 @@ Retention counts covered time. By the date, one start with a wrong year would ha
 ## Costs
 
 `build/as_run_bench FOLDER CHANGES SECONDS [DESTINATIONS]` writes Larkspur's mix of salvos, with random sources and ids. These are CPU times of one run each, with the file
-in the page cache, on a host whose load was over 100. So they say nothing of waiting for a disk, and the effect on take times was not measured.
+in the page cache, on a host whose load was 60 or more. So they say nothing of waiting for a disk, and the effect on take times was not measured.
 
-| | 600 a second, for 2 hours | 30,000, for 40 s |
-|---|---|---|
-| destinations | 9,000 | 90,000 |
-| writing, of one core | 0.4% | 23% |
-| a day on disk | 2.3 GB | 112 GB |
-| the last 200 lines | 5 ms | 161 ms |
-| the last 100,000 lines | 210 ms | 347 ms |
-| 200 lines from the first minute | 6 ms | 199 ms |
-| the last 50 lines of one destination | 12 ms | 18 ms |
-| all of one destination | 344 ms | 19 ms |
-| all of one that never switched | 0.3 ms | 0.2 ms |
+| | 600 a second, for 2 hours | 600, for a whole day | 30,000, for 40 s |
+|---|---|---|---|
+| destinations | 9,000 | 9,000 | 90,000 |
+| writing, of one core | 0.4% | 0.4% | 23% |
+| a day on disk | 2.3 GB | 2.3 GB | 112 GB |
+| the last 200 lines | 5 ms | 4 ms | 161 ms |
+| the last 100,000 lines | 210 ms | 129 ms | 347 ms |
+| 200 lines from the first minute | 6 ms | 4 ms | 199 ms |
+| the last 50 lines of one destination | 12 ms | 6 ms | 18 ms |
+| all of one destination | 344 ms | 2.8 s | 19 ms |
+| all of one that never switched | 0.3 ms | 1.5 ms | 0.2 ms |
 
 The last row is why a table says which ten minutes have a name at all. Without it, `fabric as-run NAME` of a quiet output would read the whole month.
 
@@ -67,3 +67,4 @@ The last row is why a table says which ten minutes have a name at all. Without i
 With red down and blue losing 0.1% of its packets, `protection` rose from `none` to `single` while one frame in six was black. A plane is charged with a lost packet only
 when that packet comes some other way, since the source may never have sent it. Alone, blue could not be charged. The node now uses what it knows for certain:
 while an output lacks media that all its planes together did not bring, no plane would carry it alone.
+At first that also said `none` for 4 s of a node that had lost frames to overload and then shed a plane, which the drill `overloaded-node` caught. Those losses are now forgotten as it sheds.

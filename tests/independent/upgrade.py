@@ -140,7 +140,8 @@ def check_folder(options: argparse.Namespace, folder: Path, said: Json, results:
         for path, value in stored(plant).items():
             results[f"{path} is as it was"] = keeps(said["answers"][path], value)
         results["a new backup holds the same"] = backup_of(plant) == said["contents"]
-        logged = {(line["salvo"], line["result"]) for line in api(plant, "GET", "as-run?all=true&limit=100000")}
+        lines = api(plant, "GET", "as-run?all=true&limit=100000")
+        logged = {(line["salvo"], line["result"]) for line in lines}
         results["the as-run log has its takes"] = {("cut", "cut"), ("fired", "cut")} <= logged
         results["and says that it may lack more"] = ("", "horizon") in logged
         results["a resend is known"] = api(plant, "POST", "salvos", said["request"]).get("resent", False)

@@ -41,7 +41,7 @@ class AsRun(unittest.TestCase):
         self.kill(node)
         wait_until(lambda: "unheard" in self.results("reg1"), "the log has the node's silence")
         self.start(node)
-        wait_until(lambda: "started" in self.results("reg1")[self.results("reg1").index("unheard"):], "it is back")
+        wait_until(lambda: "started" in " ".join(self.results("reg1")).split("unheard")[-1], "it is back")
 
         self.kill("reg3")
         folder = Path(self.plant.processes["reg3"]["data_dir"])
