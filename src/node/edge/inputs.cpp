@@ -138,9 +138,9 @@ Inputs::Strangers Inputs::strangers() const {
   return all;
 }
 
-void Inputs::note_verdict(FlowId flow, const Identity& sender, bool vouched) {
+void Inputs::note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict) {
   if (ForeignStream* stream = find(flow); stream != nullptr && stream->sender_check)
-    stream->sender_check->note_verdict(sender, vouched);
+    stream->sender_check->note_verdict(sender, verdict);
 }
 
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {

@@ -40,7 +40,7 @@ class Inputs {
   using Strangers = std::vector<std::pair<FlowId, Identity>>;
   Strangers strangers() const;
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
-  void note_verdict(FlowId flow, const Identity& sender, bool vouched);
+  void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);

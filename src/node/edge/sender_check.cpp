@@ -28,7 +28,7 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
   if (stranger->refused || abs(now - stranger->since) < kLongestLookUp ||
       (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
     return false;
-  note_verdict(sender, true);
+  note_verdict(sender, PortVerdict::own);
   return true;
 }
 
@@ -38,11 +38,11 @@ std::vector<Identity> SenderCheck::strangers() const {
   return senders;
 }
 
-void SenderCheck::note_verdict(const Identity& sender, bool vouched) {
+void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
   if (stranger == strangers_.end()) return;
   stranger->refused = true;
-  if (!vouched) return;
+  if (verdict == PortVerdict::contested || (verdict == PortVerdict::unclaimed && !known_.empty())) return;
   strangers_.erase(stranger);
   keep(known_, sender);
 }

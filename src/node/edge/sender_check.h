@@ -5,6 +5,13 @@
 
 namespace fabric::edge {
 
+// What the registry shows of an input's port.
+enum class PortVerdict : std::uint8_t {
+  own,        // its sender is registered for it, and no other is
+  unclaimed,  // none is, so only the first sender heard may be taken for its own
+  contested,
+};
+
 // A sender that it does not know waits for the verdict of a look-up in the registry.
 class SenderCheck {
  public:
@@ -14,8 +21,8 @@ class SenderCheck {
   std::vector<Identity> strangers() const;
   bool take_news() { return std::exchange(has_news_, false); }
 
-  // One that was refused may be vouched for later.
-  void note_verdict(const Identity& sender, bool vouched);
+  // One that was refused may be admitted later.
+  void note_verdict(const Identity& sender, PortVerdict verdict);
 
  private:
   struct Stranger {

@@ -65,7 +65,9 @@ std::string check_streams_meant(const Context& context, const SalvoRequest& requ
         is_saved_otherwise(context, context.state.library()->find(fire->name), flow, carried))
       return fmt::format("{} has been given another stream since the salvo was saved; save it again",
                          describe_flow(plant, flow));
-    if (is_other_stream(route.tags[level], carried))
+    const std::string& sender = plant.source_of(flow).sender;
+    if (route.tags[level] != kUntagged && route.tags[level] != carried &&
+        (sender.empty() || sender == kAnySender))
       return fmt::format("{}{} has been given another stream since",
                          verb_of(request.intent) == Verb::undo ? "skipped: " : "",
                          describe_flow(plant, flow));

@@ -203,30 +203,33 @@ std::vector<int> Adopter::rivalled_legs(const Source& source, const pb::Connecti
   return legs;
 }
 
-// Whether its sender is registered for its port, and no other has lately been. A sender that starts or moves
-// gets a new version, so the SDPs of the rest need not be fetched.
-bool Adopter::has_own_port(FlowId flow, const SenderWatch::Senders& senders) {
+// A sender that starts or moves gets a new version, so the SDPs of the rest are fetched only if its own has
+// gone.
+edge::PortVerdict Adopter::judge_port(FlowId flow, const SenderWatch::Senders& senders) {
   const pb::Connection& input = service_.mirror().input(flow);
   const auto own = senders.find(input.peer());
-  if (own == senders.end() || has_moved(own->second, input)) return false;
-  return std::ranges::none_of(senders, [&](const auto& each) {
+  const bool is_there = own != senders.end() && !has_moved(own->second, input);
+  const auto may_be_rival = [&](const auto& each) {
     const RegisteredSender& other = each.second;
-    if (!other.is_recent || !other.active || other.id == input.peer()) return false;
+    if ((is_there && !other.is_recent) || !other.active || other.id == input.peer()) return false;
     return !rivalled_legs(service_.plant().source_of(flow), input, other).empty() ||
            (manifests_[other.id].fetching && manifests_[other.id].tried != other.version);
-  });
+  };
+  if (std::ranges::any_of(senders, may_be_rival)) return edge::PortVerdict::contested;
+  return is_there ? edge::PortVerdict::own : edge::PortVerdict::unclaimed;
 }
 
-// Only a scan shows that its own sender has not gone.
+// Only a scan that began after a sender was heard can show that its input's own had not gone by then.
 void Adopter::judge_strangers(const SenderWatch::Senders& senders) {
   for (const auto& stranger : service_.strangers()) {
     const auto& [flow, sender] = stranger;
     if (service_.plant().flows[flow].removed) continue;
-    const bool vouched = has_own_port(flow, senders);
-    if (vouched && (!watch_.has_just_scanned() || std::ranges::count(watch_.strangers(), stranger) == 0)) {
+    const edge::PortVerdict verdict = judge_port(flow, senders);
+    const bool is_fresh = watch_.has_just_scanned() && std::ranges::count(watch_.strangers(), stranger) != 0;
+    if (verdict == edge::PortVerdict::own && !is_fresh) {
       watch_.scan_now();
     } else {
-      service_.note_verdict(flow, sender, vouched);
+      service_.note_verdict(flow, sender, verdict);
     }
   }
 }
@@ -243,7 +246,8 @@ void Adopter::close_inherited_legs(const Source& source, FlowId flow, const Send
       std::ranges::count(order.request.settings, key, &SettingChange::key) != 0)
     return;
   if (const auto own = senders.find(kept.peer()); own != senders.end() && !has_moved(own->second, kept)) {
-    if (!has_own_port(flow, senders)) watch_.scan_next();  // its own may have gone since it was seen
+    if (judge_port(flow, senders) != edge::PortVerdict::own)
+      watch_.scan_next();  // its own may have gone since it was seen
     return;
   }
   pb::Connection connection = kept;

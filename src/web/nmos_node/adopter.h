@@ -39,7 +39,7 @@ class Adopter {
   bool has_moved(const RegisteredSender& sender, const pb::Connection& input);
   std::vector<int> rivalled_legs(const Source& source, const pb::Connection& input,
                                  const RegisteredSender& other);
-  bool has_own_port(FlowId flow, const SenderWatch::Senders& senders);
+  edge::PortVerdict judge_port(FlowId flow, const SenderWatch::Senders& senders);
   void judge_strangers(const SenderWatch::Senders& senders);
   void close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                             Order& order);

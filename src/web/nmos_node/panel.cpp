@@ -361,9 +361,9 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   });
 }
 
-void Panel::note_verdict(FlowId flow, const edge::Identity& sender, bool vouched) {
-  edges_.inputs().note_verdict(flow, sender, vouched);
-  publish_due_ = publish_due_ || vouched;
+void Panel::note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict) {
+  edges_.inputs().note_verdict(flow, sender, verdict);
+  publish_due_ = true;
 }
 
 void Panel::cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done) {

@@ -83,7 +83,7 @@ class Panel final : private AgentWatcher {
 
   void submit(LocalTime now, Order order, const SalvoCallback& done);
   void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
-  void note_verdict(FlowId flow, const edge::Identity& sender, bool vouched);
+  void note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict);
 
  private:
   enum class Use : std::uint8_t { sender, input, colour, delay };

@@ -128,9 +128,9 @@ void Service::cancel(SalvoRequest request, SalvoCallback done) {
   });
 }
 
-void Service::note_verdict(FlowId flow, const edge::Identity& sender, bool vouched) {
+void Service::note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict) {
   with_.io.post(
-      [this, flow, sender, vouched](LocalTime) { with_.panel.note_verdict(flow, sender, vouched); });
+      [this, flow, sender, verdict](LocalTime) { with_.panel.note_verdict(flow, sender, verdict); });
 }
 
 void Service::call_device(const std::string& url, web::Request request,

@@ -38,7 +38,7 @@ class Service {
   // The senders that inputs have not admitted. The listener is called when there is a new one.
   const edge::Inputs::Strangers& strangers() const { return strangers_; }
   void on_stranger(std::function<void()> listener) { stranger_listener_ = std::move(listener); }
-  void note_verdict(FlowId flow, const edge::Identity& sender, bool vouched);
+  void note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict);
 
   // After each later edition of the plant, with the resources that it removed.
   using OnEdition = std::function<void(const std::vector<std::pair<nmos::Kind, std::string>>& gone)>;

@@ -13,7 +13,7 @@ constexpr Identity kElsewhere{3, EdgePeer{8} << 16 | 5000};
 SenderCheck knowing_its_own() {
   SenderCheck check;
   EXPECT_FALSE(check.admits(kStart, kOwn));
-  check.note_verdict(kOwn, true);
+  check.note_verdict(kOwn, PortVerdict::unclaimed);
   EXPECT_TRUE(check.admits(kStart, kOwn));
   return check;
 }
@@ -25,13 +25,15 @@ TEST(SenderCheck, PlaysTheSameHostAndNoOtherIfNoRegistryAnswers) {
   EXPECT_FALSE(check.admits(kStart + 1h, kElsewhere));
 }
 
-TEST(SenderCheck, KeepsOutOneThatWasRefusedUntilItIsVouchedFor) {
+TEST(SenderCheck, KeepsOutOneThatWasRefusedUntilItsOwnSenderAloneHasThePort) {
   SenderCheck check = knowing_its_own();
   EXPECT_FALSE(check.admits(kStart, kRestarted));
-  check.note_verdict(kRestarted, false);
-  EXPECT_FALSE(check.admits(kStart + 1h, kRestarted));
+  for (const PortVerdict verdict : {PortVerdict::contested, PortVerdict::unclaimed}) {
+    check.note_verdict(kRestarted, verdict);
+    EXPECT_FALSE(check.admits(kStart + 1h, kRestarted));
+  }
   EXPECT_EQ(check.strangers(), std::vector{kRestarted});
-  check.note_verdict(kRestarted, true);
+  check.note_verdict(kRestarted, PortVerdict::own);
   EXPECT_TRUE(check.admits(kStart + 1h, kRestarted));
 }
 

@@ -171,12 +171,13 @@ TEST_F(SetBack, SettingsThatWereInForceStaySoAndTheirVersionsGrow) {
 }
 
 TEST_F(SetBack, AnUndoSkipsASpareThatHasSinceBeenGivenAnotherStream) {
+  submit({.id = "first", .settings = {{"out1", setting_key::input("spare", "audio"), "one"}}});
   submit({.id = "spare", .force = true, .routes = {route("mon1", "spare")}});
   run(1s);
   take("cam2");
   run(1s);
   set_back();
-  submit({.id = "other", .settings = {{"out1", setting_key::input("spare", "audio"), ""}}});
+  submit({.id = "other", .settings = {{"out1", setting_key::input("spare", "audio"), "two"}}});
   const Answer undo = submit({.id = "undo", .force = true, .intent = ask::Undo{"cam2"}});
   EXPECT_THAT(undo->routes.at(0).reason, testing::HasSubstr("another stream"));
 }

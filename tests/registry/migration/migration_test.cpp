@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/digest.h"
+#include "control/input_stream.h"
 #include "registry/migration/frozen/codec.h"
 
 namespace fabric::registry {
@@ -111,6 +112,50 @@ TEST_F(OldLog, ALockStaysAndTheTakesThatHadPassedItYield) {
   EXPECT_FALSE(state.timeline(0).lock);
   ASSERT_EQ(timeline.takes.size(), 3);
   for (const Take& take : timeline.takes) EXPECT_EQ(take.yields, take.key != digest("override"));
+}
+
+TEST_F(OldLog, RoutesAndSavedSalvosMeanTheStreamsOfTheInputsThatTheyFollowed) {
+  const auto give = [&](const std::string& source, const std::string& stream, PlantTime time) {
+    apply(2, 4, [&](old::Entry& entry) {
+      frozen::encode({.id = stream, .outcome = frozen::Outcome::accepted, .time = time, .asked = time},
+                     *entry.mutable_salvo()->mutable_result());
+      old::SettingChange& change = *entry.mutable_salvo()->add_settings();
+      change.set_node("node");
+      change.set_key(setting_key::input(source, "video"));
+      change.set_value(stream);
+    });
+  };
+  const auto leave = [&](DestinationId destination, FlowId flow) {
+    salvo(fmt::format("leave {}", destination), destination, flow, 4, PlantTime{2s});
+    apply(2, 4, [&](old::Entry& entry) {
+      entry.mutable_settle()->add_destinations(destination);
+      entry.mutable_settle()->add_entries(state.revision());
+    });
+  };
+  give("cam0", "one", PlantTime{1s});
+  give("cam1", "two", PlantTime{1s});
+  leave(0, 1);
+  apply(2, 4, [&](old::Entry& entry) {
+    frozen::encode({.id = "save",
+                    .outcome = frozen::Outcome::accepted,
+                    .asked = PlantTime{3s},
+                    .verb = frozen::Verb::save},
+                   *entry.mutable_salvo()->mutable_result());
+    entry.mutable_salvo()->mutable_intent()->set_verb(static_cast<std::uint32_t>(frozen::Verb::save));
+    entry.mutable_salvo()->mutable_intent()->set_subject("show");
+  });
+  give("cam0", "three", PlantTime{4s});
+  salvo("waits", 2, 1, 4, PlantTime{5s});
+  apply_new();
+
+  const auto tag = [](const char* stream) { return tag_of(std::string(stream)); };
+  EXPECT_EQ(state.timeline(0).tags[0], tag("two"));
+  EXPECT_EQ(state.timeline(0).tags_before_last[0], kLostStream);
+  EXPECT_EQ(state.timeline(2).tags[0], tag("three"));
+  EXPECT_EQ(state.timeline(2).takes.at(0).tags[0], tag("two"));
+  const auto& streams = state.library()->find("show")->streams();
+  EXPECT_EQ(std::vector(streams.begin(), streams.end()),
+            std::vector{pairing_of(setting_key::input("cam1", "video"), tag("two"))});
 }
 
 TEST_F(OldLog, RulesOrAFormatThatNoReleaseHadAreRefused) {

@@ -17,6 +17,10 @@ class NodeSettings : public Apply {
   NodeSettings() : Apply(kEnds) {}
 
   void connect(const std::string& destination, const std::string& spare, const std::string& stream) {
+    if (playing(destination).ends_with(spare)) {  // a spare that plays is given no other stream
+      submit({.id = std::to_string(++ids_), .routes = {route(destination, "cam1")}});
+      run(1s);
+    }
     const SalvoRequest request{
         .id = std::to_string(++ids_),
         .force = true,
