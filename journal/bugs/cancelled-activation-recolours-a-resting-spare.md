@@ -1,4 +1,4 @@
-# A cancelled activation recolours a resting spare (open)
+# A cancelled activation recolours a resting spare
 
 Found by a model that tested the clients and had written none of them.
 
@@ -6,6 +6,8 @@ Found by a model that tested the clients and had written none of them.
 
 **Cause.** An input has one value, which holds at once. [An earlier fix](every-picture-is-called-bt709.md) covers only a spare that plays.
 
-**Why it is open.** Leaving a resting spare its colour too would mislabel the stream whenever such an activation is not cancelled, which is more usual. Inputs would need scheduled values. That was not built.
+**Why 0.6.0 left it open.** Leaving a resting spare its colour too would mislabel the stream whenever such an activation is not cancelled, which is more usual. Inputs would need scheduled values. That was not built.
 
-**Test.** `test_known_issue_a_cancelled_activation_*` in `nmos_node.SpareColour` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `nmos_node.SpareColour`.

@@ -8,6 +8,8 @@ Found by a model that tested the latest fixes and had written none of them.
 
 **Fix.** An undo no longer asks whether a source that names its sender has a new stream. Saved salvos never did. So it also goes back if another device has taken that name since.
 
-**Still open.** Both refusals, for a `"*"` source, which may really have another device. The registry keeps only an input's last value, so it would have to store when the stream itself last changed. That changes a stored format, and was not tried.
+**Left open in 0.6.0.** Both refusals, for a `"*"` source, which may really have another device. The registry keeps only an input's last value, so it would have to store when the stream itself last changed. That changes a stored format, and was not tried.
 
-**Tests.** `TakenSenders.AnUndoGoesBackToANamedOneThatHasChangedItsColour`, and `TakenSenders.KnownIssue` for the rest.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `TakenSenders`.

@@ -1,6 +1,6 @@
 # Every picture was called BT.709
 
-Found by a model that read the manual's limits, and shown by another. A part is still **open**.
+Found by a model that read the manual's limits, and shown by another.
 
 **How it showed.** A source's SDP said BT.2020. Its IS-04 flow, and the SDP of whatever sent it, said BT.709 and SDR.
 
@@ -25,4 +25,6 @@ An input holds at once and outlasts a cancel. So only an immediate activation no
 **What is left.** A scheduled activation leaves such a spare its colour even once it has cut: an input has one value, and nothing is logged at the cut. The registry takes no new input for a spare that another node or a third party plays, or that a take waits for, so that keeps its first colour. Storing the colour in a second salvo was
 set aside: if that came late, it would put the old stream back on a spare that had been given another. Mixed ranges cannot be stated at all.
 
-**Tests.** The three tests of colour in `nmos_node.Claims`, and `nmos_node.SpareColour`, whose `test_known_issue_*` are expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `nmos_node.Claims` and `SpareColour`.

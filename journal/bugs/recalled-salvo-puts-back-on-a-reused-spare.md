@@ -14,4 +14,6 @@ an IS-05 activation was given that spare. The output was put back on the new str
 **What is left.** The activation can come between the cut and the lock, before the take is folded into the base. Holding the spare after every all-or-nothing salvo would close that,
 but would refuse a controller that switches quickly with no fault. It was not built.
 
-**Tests.** `SpareStreams.OneKeepsItsStreamWhileTheSalvoThatLeftItMayBeWithdrawnWhole`. `SpareStreams.KnownIssueOneKeepsItsStreamIf*` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `SpareStreams.OneKeepsItsStream*`.

@@ -19,4 +19,6 @@ Two that swap spares wait for each other, and are marked for about a second.
 **What is left.** A spare's node cannot see that a destination of another node has yet to leave. Word of loans comes with its grants, after the restore's settings, so it would be too late.
 The restore would have to hold inputs back until every node has cut, which a node that is away would put off for good. That was not built.
 
-**Tests.** `nmos_node.RestoredToSpare`, `nmos_node.RestoredFromSpare` and `SpareStreams.ATakeJustAfterARestoreWaitsForTheLastStreamToPass`. `nmos_node.RestoredElsewhere` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `nmos_node.RestoredToSpare`, `RestoredFromSpare` and `RestoredElsewhere`.

@@ -1,4 +1,4 @@
-# A restore airs the last stream of a spare whose node is cut off (open)
+# A restore airs the last stream of a spare whose node is cut off
 
 Found by a model that tested the clients and had written none of them.
 
@@ -6,6 +6,8 @@ Found by a model that tested the clients and had written none of them.
 
 **Cause.** The put-back waits for a fixed time, and not for word that the spare's node has its new input.
 
-**Why it is open.** It was found too late for a change to put-backs to be tested. No fix was tried.
+**Why 0.6.0 left it open.** It was found too late for a change to put-backs to be tested. No fix was tried.
 
-**Test.** `SpareStreams.KnownIssueARestore*` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `SpareStreams.ARestoredRouteIsMarked*`.

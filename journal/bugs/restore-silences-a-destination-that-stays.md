@@ -1,4 +1,4 @@
-# A restore silences a destination that stays on its spare (open)
+# A restore silences a destination that stays on its spare
 
 Found by a model that tested the clients and had written none of them.
 
@@ -6,6 +6,8 @@ Found by a model that tested the clients and had written none of them.
 
 **Cause.** Since [an earlier fix](restore-airs-a-spares-other-stream.md), a spare has no stream while a destination has yet to be put back off it.
 
-**Why it is open.** Undoing that would have the one that leaves play a stream that nobody routed to it, unmarked, which is worse. A cure must mute that destination alone, in the media path. It was not built.
+**Why 0.6.0 left it open.** Undoing that would have the one that leaves play a stream that nobody routed to it, unmarked, which is worse. A cure must mute that destination alone, in the media path. It was not built.
 
-**Test.** `nmos_node.StaysThroughRestore` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `nmos_node.StaysThroughRestore`.

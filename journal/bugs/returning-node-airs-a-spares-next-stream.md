@@ -1,4 +1,4 @@
-# A returning node airs a spare's next stream (open)
+# A returning node airs a spare's next stream
 
 Found by a model that tested the clients and had written none of them.
 
@@ -6,6 +6,8 @@ Found by a model that tested the clients and had written none of them.
 
 **Cause.** The loan ends when the node confirms the withdrawal, which is before its put-back. From then on, the timeline does not say what the node plays.
 
-**Why it is open.** The state would have to keep the withdrawn flows until the put-back has cut. It was found too late for that to be tested. No fix was tried.
+**Why 0.6.0 left it open.** The state would have to keep the withdrawn flows until the put-back has cut. It was found too late for that to be tested. No fix was tried.
 
-**Test.** `SpareStreams.KnownIssueOneKeepsItsStreamUntil*` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `SpareStreams.ANodeThatFiredACancelledTake*`.

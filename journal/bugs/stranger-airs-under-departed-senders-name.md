@@ -12,6 +12,8 @@ Found by a model that tested the clients and had written none of them.
 
 **Cost.** Up to 16 small requests a second from each such node.
 
-**Still open.** A newcomer that sends at once is heard for about 3 s, and longer on a node with over 16 senders, since the node learns of a departure only by asking. No fix was tried.
+**Left open in 0.6.0.** A newcomer that sends at once is heard for about 3 s, and longer on a node with over 16 senders, since the node learns of a departure only by asking. No fix was tried.
 
-**Tests.** `nmos_node.DepartedSender` and `nmos_node.MovedSender`. `nmos_node.Newcomer` is expected to fail.
+**Closed** by [recording the fact](../stream-tags.md).
+
+**Tests.** `nmos_node.DepartedSender`, `MovedSender`, `Newcomer` and `Rival`.

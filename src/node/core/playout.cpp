@@ -1,6 +1,7 @@
 #include "node/core/playout.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
@@ -319,6 +320,11 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   output.was_whole =
       std::ranges::all_of(levels, [](const OutputLevel& level) { return level.mark <= Mark::unrouted; });
 
+  for (std::size_t i = 0; i < levels.size(); ++i) {  // every unmarked packet is of the stream that was routed
+    assert(levels[i].mark != Mark::none || !parts_[i].feed->is_tagged() ||
+           !parts_[i].feed->has_other_stream(parts_[i].packets,
+                                             switcher.stream_named(output.id, group.frame, i)));
+  }
   write(settled.index, group, frame);
   note_needs(clock_.plant_time(now), settled.index, group);
   output.next = group.frame + 1;
