@@ -78,6 +78,27 @@ TEST_F(Adopted, ALostLockAndCueAreListedAndKept) {
   EXPECT_EQ(state_of("cue"), "cut");
 }
 
+// The other replicas' as-run logs outlast their replicated one. Of `far1`'s node, nothing is adopted.
+TEST_F(Adopted, ALostTakeIsInTheAsRunLogOnce) {
+  lose_survivor();
+  submit(first, {.id = "lost", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
+  run(3s);
+  sim.kill(process("out2"), true);
+  lose_the_others();
+  confirm();
+  start(10s);
+  for (const ProcessId replica : plant.replicas) {
+    std::multiset<std::string> destinations;
+    const json::value lines = await(send(replica, "GET", "/api/v1/as-run"));
+    for (const json::value& line : lines.as_array()) {
+      if (line.at("salvo") == "lost" && line.at("level") != "audio")
+        destinations.emplace(line.at("destination").as_string());
+    }
+    EXPECT_EQ(destinations.count("mon1"), 1);
+    EXPECT_EQ(destinations.count(""), 0);
+  }
+}
+
 TEST_F(Adopted, ALostCancelStays) {
   schedule(12s, route("mon1", "cam2"));
   lose_survivor();
