@@ -37,6 +37,9 @@ The node holds the answer: a committed timeline, and the state of each take.
   by position. Each take now carries its place, and the record its number of routes and which were rejected. The rest stay blank.
 - **A lock that a registry took after it had gone back was lost** when the node's timeline replaced the log's. One seed in 448 showed it. A lock now stays if it was
   made in a [sitting](gone-back.md) that the node never followed.
+- **A registry that had gone back said `live`** of an output whose lost take had missed, until its first sitting opened. Three seeds showed it. A confirmed
+  read now takes a node for estranged if it was ahead before the read was asked.
+- **The as-run log tells takes apart by their entries,** so a renumbered salvo keeps its lost entry's number for that.
 - **A restore cannot simply withdraw what waits.** A cue that cut while there was no quorum is still pending in the log, and would be put back on an output
   that the restore leaves. Such a take is closed: it stands if it cut.
 - **The search's theme drew plants with nothing to recover.** Beside a disk that lacks nothing, two empty replicas make a quorum by themselves.

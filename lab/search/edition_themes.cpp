@@ -120,8 +120,10 @@ void write_recovery(Pen& pen) {
   post(pen, at_ms(2500), "unlock", R"(id = "last", destinations = ["mon2", "mon4"])");
   if (!restores) add_cues(pen, kRecovered);  // a restore cancels them, which the judge would not know
   for (int count = pen.roll(-1, 2); count > 0; --count) {
-    const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(500, 2500);
-    add_lock(pen, at_ms(at), fmt::format("lock{}", count), pen.roll(1, 4));
+    const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(1500, 3000);
+    // A restore that waits for a silent node would lift a sooner one. The unlock below is lost with the
+    // disks.
+    add_lock(pen, at_ms(at), fmt::format("lock{}", count), 2 * pen.roll(0, 1) + 1);
   }
   if (changed) add_guest(pen, pen.roll(500, 1200));
   if (changed && pen.dice.chance(0.6)) take_guest(pen, pen.roll(1600, 2200));

@@ -15,8 +15,8 @@ bool is_open(const registry::Record& salvo) {
 }
 
 bool is_take(const SalvoResult& salvo, const RouteResult& route) {
-  return !is_edit(salvo.verb) && !is_one_of(route.state, {TakeState::rejected, TakeState::kept}) &&
-         !registry::is_blank(route);
+  return !is_edit(salvo.verb) && !registry::is_blank(route) &&
+         !is_one_of(route.state, {TakeState::rejected, TakeState::kept}) && !registry::is_blank(route);
 }
 
 TakeNames::TakeNames(std::shared_ptr<const pb::Catalog> catalog) : catalog_(std::move(catalog)) {
@@ -87,7 +87,7 @@ Item TakeNames::item(const registry::Record& salvo, std::size_t place, const Rou
   item.set_salvo(result.id);
   item.set_who(result.who);
   item.set_verb(static_cast<std::uint32_t>(result.verb));
-  item.set_entry(salvo.entry);
+  item.set_entry(salvo.first_entry());
   item.set_place(place);
   const auto add_line = [&](FrameNumber frame, Progress outcome) -> Item::Line& {
     Item::Line& line = *item.add_lines();

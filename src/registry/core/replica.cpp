@@ -193,6 +193,14 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   const auto leader =
       context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
   std::vector<LatestReport> latest = context.evidence.all();
+  // A confirmed read has every entry that was committed before it was asked. So a node that was ahead by then
+  // has followed a lost history, though no sitting has opened yet to show that.
+  const SteadyTime before = context.steady() - (context.time() - asked) - kSameMoment;
+  for (const auto& [node, of] : context.gleanings.all()) {
+    if (confirmed && of.era == context.era() && of.revision > context.state.revision() &&
+        of.revision_since < before)
+      latest[node].era.lineage = ~of.era.lineage;
+  }
   latest[context.self].stored = drain_watch_.stored(context);
   latest[context.self].unheard = drain_watch_.unheard();
   latest[context.self].silent = silent_nodes(context);

@@ -15,6 +15,7 @@ void Gleanings::hear(SteadyTime now, ProcessId from, const pb::Report& report, s
   of.log_end = {report.log_end().epoch(), report.log_end().term(), report.log_end().index()};
   of.ahead_since =
       report.edition() > own_edition ? std::optional(of.ahead_since.value_or(now)) : std::nullopt;
+  if (of.era != decode(report.era()) || of.revision != report.revision()) of.revision_since = now;
   of.era = decode(report.era());
   of.revision = report.revision();
   of.asked_epoch = report.asked_epoch();

@@ -24,6 +24,7 @@ class Gleanings {
     std::optional<SteadyTime> ahead_since;  // it runs a later edition than this replica
     Era era;
     Revision revision = 0;
+    SteadyTime revision_since;  // when that was first heard
     std::uint64_t asked_epoch = 0;
 
     std::optional<pb::Holdings> holdings;  // the last that it sent

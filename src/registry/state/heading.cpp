@@ -7,7 +7,7 @@ namespace fabric::registry {
 void encode_heading(const Record& record, pb::Record& out) {
   const SalvoResult& salvo = record.result;
   out.set_content(record.content);
-  out.set_entry(record.entry);
+  out.set_entry(record.first_entry());
   pb::Result& result = *out.mutable_result();
   result.set_id(salvo.id);
   result.set_outcome(static_cast<std::uint32_t>(salvo.outcome));

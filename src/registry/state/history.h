@@ -23,6 +23,10 @@ struct Record {
   std::string
       cancelled_by;  // the cause, if it was cancelled whole and in time: for takes that are adopted later
 
+  // If a forced recovery has numbered it afresh. Other replicas' as-run logs know it by this.
+  Revision lost_entry = 0;
+  Revision first_entry() const { return lost_entry != 0 ? lost_entry : entry; }
+
   // The history's own.
   std::uint64_t turn = 0;  // records shrink in this order
   bool aside = false;      // it waits, and so does not count against the limits

@@ -36,8 +36,11 @@ pb::Unadopted* State::unadopted_of(DestinationId id) {
 // It gets a revision of its own, by which timelines find it.
 Record& State::put_heading(const pb::Record& heading) {
   const SalvoKey key = digest(heading.result().id());
-  if (!history_.record(key))
-    history_.put({key, heading.content(), ++revision_, decode_heading(heading)}, false);
+  if (!history_.record(key)) {
+    Record record{key, heading.content(), ++revision_, decode_heading(heading)};
+    record.lost_entry = heading.entry();
+    history_.put(std::move(record), false);
+  }
   return *history_.edit(key);
 }
 

@@ -86,6 +86,7 @@ struct Writer {
       out.set_turn(record->turn);
       out.set_aside(record->aside);
       out.set_cancelled(record->cancelled);
+      out.set_lost_entry(record->lost_entry);
       out.set_cancelled_by(record->cancelled_by);
       out.set_last_of_user(lasts.contains(record->key));
       for (const auto& [destination, cause] : record->closed_by) {
@@ -136,6 +137,7 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     record.turn = stored.turn();
     record.aside = stored.aside();
     record.cancelled = stored.cancelled();
+    record.lost_entry = stored.lost_entry();
     record.cancelled_by = stored.cancelled_by();
     history.put(std::move(record), stored.turn() == 0 || stored.last_of_user());
   }
