@@ -81,7 +81,7 @@ TEST_F(Adopted, ALostLockAndCueAreListedAndKept) {
 // The other replicas' as-run logs outlast their replicated one. Of `far1`'s node, nothing is adopted.
 TEST_F(Adopted, ALostTakeIsInTheAsRunLogOnce) {
   lose_survivor();
-  for (const char* source : {"cam2", "cam3", "cam4"}) cut(first, "far2", source);
+  for (const char* source : {"cam2", "cam3", "cam4"}) cut(first, "mon3", source);
   submit(first, {.id = "lost", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
   run(3s);
   sim.kill(process("out2"), true);
