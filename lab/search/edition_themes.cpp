@@ -33,17 +33,21 @@ constexpr std::string_view kMustPass = R"(, require = "all", expect = "accepted"
 // Cues, of one level or all, that fall due before the registry is lost, while it has no quorum, or after its
 // recovery. Some miss their frames, and some are cancelled before or after.
 void add_cues(Pen& pen, int recovered) {
+  std::array<bool, 4> has_whole{};  // by monitor
   for (int count = pen.roll(0, 4); count > 0; --count) {
     const int sent = pen.roll(100, 2200);
     const int due = pen.roll(sent + 300, recovered + 3000);
     const int monitor = pen.roll(1, 4);
-    const auto level = pen.one_of({"source", "source", "video", "audio"});
+    // A miss waits for the recovery, and the judge allows no wait so long for one that is then replaced
+    // whole.
+    const bool is_whole = !std::exchange(has_whole.at(monitor - 1), true);
+    const auto level = is_whole ? "source" : pen.one_of({"video", "audio"});
     const int camera = pen.roll(1, 4);
     pen.begin("salvo", at_ms(sent));
     pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", {} = "cam{}" }}], scheduled_in_ms = {})",
             ++pen.salvos, monitor, level, camera, due - sent);
     pen.end();
-    if (pen.dice.chance(0.4)) {
+    if (is_whole && pen.dice.chance(0.5)) {
       pen.begin("essence_loss", at_ms(due - 100));
       pen.add("target = \"cam{}\"", camera);
       pen.end_after(pen.roll(200, 700) * 1ms);
@@ -117,7 +121,8 @@ void write_recovery(Pen& pen) {
   add_takes(pen, 400, 2200);
   // It must lack something of each node, or two empty disks would make a quorum with it, and leave nothing to
   // recover.
-  post(pen, at_ms(2500), "unlock", R"(id = "last", destinations = ["mon2", "mon4"])");
+  ask(2500, left % 3 + 1,
+      R"(method = "POST", path = "/api/v1/unlock", body = { id = "last", destinations = ["mon2", "mon4"] })");
   if (!restores) add_cues(pen, kRecovered);  // a restore cancels them, which the judge would not know
   for (int count = pen.roll(-1, 2); count > 0; --count) {
     const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(1500, 3000);
