@@ -84,8 +84,8 @@ void name_streams(std::span<pb::Piece> pieces) {
       tag_undo(unsent, salvos[unsent.last_salvo()], streams, input_of);
     for (pb::Saved& saved : *piece.mutable_saved()) {
       for (const pb::Setting* input : inputs) {
-        if (!came_after(*input, {saved.revision(), saved.time(), saved.time()}))
-          saved.add_streams(pairing_of(input->key(), tag_of(input->values(0).content())));
+        const bool lost = came_after(*input, {saved.revision(), saved.time(), saved.time()});
+        saved.add_streams(pairing_of(input->key(), lost ? kLostStream : tag_of(input->values(0).content())));
       }
     }
   }

@@ -166,8 +166,10 @@ void read_streams(const boost::json::value* listed, std::span<const pb::Setting>
     return;
   }
   for (const pb::Setting& setting : settings) {
-    if (is_input(setting) && setting.values(0).time() <= saved.time())
-      saved.add_streams(pairing_of(setting.key(), tag_of(setting.values(0).content())));
+    if (!is_input(setting) || saved.keeps_levels()) continue;  // which no such backup has
+    const pb::Setting::Value& value = setting.values(0);
+    saved.add_streams(
+        pairing_of(setting.key(), value.time() > saved.time() ? kLostStream : tag_of(value.content())));
   }
 }
 
@@ -184,8 +186,9 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
   json.open('[');
   for (const auto& [name, saved] : library.salvos()) {
     write_saved(json.open('{'), *saved);
-    if (with_routes) {
-      json.key("routes").raw(saved->routes()).key("streams").open('[');
+    if (with_routes) json.key("routes").raw(saved->routes());
+    if (with_routes && !saved->streams().empty()) {
+      json.key("streams").open('[');
       for (const std::uint32_t pairing : saved->streams()) json.number(pairing);
       json.close(']');
     }

@@ -154,8 +154,9 @@ TEST_F(OldLog, RoutesAndSavedSalvosMeanTheStreamsOfTheInputsThatTheyFollowed) {
   EXPECT_EQ(state.timeline(2).tags[0], tag("three"));
   EXPECT_EQ(state.timeline(2).takes.at(0).tags[0], tag("two"));
   const auto& streams = state.library()->find("show")->streams();
-  EXPECT_EQ(std::vector(streams.begin(), streams.end()),
-            std::vector{pairing_of(setting_key::input("cam1", "video"), tag("two"))});
+  EXPECT_EQ(std::set(streams.begin(), streams.end()),
+            (std::set{pairing_of(setting_key::input("cam0", "video"), kLostStream),
+                      pairing_of(setting_key::input("cam1", "video"), tag("two"))}));
 }
 
 TEST_F(OldLog, RulesOrAFormatThatNoReleaseHadAreRefused) {

@@ -22,12 +22,13 @@ TEST(SavedStreams, AnOldBackupMeansTheInputsThatAreOlderThanTheSaveAndANewOneWha
   const registry::Library old = read_library(boost::json::parse(R"([{"name": "show", "description": "",
       "require": "all", "revision": 4, "who": "ada", "time": "10:0", "routes": []}])"),
                                              inputs);
-  const std::uint32_t meant = pairing_of(inputs[0].key(), tag_of(inputs[0].values(0).content()));
-  EXPECT_THAT(old.find("show")->streams(), testing::ElementsAre(meant));
+  const auto meant = testing::ElementsAre(pairing_of(inputs[0].key(), tag_of(inputs[0].values(0).content())),
+                                          pairing_of(inputs[1].key(), kLostStream));
+  EXPECT_THAT(old.find("show")->streams(), meant);
 
   JsonText json;
   const registry::Library again = read_library(boost::json::parse(write_library(json, old, true).take()), {});
-  EXPECT_THAT(again.find("show")->streams(), testing::ElementsAre(meant));
+  EXPECT_THAT(again.find("show")->streams(), meant);
 }
 
 }  // namespace

@@ -394,7 +394,17 @@ class Backups(Keeping):
             reply = self.restore({**backup, "settings": [*backup["settings"], gone]})
             self.assertIn('no node "gone"', reply["skipped"][0])
             self.hear(0x11)
-            wait_until(lambda: self.get(speaker + "/active") == active, "the receiver is as it was")
+
+            def is_as_it_was() -> bool:
+                """But for its time, which is that of the restore's cut."""
+                shown = self.get(speaker + "/active")
+                cut = self.plant.get(f"/api/v1/salvos/{reply['salvo']}")["time"]
+                when = shown["activation"]["activation_time"]
+                is_cut = [int(part) for part in when.split(":")] >= [int(part) for part in cut.split(":")]
+                again = {**active, "activation": {**active["activation"], "activation_time": when}}
+                return is_cut and bool(shown == again)
+
+            wait_until(is_as_it_was, "the receiver is as it was")
             wait_until(lambda: not self.get(sender + "/active")["master_enable"], "the sender has stopped")
             self.assertEqual(self.backup()["settings"], backup["settings"])
             self.assertEqual(self.plant.get(DELAY)["samples"], 48)
