@@ -115,6 +115,11 @@ class TakeChanges::Adoption {
     return (held.yields && (own_.lock || due(held) <= now_)) || (own != nullptr && own->yields);
   }
 
+  // A take that has cut and left the node's timeline is in its base, or is still being put back.
+  PlantTime may_have_cut_until() const {
+    return std::ranges::any_of(held_.takes, &Take::repair) ? now_ : std::min(now_, held_.cut);
+  }
+
   void end_or_keep_own_takes() {
     const Timeline& own = changes_.schedule_[id_];
     for (const Take& take : own.takes) {
@@ -127,8 +132,9 @@ class TakeChanges::Adoption {
       } else if (take.entry > recovered_) {
         insert_by_place(next_, take);
       } else {
-        changes_.abandon(id_, take, now_,
-                         "the entries that ended it were lost, and the registry was recovered");
+        changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
+        if (route != nullptr && route->state == TakeState::cancelled)
+          route->reason = "it was stopped by an entry that was lost in a forced recovery";
       }
     }
   }

@@ -111,6 +111,16 @@ TEST_F(Adopted, ALostCancelStays) {
   EXPECT_EQ(state_of("later"), "cancelled");
 }
 
+TEST_F(Adopted, ALostCancelIsOnRecordThoughItsFrameHasPassed) {
+  schedule(4s, route("mon1", "cam2"));
+  lose_survivor();
+  call_off(first);
+  run(1s);
+  lose_the_others();
+  confirm();
+  EXPECT_EQ(state_of("later"), "cancelled");
+}
+
 TEST_F(Adopted, ACancelOfALostCueReachesANodeThatReturnsLater) {
   lose_survivor();
   cue(15s, {route("mon1", "cam2"), route("far1", "cam2")});
