@@ -50,7 +50,7 @@ class ControlOnlyIo : public Io {
 // The product's registry, with every link up.
 struct BareReplica final : Machine {
   BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now)
-      : clock(io, now), paths(plant), registry(plant, self, io, clock, paths, storage, now) {}
+      : clock(io, now), paths(plant), registry(plant, self, io, clock, paths, storage, {}, now) {}
 
   void on_trunk(LocalTime, PortId, Datagrams, const BufferHold&) override {}
   void on_clock(LocalTime, PortId, Bytes, LocalTime) override {}
