@@ -30,6 +30,8 @@ void take_guest(Pen& pen, int at, std::string_view more = "") {
 
 constexpr std::string_view kMustPass = R"(, require = "all", expect = "accepted")";
 
+constexpr int kDisksLost = 2900;
+
 // Cues, of one level or all, that fall due before the registry is lost, while it has no quorum, or after its
 // recovery. Some miss their frames, and some are cancelled before or after.
 void add_cues(Pen& pen, int recovered) {
@@ -47,7 +49,8 @@ void add_cues(Pen& pen, int recovered) {
     pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", {} = "cam{}" }}], scheduled_in_ms = {})",
             ++pen.salvos, monitor, level, camera, due - sent);
     pen.end();
-    if (is_whole && pen.dice.chance(0.5)) {
+    // New frames that were named before the disks went would be lost from the record, and so to the judge.
+    if (is_whole && due > kDisksLost && pen.dice.chance(0.5)) {
       pen.begin("essence_loss", at_ms(due - 100));
       pen.add("target = \"cam{}\"", camera);
       pen.end_after(pen.roll(200, 700) * 1ms);
@@ -138,7 +141,7 @@ void write_recovery(Pen& pen) {
     pen.add(R"(target = "out{}", peer = "role:registry", control_only = true)", pen.roll(1, 2));
     pen.end_after((kRecovered + pen.roll(0, 2500) - away) * 1ms);
   }
-  pen.begin("kill", at_ms(2900));
+  pen.begin("kill", at_ms(kDisksLost));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
   pen.end_after(pen.roll(100, 1000) * 1ms);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
