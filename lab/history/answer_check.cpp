@@ -26,6 +26,11 @@ const boost::json::value& state_of(const boost::json::value& answer, std::size_t
 
 bool withdrawn(const boost::json::value& state) { return state == "cancelled" || state == "failed"; }
 
+bool has_played(const boost::json::value& answer, std::size_t route) {
+  return std::ranges::any_of(reading::items(field(answer.at("routes").at(route), "levels")),
+                             [](const auto& level) { return !field(level, "frame").is_null(); });
+}
+
 }  // namespace
 
 void AnswerCheck::record(const Exchange& exchange, bool confirmed) {
@@ -96,6 +101,13 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     return withdrawn(state_of(answer.json, route)) ||
            (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
   });
+  // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it.
+  TrueTime wanted_by = std::max(due + kClockSlack, first.until);
+  if (field(first.json, "action") == "fire" && first_lock_ < wanted_by) {
+    const auto played = std::ranges::find(
+        salvo.accepted, true, [&](const Answer& answer) { return has_played(answer.json, route); });
+    if (played != salvo.accepted.end()) wanted_by = std::max(wanted_by, played->until);
+  }
 
   for (std::size_t level = 0; level < destination.levels.size(); ++level) {
     const auto& own = field(asked, destination.levels[level].name);
@@ -110,9 +122,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     takes.push_back(
         {source, first_frame_due(named, destination.rate, destination.link_offset), immediate, named});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
-    if (!immediate)
-      steps.push_back(
-          {Step::Kind::come_due, due - kClockSlack, std::max(due + kClockSlack, first.until), take});
+    if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {
       const bool cancelled = state_of(ended->json, route) != "failed";
       const TrueTime asked_to_stop = std::min(salvo.cancel_sent, std::max(first_lock_, salvo.sent));

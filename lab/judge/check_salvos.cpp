@@ -89,7 +89,13 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
                                                        : ""));
 }
 
-void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& destination) {
+void check_cut_off(Hearing& hearing, const Take& take) {
+  const Salvo& salvo = *take.salvo;
+  const Destination& destination = hearing.plant.destinations[*take.destination];
+  // An unscheduled route that passes a lock is never sent to its node, so it is no activation.
+  if (salvo.saved && !salvo.asked_frame && take.unchanged &&
+      hearing.ledger.holds.lock(*take.destination).may_be_on({salvo.due, salvo.acknowledged}))
+    return;
   if (!hearing.faults.lacks_quorum(destination.node, {salvo.due - kRejectWithin, salvo.acknowledged})) return;
   hearing.accuse("P5", "accepted_while_cut_off", destination.name, salvo.due,
                  fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
@@ -256,7 +262,7 @@ void check_salvos(Hearing& hearing) {
     check_undoes_last(hearing, salvo);
     for (const Take& take : salvo.takes) {
       if (!take.destination || take.named.empty()) continue;
-      check_cut_off(hearing, salvo, hearing.plant.destinations[*take.destination]);
+      check_cut_off(hearing, take);
       check_failure(hearing, take);
       if (take.state == Take::State::accepted) check_applied(hearing, take, *take.destination);
     }

@@ -336,6 +336,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
         take.state != Take::State::unknown && (take.state == Take::State::rejected) != rejected;
     take.state = std::max(take.state, state);
     take.replaced |= field(routes[i], "replaced") == true;
+    take.unchanged |= field(routes[i], "unchanged") == true;
     take.said_cut |= std::ranges::any_of(items(field(routes[i], "levels")), [](const json::value& level) {
       return number(field(level, "frame")).has_value();
     });

@@ -30,6 +30,7 @@ struct Take {
   std::optional<std::int64_t> fired;  // where the output was seen to change
   bool at_start = false;              // that was as its node started again, which shows nothing of its frame
   bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
+  bool unchanged = false;             // an answer said that a lock left it no cut to make
   bool said_cut = false;              // an answer gave the frame on which a level cut
   bool stopped = false;               // an answer said that it was cancelled, with no doubt
   bool stray_level = false;           // the request names one that the destination lacks
