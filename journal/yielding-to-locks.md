@@ -57,3 +57,20 @@ or admit beforehand. So that take is refused, if it shares a level with the salv
 **A third party's refusal.** A 423 or 5xx stopped an all-or-nothing salvo once it had lasted 0.5 s, which only the leader knew. Logging the first refusal
 would cost an entry for each. It now counts if it stands 0.5 s before the cut, which every leader can tell. A deadline of 0.3 s was the first plan, but a
 salvo that displaces another take is past stopping from 0.4 s, and a change of leader would have had only 0.2 s.
+
+The deadline was looked at only when an answer came. A device that took 0.46 s refused at 0.53 s and again at 0.05 s, and the salvo cut in part. So would a
+salvo at once, with a device that takes 0.1 s. A refusal now also counts if another call as slow would end too late. A timer would have had to take back a call
+under way, which might yet succeed. The cost is that a slow device's one passing refusal stops a salvo that a repeat might have saved.
+
+## Three false accusations
+
+Another model's 3,250 fresh seeds of `saved` gave three failures, and the plant was right in each. They are in `tests/drills/found`.
+
+| The checks assumed that | But |
+|---|---|
+| a scheduled take is wanted from its frame, or never | one that yields is wanted only once the log holds that a node fired it unawares, and a missing override before it holds that up |
+| an accepted route is an activation | an unscheduled one that passes a lock never reaches its node, which may be dead |
+| a cancelled route shows that the cancel was in time | one that yields ends `cancelled` by itself |
+
+With faults planted, the judge caught a take that did not yield, a false `done`, and an unlock that released a take after its frame. It did not catch an unlock
+that released nothing. Only the registry's own tests hold that.

@@ -160,6 +160,7 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   ++calls_;
   ++calls_to_[servers];
   attempt.busy = true;
+  attempt.called = context_.steady();
   const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
   const stored::Order& last = receiver.routing().delivered();
   const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
@@ -185,7 +186,8 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   attempt.may_have_it = attempt.may_have_it || called.may_have_it;
   if (called.taken_back) return conclude(order, attempt, kSalvoStopped, true);
   if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
-  const bool is_final = called.refused && is_too_late_to_repeat(order) && stops_all(order, {});
+  const bool is_final = called.refused && is_too_late_to_repeat(order, context_.steady() - attempt.called) &&
+                        stops_all(order, {});
   if (!context_.log->leading() ||
       (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
     return;
@@ -212,13 +214,18 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
   record(order, attempt);
 }
 
-// It goes by the salvo's record alone, so every leader agrees. A salvo that was asked for at short notice
-// still gets half of that for repeats.
-bool Dispatcher::is_too_late_to_repeat(const stored::Order& order) const {
+// It goes by the salvo's record and the last call alone, so a new leader loses nothing. A salvo that was
+// asked for at short notice still gets half of that for repeats, unless the next answer might come too late
+// to stop it.
+bool Dispatcher::is_too_late_to_repeat(const stored::Order& order, Nanos took) const {
   const auto salvo = context_.state.history().record(order.salvo());
   const Nanos notice = salvo ? time_of(order) - salvo->result.asked : 0ns;
-  return time_of(order) - context_.time() <= std::min(kLastRefusal, notice / 2);
+  const Nanos next_answer = kLook + took + took / 4;  // no device is equally quick each time
+  return time_of(order) - context_.time() <=
+         std::max(std::min(kLastRefusal, notice / 2), next_answer + time_to_stop());
 }
+
+Nanos Dispatcher::time_to_stop() const { return kTimeToStop + 2 * context_.transit.longest_round_trip(); }
 
 // Whether the take's failure comes in time to stop a salvo that requires all.
 bool Dispatcher::stops_all(const stored::Order& order, const stored::Delivery& outcome) const {
@@ -227,7 +234,7 @@ bool Dispatcher::stops_all(const stored::Order& order, const stored::Delivery& o
     return false;
   const auto salvo = context_.state.history().record(order.salvo());
   return salvo && salvo->result.require_all && !registry::has_partly_aired(salvo->result) &&
-         context_.time() + kTimeToStop + 2 * context_.transit.longest_round_trip() < time_of(order);
+         context_.time() + time_to_stop() < time_of(order);
 }
 
 // The salvo's own record changes first: if this replica stops in between, the next leader finishes the work.

@@ -35,6 +35,7 @@ class Dispatcher {
     std::optional<stored::Delivery> outcome;
     bool on_record = false;  // the salvo's record agrees with the outcome
     Caller::Halt halt;       // of its last call
+    SteadyTime called;       // when that began
   };
 
   // In entries that are not yet applied.
@@ -53,7 +54,8 @@ class Dispatcher {
   bool has_cut(const stored::Order& order) const;
   void conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
                 bool needless = false);
-  bool is_too_late_to_repeat(const stored::Order& order) const;
+  bool is_too_late_to_repeat(const stored::Order& order, Nanos took) const;
+  Nanos time_to_stop() const;
   bool stops_all(const stored::Order& order, const stored::Delivery& outcome) const;
   void record(const stored::Order& order, Attempt& attempt);
 

@@ -95,6 +95,7 @@ class Box(ThreadingHTTPServer):
         self.requests: list[tuple[str, Any]] = []
         self.times: list[float] = []  # of its answers
         self.refusals: list[int] = []
+        self.delay_of_patch = 0.0
         self.status_of_get = 200
         self.may_answer = threading.Event()  # a GET
         self.may_answer.set()
@@ -130,6 +131,7 @@ class BoxHandler(BaseHTTPRequestHandler):
         self.server.requests.append(
             (self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         )
+        time.sleep(self.server.delay_of_patch)
         status = self.server.refusals.pop(0) if self.server.refusals else 202
         self.answer(status, json.dumps({"code": status, "error": "wrong rate", "debug": None}))
 

@@ -151,6 +151,23 @@ class Waiting(Takes):
         self.box.refusals = [500] * 10_000
         self.assert_that_a_lasting_refusal_stops_a_salvo()
 
+    def test_a_500_that_is_too_slow_to_repeat_stops_a_salvo_that_requires_all(self) -> None:
+        """The first comes over 0.5 s before the cut, and a second would come too late to stop it."""
+        self.box.refusals = [500] * 10_000
+        self.box.delay_of_patch = 0.455
+
+        def is_stopped_by_the_first() -> bool:
+            term = self.plant.get("/api/v1/admin/log")["term"]
+            salvo = self.take("mic", frame=self.frame_in(3), require="all")
+            stopped = self.is_stopped(salvo)
+            answers = [due_of(salvo) - each for each in self.box.times if each > due_of(salvo) - 1.1]
+            in_time = len(answers) > 1 and answers[1] > 0.5  # the first is for the SDP
+            is_fair = in_time and self.plant.get("/api/v1/admin/log")["term"] == term
+            self.assertTrue(stopped or not is_fair, "the salvo cut in part")
+            return stopped
+
+        wait_until(is_stopped_by_the_first, "one leader meets the refusal in time")
+
     def test_a_lasting_503_for_the_sdp_stops_a_salvo_that_requires_all(self) -> None:
         self.box.status_of_get = 503
         self.assert_that_a_lasting_refusal_stops_a_salvo()
