@@ -67,4 +67,10 @@ number instead. That is exact for the plant's own sources; a foreign timecode wh
   before it was handled, which is a shorter rule than the one it replaced.
 - A take that was `unknown` stayed in the preset, and aired again with the next. Removing it at once would have made the operator set up a retry by hand. Letting Take work meanwhile left a window just as
   the quorum returns. So Take waits while the page asks: both need a quorum, so that costs one look-up.
+- The settled answer first said "It did happen", even of a take that was still waiting or had been cancelled, and a lock's dropped the salvos that it had stopped. It now says "accepted", with the routes' reasons.
 - `not_found` is believed only 1.2 s after the deadline, since the page's idea of plant time can be ahead by as long as an answer takes.
+
+## Numbers in a search
+
+Matching whole numbers was not enough where a name has two. A model that tested it typed `venue 2 cam 1` and got `venue1-cam02`, which has both numbers and is listed first.
+Matching them in order would fail `cam 1 venue 2`, so each goes with the word before it. `cam1` also gave `cam10`, since it did not find `cam01` at all. A search now looks in the name without its leading zeros too.

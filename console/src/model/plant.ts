@@ -81,7 +81,9 @@ export function complete(plant: Plant): Plant {
   for (const list of [plant.sources, plant.destinations]) {
     list.forEach((endpoint: Endpoint, id) => {
       const node = at(plant.processes, endpoint.node);
-      const words = searchable(`${endpoint.name} ${endpoint.label}`);
+      const written = searchable(`${endpoint.name} ${endpoint.label}`);
+      // Or "cam1" would find "cam10", and not "cam01".
+      const words = `${written} ${written.replace(/\d+/g, (digits) => digits.replace(/^0+\B/, ""))}`;
       Object.assign(endpoint, { id, site: node.site, words });
     });
   }

@@ -140,9 +140,10 @@ export class Session {
   private async settle(title: string, doubt: string, id: string): Promise<Verdict> {
     this.notices.insist(`${title}. ${doubt}`);
     const verdict = await this.records.settle(id);
-    const outcome = verdict.outcome === "accepted" ? "It did happen." : "It did not happen.";
+    // What was accepted may still be waiting, or have failed or been cancelled since. Its routes say which.
+    const outcome = verdict.outcome === "accepted" ? "It was accepted." : "It did not happen.";
     this.notices.dismiss(`${title}. ${doubt}`);
-    this.notices.insist(`${title}. ${outcome} ${complaint(verdict) ?? ""}`.trim());
+    this.notices.insist(`${title}. ${outcome} ${complaint(verdict) ?? warnings(verdict) ?? ""}`.trim());
     return verdict;
   }
 

@@ -16,6 +16,13 @@ export interface Finder<Item> {
 const numbersIn = (text: string): string[] => text.match(/\d+/g) ?? [];
 const lettersOf = (text: string): string => searchable(text).replace(/[^\p{L}\p{N}]/gu, "");
 
+/** Each number, with the word before it, which says what it counts. */
+const countsIn = (text: string): { word: string; number: number }[] =>
+  [...searchable(text).matchAll(/(\p{L}*)[^\p{L}\d]*(\d+)/gu)].map(([, word = "", digits]) => ({
+    word,
+    number: Number(digits),
+  }));
+
 /** The closest of those found, and the first of equals. With nothing typed, none is anybody's choice. */
 export function bestMatch<Item extends { name: string; label?: string }>(
   found: Item[],
@@ -27,6 +34,11 @@ export function bestMatch<Item extends { name: string; label?: string }>(
     (text: string) => text.normalize() === typed.normalize(),
     (text: string) => searchable(text) === searchable(typed),
     (text: string) => lettersOf(text) === lettersOf(typed),
+    // Venue 2's camera 1 is not venue 1's camera 2.
+    (text: string) =>
+      countsIn(typed).every(({ word, number }) =>
+        countsIn(text).some((each) => each.number === number && each.word.includes(word)),
+      ),
     // 1 is not the start of 12, as "cam" is of "camera".
     (text: string) => numbersIn(typed).every((number) => numbersIn(text).some((each) => +each === +number)),
   ];

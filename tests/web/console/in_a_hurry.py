@@ -50,12 +50,23 @@ class HeldUp(WithSaved):
         self.page.type(CONTROL_ENTER)
         self.page.see(".notice", "did nothing")
         self.page.run("deaf = false")
-        self.page.see(".notice", "It did happen")
+        self.page.see(".notice", "It was accepted")
         self.page.see(".preset .empty")
         self.preset("mon2", "cam1")
         self.page.take()
         self.plant.wait_for("mon2", video="cam1")
         self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam2")
+
+    def test_a_lock_with_no_answer_still_names_the_salvo_that_it_stopped(self) -> None:
+        salvo = self.schedule_as("bo", 600, "mon2")
+        self.open()
+        self.page.run(LOSE_ANSWERS.replace('"/salvos"', '"/locks"'))
+        self.page.click(named(".tile", "mon2"))
+        self.page.type("l")
+        self.page.see("dialog input")
+        self.page.type("on air", Keys.ENTER)
+        self.addCleanup(self.change, "POST", "unlock", destinations=["mon2"], override=True)
+        self.page.see(".notice", salvo)
 
     def test_a_list_that_has_no_answer_is_not_called_empty(self) -> None:
         for key, path in (("3", "/saved"), ("8", "/as-run")):
@@ -105,11 +116,23 @@ class Keyboard(WithSaved):
 class Searching(WithConsole):
     edits = {"source = [": """source = [{ name = "b", label = "Cam 12" }, { name = "c", label = "Cam 1" },
              { name = "d", label = "Steadicam 72" }, { name = "e", label = "Steadicam 7" },
+             { name = "venue{1..2}-cam{01..12}", audio = false, data = false },
              { name = "feed{100..299}", audio = false, data = false },"""}
 
     def test_a_number_that_is_typed_is_the_whole_number(self) -> None:
         self.open()
         for typed, meant in (("Cam 1", "c"), ("steadi 7", "e")):
+            self.preset("mon1", typed)
+            self.page.see(f".sources [aria-selected=true] {named('.tile', meant)}")
+
+    def test_each_number_goes_with_its_word_and_needs_no_leading_zero(self) -> None:
+        self.open()
+        for typed, meant in (
+            ("venue 2 cam 1", "venue2-cam01"),
+            ("venue2 cam 2", "venue2-cam02"),
+            ("venue2 cam1", "venue2-cam01"),
+            ("cam 2 venue 1", "venue1-cam02"),
+        ):
             self.preset("mon1", typed)
             self.page.see(f".sources [aria-selected=true] {named('.tile', meant)}")
 

@@ -54,7 +54,7 @@ class GivenUp(WithSaved):
         self.page.see(".notice", "It did not happen")
         deliver = """
         const [done] = arguments;
-        setTimeout(() => realFetch(...held).then((reply) => done(reply.status)), 2000);
+        realFetch(...held).then((reply) => done(reply.status));
         """
         self.assertEqual(self.page.driver.execute_async_script(deliver), 503)
 
