@@ -114,6 +114,7 @@ Each page records a design decision: the problem, the options with their figures
 
 - [The judge, its test signal, and what the network drills found](judge.md)
 - [A judge that can fail](a-judge-that-can-fail.md)
+- [Tracing `lost_change` on overloaded plants](lost-changes.md)
 - [Simulation, drills and the seeded search](simulation.md)
 - [Faults that other systems have had](field-faults.md)
 - [Plants drawn from a seed](drawn-plants.md)

@@ -68,8 +68,10 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
   if (hearing.faults.any({settled, hearing.finished}) &&
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
-  // A starved plant may yet give it a frame. The drill fails either way.
-  if (!take.replaced && !take.said_cut && is_starved(hearing, tape, {settled, hearing.finished})) {
+  // A starved plant may have given it a frame since its last lookup, or may yet. The drill fails either way.
+  const TrueTime sought = take.salvo->sought == TrueTime::min() ? hearing.finished : take.salvo->sought;
+  if (!take.replaced && !take.said_cut &&
+      is_starved(hearing, tape, {sought - kRescheduleWithin, hearing.finished})) {
     return hearing.accuse(
         "drill", "still_waiting", where, due,
         fmt::format("salvo {} had not cut, and the plant was still overloaded", take.salvo->id));

@@ -501,6 +501,18 @@ TEST(Takes, OneThatWaitsOnAStalledHostOrForAStarvedOutputFailsTheDrillButIsNotCa
   EXPECT_THAT(judged(200, 200), ElementsAre("lost_change"));
 }
 
+TEST(Takes, OneThatWasLastLookedUpJustAfterItsOutputWasStarvedIsNotCalledLost) {
+  const auto judged = [](std::int64_t lost_frame) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.ask("GET", "a", 250, "accepted", 10, kOne);
+    stage.play(400, on("mon1", lost_frame, lost_frame + 1, lose));
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(240), ElementsAre("still_waiting"));
+  EXPECT_THAT(judged(100), ElementsAre("lost_change"));
+}
+
 TEST(Takes, OneThatIsOnRecordAsCutIsLostHoweverOverloadedThePlant) {
   Stage stage({.strict = false});
   stage.judge().note_full_cpus({stage.due(0), stage.due(400)});
