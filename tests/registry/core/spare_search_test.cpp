@@ -120,6 +120,7 @@ TEST_P(SpareSearch, NoDestinationPlaysAStreamThatWasNotMeantForIt) {
 
   // Nothing stays busy or marked once the trouble is over.
   std::vector<RouteRequest> all;
+  all.reserve(kOutputs.size());
   for (const std::string& output : kOutputs) all.push_back(sound(output, "cam1"));
   submit({.id = "all leave", .routes = all});
   run(2s);

@@ -43,14 +43,14 @@ class CutOff : public Apply {
   // The routers that link the studio to the gallery.
   std::string set_cores(const std::vector<std::string>& cores) {
     const std::string ends = fmt::format(R"(["{}-{{plane}}"])", fmt::join(cores, R"(-{plane}", ")"));
-    const std::string outcome = apply({{R"(["old-{plane}"])", ends}});
+    std::string outcome = apply({{R"(["old-{plane}"])", ends}});
     run(4s);
     return outcome;
   }
 
   std::string drain(const std::string& name) {
     const std::string id = std::to_string(++ids_);
-    const std::string outcome =
+    std::string outcome =
         verdict(await(send(leader(), "POST", "/api/v1/nodes/" + name + "/drain", json::object{{"id", id}})));
     run(2s);
     return outcome;
