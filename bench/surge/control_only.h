@@ -49,8 +49,11 @@ class ControlOnlyIo : public Io {
 
 // The product's registry, with every link up.
 struct BareReplica final : Machine {
-  BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now)
-      : clock(io, now), paths(plant), registry(plant, self, io, clock, paths, storage, {}, now) {}
+  BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now,
+              as_run::Options as_run = {})
+      : clock(io, now),
+        paths(plant),
+        registry(plant, self, io, clock, paths, storage, std::move(as_run), now) {}
 
   void on_trunk(LocalTime, PortId, Datagrams, const BufferHold&) override {}
   void on_clock(LocalTime, PortId, Bytes, LocalTime) override {}

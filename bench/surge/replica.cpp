@@ -4,8 +4,10 @@
 #include "host/runtime/loop.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
+#include "host/store/as_run_store.h"
 #include "host/store/store.h"
 #include "registry/core/registry.h"
+#include "web/api/background.h"
 #include "web/api/handlers.h"
 
 namespace fabric::surge {
@@ -18,7 +20,11 @@ void run_replica(const Setting& setting, ProcessId self) {
   runtime::Loop loop(plant, self,
                      {setting.dir, setting.base_port, 0, runtime::true_now(), setting.credentials});
   const auto storage = store::open(setting.dir / plant.processes[self].name);
-  BareReplica replica(plant, self, loop, *storage, loop.now());
+  const api::Background writer;
+  const api::Background reader;
+  BareReplica replica(plant, self, loop, *storage, loop.now(),
+                      {store::open_as_run(setting.dir / plant.processes[self].name), std::nullopt,
+                       writer.poster(), reader.poster()});
   const api::ProcessView view{
       .plant = plant,
       .self = self,
