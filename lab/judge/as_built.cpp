@@ -2,9 +2,53 @@
 
 #include <algorithm>
 
-#include "clock/expected_leans.h"
+#include "lab/judge/distances.h"
+#include "plant/cheapest.h"
 
 namespace fabric::lab {
+namespace {
+
+// The manual's rule, and not the product's code, so that a clock which leans too far has no excuse: a clock
+// that is unsure by over 4 ms leans, and from 8 ms by all of its doubt.
+Nanos lean_of(Nanos doubt) { return doubt <= 4ms ? 0ns : std::min<Nanos>(2 * (doubt - 4ms), doubt); }
+
+bool hides_delay(const Link& link) { return link.injected.hidden_delay > 0ns; }
+
+// What crossing the link adds to a clock's doubt. Only a hidden delay excuses anything.
+Nanos doubt_across(const Link& link) {
+  if (!hides_delay(link)) return 0ns;
+  return link.asymmetry_stated ? link.max_asymmetry / 2 : link.injected.hidden_delay;
+}
+
+// Each process's doubt, beyond the widest bound that is stated for a host clock.
+std::vector<Nanos> doubts(const Plant& plant) {
+  std::map<ProcessId, Nanos> origins;
+  Nanos widest{0};
+  for (const ProcessId id : present(plant.processes)) {
+    const auto& host = plant.processes[id].clock.host;
+    if (host) widest = std::max(widest, origins[id] = host->within);
+  }
+  const ClockWays ways(plant);
+  if (origins.empty() && !ways.roots().empty()) {
+    const auto priority = [&](ProcessId id) { return plant.processes[id].clock.priority; };
+    origins[std::ranges::min(ways.roots(), {}, priority)] = 0ns;
+  }
+  const auto step = [&](ProcessId, const Port& port, Nanos so_far) -> std::optional<Nanos> {
+    const Link& link = plant.links[port.link];
+    return link.removed ? std::nullopt : std::optional(so_far + doubt_across(link));
+  };
+  std::vector<Nanos> least(plant.processes.size(), Nanos::max());
+  for (const auto& [origin, own] : origins) {
+    const auto reached = cheapest_ways<Nanos>(plant, origin, step);
+    for (ProcessId id = 0; id < reached.size(); ++id) {
+      if (reached[id]) least[id] = std::min(least[id], own + reached[id]->cost - widest);
+    }
+  }
+  std::ranges::replace(least, Nanos::max(), 0ns);
+  return least;
+}
+
+}  // namespace
 
 // A link that is longer than its file allows may have all of that one way, whatever asymmetry it states.
 Plant as_built(Plant plant) {
@@ -20,8 +64,15 @@ Plant as_built(Plant plant) {
 }
 
 Paths paths_as_built(const Plant& plant) {
-  const auto hides = [](const Link& link) { return link.injected.hidden_delay > 0ns; };
-  return std::ranges::any_of(plant.links, hides) ? clock::paths_with_expected_leans(plant) : Paths(plant);
+  Paths paths(plant);
+  if (std::ranges::none_of(plant.links, hides_delay)) return paths;
+  const std::vector<Nanos> unsure = doubts(plant);
+  for (ProcessId id = 0; id < unsure.size(); ++id) {
+    const Process& process = plant.processes[id];
+    const Nanos lean = lean_of(unsure[id]);
+    paths.set_lean(id, {process.flows.empty() ? 0ns : lean, process.destinations.empty() ? 0ns : lean});
+  }
+  return paths;
 }
 
 }  // namespace fabric::lab

@@ -24,9 +24,10 @@ class ClockWays {
   // Its sources, and all on a shortest way from a neighbour of one to another source, or to a likely root.
   bool passes(std::span<const FlowId> route, ProcessId process) const;
 
+  const std::vector<ProcessId>& roots() const;
+
  private:
   const std::vector<int>& costs_from(ProcessId from) const;
-  const std::vector<ProcessId>& roots() const;
 
   const Plant& plant_;
   mutable std::map<ProcessId, std::vector<int>> costs_;
