@@ -30,7 +30,7 @@ A figure is the least sample of a 250 ms window, and moves only as far as three 
 is planned, but not for the least time on the wire: a generous `latency` would otherwise pass late hints as punctual.
 
 A round trip is split evenly, so a queue in one direction counts as half in each. Stamps in plant time would give each direction, and the leans with them, but a router's
-step would then read as a delay of any size. That was not built.
+step would then read as a delay of any size. That was not built. [What a link gains on the way back](bugs/queue-on-the-way-back-refuses-takes.md) is told apart without them.
 
 ## What the search found
 
@@ -54,7 +54,7 @@ On a tenth of Larkspur, simulated for 30 s with one seed, where links grow after
 | one room 30 ms further | 38; none landed | 3; 114 ms |
 | all venues 100 ms further | 3 of 37; 498 ms | 2; 238 ms |
 
-In the last, 41 frames were also lost 0.3 to 0.4 s after the links grew, before any figure had moved. 0.6.0 lost none, and nor did four shorter runs with other seeds. That was not traced.
+In the last, 41 frames were also lost 0.3 to 0.4 s after the links grew, before any figure had moved. 0.6.0 lost none in that run, but [does so as often](bugs/rejoin-as-a-link-grows.md).
 
 ## What is left
 

@@ -208,7 +208,8 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (in && out_uses_left_ == 0) early_ = step_detector_.early(link_);
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
-  round_trip_ = latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
+  latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
+  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2};
   return link_.add(*in, out_);
 }
 

@@ -11,6 +11,11 @@
 
 namespace fabric::clock {
 
+struct Exchange {
+  Nanos round_trip;
+  Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
+};
+
 // A link that has agreed on nothing for this long is measured afresh.
 inline constexpr Nanos kLinkTimeout = 1s;
 
@@ -100,7 +105,7 @@ class Neighbour {
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
   double returned_doubt() const { return advert_.returned_doubt; }
-  std::optional<Nanos> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
+  std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
 
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
@@ -192,7 +197,7 @@ class Neighbour {
   Recent arrivals_{8};
   Crossing out_;
   int out_uses_left_ = 0;
-  std::optional<Nanos> round_trip_;
+  std::optional<Exchange> round_trip_;
   std::optional<Nanos> early_;
   Nanos latest_trip_{0};
   bool unanswered_ = false;  // a Sync that should have reached it has not

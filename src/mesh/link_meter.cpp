@@ -1,6 +1,7 @@
 #include "mesh/link_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fabric {
 namespace {
@@ -19,26 +20,36 @@ Nanos in_steps(Nanos time) {
 
 }  // namespace
 
-void SettledFigure::add(LocalTime now, Nanos sample, Nanos window) {
-  sample = std::clamp(sample, -kLongestMeasured, kLongestMeasured);
+void SettledFigure::add(LocalTime now, Nanos value, Nanos window, Nanos tilt) {
+  const Sample sample{std::clamp(value, -kLongestMeasured, kLongestMeasured), tilt};
   if (windows_ > 0 && abs(now - opened_) < (value_ ? window : kMeterWindow / kFirstWindowsOneIn)) {
     least_.front() = std::min(least_.front(), sample);
     return;
   }
   if (windows_ >= least_.size()) {
     const auto [low, high] = std::ranges::minmax(least_);
-    if (!value_ || low >= *value_ + kFigureStep) {
-      value_ = in_steps(low);
-    } else if (high <= *value_ - 2 * kFigureStep ||
-               (abs(high) < kFigureStep / 2 && abs(low) < kFigureStep / 2)) {
-      value_ = in_steps(high);
+    if (!value_ || low.value >= *value_ + kFigureStep) {
+      settle_on(low);
+    } else if (high.value <= *value_ - 2 * kFigureStep ||
+               (abs(high.value) < kFigureStep / 2 && abs(low.value) < kFigureStep / 2)) {
+      settle_on(high);
     }
-    least_value_ = std::min(least_value_.value_or(*value_), *value_);
+    if (abs(least_.front().value - *value_) < 2 * kFigureStep) last_tilt_ = least_.front().tilt;
   }
   std::shift_right(least_.begin(), least_.end(), 1);
   least_.front() = sample;
   opened_ = now;
   ++windows_;
+}
+
+void SettledFigure::settle_on(const Sample& sample) {
+  const Nanos value = in_steps(sample.value);
+  const Nanos moved = abs(value - value_.value_or(value));
+  value_ = value;
+  least_value_ = std::min(least_value_.value_or(value), value);
+  const Nanos grown = value - *least_value_;
+  tilt_ += std::clamp(sample.tilt - std::exchange(last_tilt_, sample.tilt), -moved, moved);
+  tilt_ = std::clamp(tilt_, -grown, grown);
 }
 
 void LinkMeter::take_edition(const Plant& plant) {
@@ -52,10 +63,16 @@ void LinkMeter::take_edition(const Plant& plant) {
 }
 
 // A step spoils the exchanges that are under way, so a window lasts a round trip at least.
-void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip) {
+void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt) {
   auto& [stated, deviation] = links_[port];
   const Nanos usual = stated + 2 * deviation.value().value_or(0ns);
-  deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual));
+  deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual), tilt);
+}
+
+std::optional<Nanos> LinkMeter::spared(PortId port) const {
+  const SettledFigure& deviation = links_[port].deviation;
+  if (!deviation.value()) return std::nullopt;
+  return in_steps(std::max(-deviation.tilt(), 0ns));
 }
 
 void LinkMeter::note_lean(LocalTime now, Lean lean) {

@@ -17,14 +17,29 @@ inline constexpr Nanos kLongestMeasured = 4s;
 // and a burst soon passes, so it moves only as far as three in a row agree.
 class SettledFigure {
  public:
-  void add(LocalTime now, Nanos sample, Nanos window);
+  void add(LocalTime now, Nanos value, Nanos window, Nanos tilt = 0ns);
   std::optional<Nanos> value() const { return value_; }
   std::optional<Nanos> least() const { return least_value_; }
 
+  // How far the samples' tilt has moved along with the figure, since that was least. What it does by itself
+  // is an oscillator's drift or step.
+  Nanos tilt() const { return tilt_; }
+
  private:
+  struct Sample {
+    Nanos value{0};
+    Nanos tilt{0};
+
+    auto operator<=>(const Sample&) const = default;
+  };
+
+  void settle_on(const Sample& sample);
+
   std::optional<Nanos> value_;
   std::optional<Nanos> least_value_;
-  std::array<Nanos, 3> least_{};  // of the latest windows, the open one first
+  Nanos tilt_{0};
+  Nanos last_tilt_{0};             // of the latest window that agreed with the figure
+  std::array<Sample, 3> least_{};  // of the latest windows, the open one first
   std::size_t windows_ = 0;
   LocalTime opened_;
 };
@@ -35,11 +50,12 @@ class LinkMeter {
 
   void take_edition(const Plant& plant);
 
-  void note_round_trip(LocalTime now, PortId port, Nanos round_trip);  // of one clock exchange
+  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt);  // of one clock exchange
   void note_lean(LocalTime now, Lean lean);
 
   // As in Port. A round trip cannot tell the two ways apart, so each is given half.
   std::optional<Nanos> deviation(PortId port) const { return links_[port].deviation.value(); }
+  std::optional<Nanos> spared(PortId port) const;  // as in Measurements, of the way in
   std::optional<Lean> lean() const;
 
   // The least that its deviation has been. That much is the link's own length, and no queue.

@@ -33,16 +33,23 @@ std::uint64_t digest_of(ProcessId origin, const auto& state) {
   if (state.version == 0) return 0;
   const bool usual = state.down == 0 && !state.drained;
   const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
-  const auto all =
-      std::tie(origin, state.version, state.down, state.drained, state.strain, state.deviations_us);
+  const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
+                            state.deviations_us, state.spared_us);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
   return (boost::hash_value(all) ^ boost::hash_value(lean)) << 32 | map;
 }
 
 bool is_credible(const auto& state) {
   const auto is_within = [](std::int32_t us) { return abs(Nanos{us * 1us}) <= kLongestMeasured; };
-  return state.deviations_us.size() <= kMaxPorts && std::ranges::all_of(state.deviations_us, is_within) &&
+  const auto fit = [&](const auto& figures) {
+    return figures.size() <= kMaxPorts && std::ranges::all_of(figures, is_within);
+  };
+  return fit(state.deviations_us) && fit(state.spared_us) &&
          std::max(state.lean.captures_late, state.lean.outputs_early) <= kLongestMeasured;
+}
+
+Nanos figure_of(const std::vector<std::int32_t>& figures_us, PortId port) {
+  return port < figures_us.size() ? figures_us[port] * 1us : 0ns;
 }
 
 bool same_map(std::uint64_t a, std::uint64_t b) { return static_cast<std::uint32_t>(a ^ b) == 0; }
@@ -193,6 +200,7 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    state.drained(),
                    static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
                    {state.deviations_us().begin(), state.deviations_us().end()},
+                   {state.spared_us().begin(), state.spared_us().end()},
                    {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
@@ -208,7 +216,8 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
   any_overloaded_ |= state.strain >= Strain::overloaded;
-  if (old.deviations_us != state.deviations_us || old.lean != state.lean) {
+  if (old.deviations_us != state.deviations_us || old.spared_us != state.spared_us ||
+      old.lean != state.lean) {
     map_untold_ = true;
     if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
   }
@@ -237,8 +246,10 @@ void LinkStates::tell_paths_of_measurements(ProcessId origin) {
   const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const auto [low, high] =
-        std::minmax({states_[origin].deviation(id), states_[ports[id].peer].deviation(ports[id].peer_port)});
+        std::minmax({figure_of(states_[origin].deviations_us, id),
+                     figure_of(states_[ports[id].peer].deviations_us, ports[id].peer_port)});
     paths_.set_deviation(ports[id].link, high > 0ns ? high : low);
+    paths_.set_spared(paths_.way_in(ports[id]), figure_of(states_[origin].spared_us, id));
   }
   paths_.set_lean(origin, states_[origin].lean);
 }
@@ -257,14 +268,17 @@ void LinkStates::set_drained(bool drained) { set_own(&State::drained, drained); 
 void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
-  std::vector<std::int32_t> deviations_us;
-  for (PortId port = 0; port < neighbours_.size(); ++port) {
-    const Nanos deviation = meter.deviation(port).value_or(states_[self_].deviation(port));
-    if (deviation == 0ns) continue;
-    deviations_us.resize(port);
-    deviations_us.push_back(static_cast<std::int32_t>(deviation / 1us));
+  for (const auto& [field, figure] :
+       {std::pair{&State::deviations_us, &LinkMeter::deviation}, {&State::spared_us, &LinkMeter::spared}}) {
+    std::vector<std::int32_t> figures_us;
+    for (PortId port = 0; port < neighbours_.size(); ++port) {
+      const Nanos time = (meter.*figure)(port).value_or(figure_of(states_[self_].*field, port));
+      if (time == 0ns) continue;
+      figures_us.resize(port);
+      figures_us.push_back(static_cast<std::int32_t>(time / 1us));
+    }
+    set_own(field, std::move(figures_us));
   }
-  set_own(&State::deviations_us, std::move(deviations_us));
   if (const std::optional<Lean> lean = meter.lean()) set_own(&State::lean, *lean);
 }
 
@@ -345,18 +359,20 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
   state.mutable_deviations_us()->Assign(states_[origin].deviations_us.begin(),
                                         states_[origin].deviations_us.end());
+  state.mutable_spared_us()->Assign(states_[origin].spared_us.begin(), states_[origin].spared_us.end());
   state.set_captures_late_us(states_[origin].lean.captures_late / 1us);
   state.set_outputs_early_us(states_[origin].lean.outputs_early / 1us);
 }
 
 void LinkStates::flood() {
-  constexpr std::size_t kStateBytes = 44;  // at most, without its deviations
-  constexpr std::size_t kDeviationBytes = 4;
+  constexpr std::size_t kStateBytes = 48;  // at most, without its links' figures
+  constexpr std::size_t kFigureBytes = 4;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     std::size_t used = 0;
     for (const auto& [origin, ports] : untold_) {
       if ((ports & ~closed_ & port_bit(port)) == 0) continue;
-      const std::size_t bytes = kStateBytes + kDeviationBytes * states_[origin].deviations_us.size();
+      const std::size_t bytes = kStateBytes + kFigureBytes * (states_[origin].deviations_us.size() +
+                                                              states_[origin].spared_us.size());
       if (used + bytes > trunks_.control_room(port)) {
         trunks_.send(port, Lane::live, message_);
         used = 0;

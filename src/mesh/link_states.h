@@ -60,11 +60,8 @@ class LinkStates {
     bool drained = false;
     Strain strain = Strain::none;
     std::vector<std::int32_t> deviations_us;  // by port, with no zeros at its end
+    std::vector<std::int32_t> spared_us;      // likewise
     Lean lean;
-
-    Nanos deviation(PortId port) const {
-      return port < deviations_us.size() ? deviations_us[port] * 1us : 0ns;
-    }
 
     auto operator<=>(const State&) const = default;
   };

@@ -74,10 +74,10 @@ void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (trunks_.kinship().is_stranger(port)) return;
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
-  if (const auto round_trip = clock_.take_round_trip(port)) {
-    meter_.note_round_trip(now, port, *round_trip);
+  if (const auto exchange = clock_.take_round_trip(port)) {
+    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt);
     if (const auto unstated = meter_.least_deviation(port))
-      queues_.note(now, port, *round_trip - 2 * std::max(*unstated, 0ns));
+      queues_.note(now, port, exchange->round_trip - 2 * std::max(*unstated, 0ns));
   }
   if (queues_.held_up(now)) gauge_.note_queue();
 }

@@ -34,6 +34,7 @@ void Paths::take_edition(const Plant& plant) {
   up_.resize(plant.links.size(), false);
   usable_.resize(plant.links.size(), kNeither);
   measured_.deviations.resize(plant.links.size());
+  measured_.spared.resize(2 * plant.links.size());
   measured_.leans.resize(plant.processes.size());
   for (FlowId id = origins_.size(); id < plant.flows.size(); ++id)
     origins_.push_back({plant.flows[id].node, !plant.flows[id].via.empty()});
@@ -69,6 +70,10 @@ void Paths::set_deviation(LinkId link, Nanos deviation) {
   if (std::exchange(measured_.deviations[link], deviation) != deviation) ++version_;
 }
 
+void Paths::set_spared(std::size_t way, Nanos spared) {
+  if (std::exchange(measured_.spared[way], spared) != spared) ++version_;
+}
+
 void Paths::set_lean(ProcessId node, Lean lean) {
   if (std::exchange(measured_.leans[node], lean) != lean) ++version_;
 }
@@ -78,11 +83,14 @@ void Paths::set_measurements(const Measurements& all) {
     set_deviation(link, all.deviations[link]);
   for (ProcessId id = 0; id < std::min(measured_.leans.size(), all.leans.size()); ++id)
     set_lean(id, all.leans[id]);
+  for (std::size_t way = 0; way < std::min(measured_.spared.size(), all.spared.size()); ++way)
+    set_spared(way, all.spared[way]);
 }
 
 Port Paths::inlet(ProcessId at, const Port& port) const {
   Port found = measured(port);
   found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
+  if (found.deviation > 0ns) found.skew -= std::clamp(measured_.spared[way_in(port)], 0ns, found.deviation);
   return found;
 }
 

@@ -24,6 +24,11 @@ struct Lean {
 struct Measurements {
   std::vector<Nanos> deviations;  // by link, as in Port
   std::vector<Lean> leans;        // by process
+
+  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction. That
+  // direction is not planned as longer for it, since clocks that cannot go round such a link end up leaning
+  // by the same amount.
+  std::vector<Nanos> spared;
 };
 
 // A flow takes a path with the fewest hops over media links that are up in its plane, and only routers
@@ -58,13 +63,20 @@ class Paths {
   Strain worst_strain(ProcessId at, const std::vector<Port>& path) const;  // either end counts
 
   void set_deviation(LinkId link, Nanos deviation);
+  void set_spared(std::size_t way, Nanos spared);
   void set_lean(ProcessId node, Lean lean);
   void set_measurements(const Measurements& all);  // which may be of an earlier edition, or a later one
   const Measurements& measurements() const { return measured_; }
   Nanos deviation(LinkId link) const { return measured_.deviations[link]; }
   Lean lean(ProcessId process) const { return measured_.leans[process]; }
 
-  // The port with its link as measured, and for media that `at` receives by it, with the leans too.
+  // A link's two directions are numbered side by side, that from its `a` first.
+  std::size_t way_in(const Port& port) const {
+    return 2 * std::size_t{port.link} + (port.peer == plant_->links[port.link].a ? 0 : 1);
+  }
+
+  // The port with its link as measured. For media that `at` receives by it, its skew has the leans too, less
+  // what that direction is spared.
   Port measured(const Port& port) const {
     return {port.link, port.peer, port.peer_port, measured_.deviations[port.link]};
   }

@@ -7,10 +7,10 @@ namespace {
 
 struct Fed {
   // One sample every 4 ms. Returns the highest figure meanwhile.
-  Nanos feed(Nanos sample, Nanos length) {
+  Nanos feed(Nanos sample, Nanos length, Nanos tilt = 0ns) {
     Nanos highest = Nanos::min();
     for (const LocalTime end = now + length; now < end; now += 4ms) {
-      figure.add(now, sample, 250ms);
+      figure.add(now, sample, 250ms, tilt);
       highest = std::max(highest, figure.value().value_or(Nanos::min()));
     }
     return highest;
@@ -52,6 +52,27 @@ TEST(SettledFigure, FollowsALastingChangeEitherWay) {
   EXPECT_EQ(fed.figure.least(), 5ms);
   fed.feed(0ms, 1100ms);
   EXPECT_EQ(fed.figure.value(), 0ms);
+}
+
+TEST(SettledFigure, TiltsWithAChangeInOneDirectionUntilItIsOver) {
+  Fed fed;
+  fed.feed(5ms, 2s, 7s);
+  fed.feed(45ms, 2s, 7s - 40ms);
+  EXPECT_EQ(fed.figure.tilt(), -40ms);
+  fed.feed(55ms, 2s, 7s - 30ms);
+  EXPECT_EQ(fed.figure.tilt(), -30ms);
+  fed.feed(5ms, 2s, 9s);
+  EXPECT_EQ(fed.figure.tilt(), 0ms);
+}
+
+TEST(SettledFigure, DoesNotTiltWithAnOscillatorsStep) {
+  Fed fed;
+  fed.feed(5ms, 2s, 7s);
+  fed.feed(5ms, 2s, 6s);
+  fed.feed(45ms, 2s, 6s);
+  EXPECT_EQ(fed.figure.tilt(), 0ms);
+  fed.feed(45ms, 2s, 5s);
+  EXPECT_EQ(fed.figure.tilt(), 0ms);
 }
 
 }  // namespace

@@ -165,6 +165,20 @@ FlowId Admission::add_fetches(PlaneSet late, Fetch& all) const {
   return cut_off;
 }
 
+bool Admission::is_in_time_as_stated(const Destination& destination) const {
+  std::vector<Transits> stated;
+  for (const Transits& measured : transits_) {
+    Transits& transits = stated.emplace_back(Transits{.flow = measured.flow});
+    for (const Plane plane : kPlanes) {
+      if (!measured.in_plane[static_cast<int>(plane)]) continue;
+      std::vector<Port> path = paths_.path(destination.node, measured.flow, plane);
+      for (Port& port : path) port.deviation = port.skew = 0ns;
+      transits.in_plane[static_cast<int>(plane)] = live_transit(plant_, measured.flow, path);
+    }
+  }
+  return !readiness(plant_, destination, stated).unmet;
+}
+
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
   Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(plant_, route)};
@@ -175,13 +189,16 @@ Admitted Admission::check(DestinationId id, const Route& route) {
       survey_flow(destination, *flow, result.two_clocks);
   }
   const Readiness ready = readiness(plant_, destination, transits_);
-  if (ready.unmet) {
+  if (ready.unmet && !is_in_time_as_stated(destination)) {
     result.refusal = describe_late(plant_, *ready.unmet, destination);
     return result;
   }
   const FlowId cut_off = add_fetches(ready.late, result.fetch);
   result.refusal = check_capacity(destination, trees_, demands_);
-  if (result.refusal.empty() && cut_off != kNoFlow) {
+  if (ready.unmet) {
+    result.slow = result.refusal.empty() && cut_off == kNoFlow;
+    result.refusal = describe_late(plant_, *ready.unmet, destination);
+  } else if (result.refusal.empty() && cut_off != kNoFlow) {
     result.unreachable = true;
     result.refusal =
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);

@@ -29,6 +29,7 @@ struct Backfill {
 struct Admitted {
   std::string refusal;       // the cause; empty if the route is admitted
   bool unreachable = false;  // the only cause is that no plane has a path just now
+  bool slow = false;         // or that its paths measure too long just now, though the plant file's would do
   bool two_clocks = false;   // its flows come from more than one node
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
@@ -121,6 +122,7 @@ class Admission {
   std::string check_formats(const Destination& destination, const Route& route) const;
   void survey_flow(const Destination& destination, FlowId flow, bool two_clocks);
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
+  bool is_in_time_as_stated(const Destination& destination) const;  // of the route just surveyed
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
   void respect_guards(FlowTrees::Way way);

@@ -55,6 +55,7 @@ struct Teller {
     }
     if (topic == Topic::length)
       return links.contains(event.id) ? describe_length(plant, event.id, Nanos{event.after}) : "";
+    if (topic == Topic::spared) return {};
     if (topic == Topic::input) {
       const InputTrouble trouble = InputTrouble::unpack(event.after);
       const bool news =

@@ -26,7 +26,7 @@ std::string describe_bound(std::int64_t nanoseconds) {
 
 std::string describe_length(const Plant& plant, LinkId link, Nanos deviation) {
   const Nanos stated = (plant.links[link].a_to_b.steady + plant.links[link].b_to_a.steady) / 2;
-  return fmt::format("the link {} measures {} each way, and the plant file states {}",
+  return fmt::format("the link {} measures {} each way on average, and the plant file states {}",
                      describe_link(plant, link), describe_ms(stated + deviation), describe_ms(stated));
 }
 
@@ -46,6 +46,8 @@ Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destinati
   for (ProcessId id = 0; id < drained_.size(); ++id) paths_.set_drained(id, drained_[id] != 0);
   const std::vector<std::int64_t> lengths = annals.values_at(Topic::length, time);
   for (LinkId link = 0; link < lengths.size(); ++link) paths_.set_deviation(link, Nanos{lengths[link]});
+  const std::vector<std::int64_t> spared = annals.values_at(Topic::spared, time);
+  for (std::size_t way = 0; way < spared.size(); ++way) paths_.set_spared(way, Nanos{spared[way]});
   const std::vector<std::int64_t> late = annals.values_at(Topic::late_capture, time);
   const std::vector<std::int64_t> early = annals.values_at(Topic::early_output, time);
   for (ProcessId id = 0; id < late.size(); ++id) paths_.set_lean(id, {Nanos{late[id]}, Nanos{early[id]}});
@@ -127,8 +129,11 @@ Finding Scene::too_late(const Need& need) const {
       .remedy = fmt::format("mend the shorter path, or raise the destination's link_offset to {} or more",
                             describe_ms(enough))};
   const std::vector<Port> path = paths_.path(destination_.node, need.flow, need.plane);
-  const auto longest = std::ranges::max_element(path, {}, &Port::deviation);
-  if (longest != path.end() && longest->deviation > 0ns) {
+  const auto excess = [&](const Port& port) {
+    return port.deviation - paths_.measurements().spared[paths_.way_in(port)];
+  };
+  const auto longest = std::ranges::max_element(path, {}, excess);
+  if (longest != path.end() && excess(*longest) > 0ns) {
     finding.hop = describe_link(plant_, longest->link);
     finding.cause += "; " + describe_length(plant_, longest->link, longest->deviation);
   }

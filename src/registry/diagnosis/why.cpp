@@ -250,7 +250,7 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
   if (*at > status.time()) return {.summary = "that time has not come yet"};
   for (const Topic topic :
        {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input, Topic::flow, Topic::length,
-        Topic::late_capture, Topic::early_output, Topic::unheard}) {
+        Topic::spared, Topic::late_capture, Topic::early_output, Topic::unheard}) {
     if (annals.has_forgotten(topic, *at))
       return {.summary = "this replica's record does not go back that far"};
   }

@@ -65,6 +65,7 @@ void Chronicle::take_edition() {
     if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;
   }
   begin(Topic::length, plant.links.size(), 0);
+  begin(Topic::spared, 2 * plant.links.size(), 0);
   begin(Topic::input, plant.flows.size(), 0);
   begin(Topic::flow, plant.flows.size(), 1);
   for (const Topic topic :
@@ -217,6 +218,8 @@ void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state
   for (const LinkId link : fabric::present(plant_.links)) {
     set(Topic::link, now, link, paths_.link_up(link) ? 1 : 0);
     set(Topic::length, now, link, paths_.deviation(link).count());
+    for (const std::uint32_t way : {2 * link, 2 * link + 1})
+      set(Topic::spared, now, way, paths_.measurements().spared[way].count());
   }
   for (const ProcessId id : fabric::present(plant_.processes)) {
     const Process& process = plant_.processes[id];

@@ -23,6 +23,7 @@ enum class Topic : std::uint8_t {
   input,    // of a flow: its packed InputTrouble
   flow,     // sent or not
   length,   // of a link: its deviation from the plant file, in nanoseconds
+  spared,   // of one direction of a link, as in Measurements
   late_capture,  // of a node: its Lean, likewise
   early_output,
   unheard,  // of a node: a time, from `before`, of which it gave no account

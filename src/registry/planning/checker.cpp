@@ -449,7 +449,6 @@ std::string Checker::check_network(const SalvoRequest& request, Plan& plan, Swap
   if (admitted.unreachable) {
     // Its flows wait for paths, and so there must be some that could be in time.
     if (!intact_) intact_.emplace(plant_);
-    intact_->set_measurements(context_.transit.paths().measurements());
     const Destination& destination = plant_.destinations[route.destination];
     if (const auto unmet = readiness(plant_, *intact_, destination, route_).unmet)
       too_late = describe_late(plant_, *unmet, destination);
@@ -457,7 +456,9 @@ std::string Checker::check_network(const SalvoRequest& request, Plan& plan, Swap
   }
   fetch = time_for(admitted.fetch);
   if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
-  if (admitted.unreachable && request.forces_all()) add_warning(warning, std::exchange(admitted.refusal, {}));
+  // A queue passes, as an outage does, and a forced take may be for long after.
+  if ((admitted.unreachable || admitted.slow) && request.forces_all())
+    add_warning(warning, std::exchange(admitted.refusal, {}));
   if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty()) admitted.refusal = swaps.check(place, route_, plan.result.routes);

@@ -116,6 +116,60 @@ TEST(RealLinks, ALinkThatGrowsRefusesTakesUntilItIsShortAgain) {
   EXPECT_EQ(again->routes.at(0).state, TakeState::accepted);
 }
 
+void delay(SmallPlant& rig, std::string_view from, std::string_view to, Nanos amount, Nanos length,
+           bool one_way) {
+  const auto routers = [&](std::string_view site) {
+    return std::vector{rig.process(fmt::format("{}-red", site)), rig.process(fmt::format("{}-blue", site))};
+  };
+  rig.sim.inject({.kind = FaultKind::link_impair,
+                  .start = rig.sim.now(),
+                  .end = rig.sim.now() + length,
+                  .targets = routers(from),
+                  .peers = routers(to),
+                  .one_way = one_way,
+                  .impairment = {.delay = amount}});
+}
+
+TEST(RealLinks, AQueueOnTheWayBackRefusesNoTakeAndCostsNoProtection) {
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  delay(rig, "room", "venue", 120ms, 10s, true);
+  EXPECT_EQ(rig.marked_in(3s), 0);
+  EXPECT_EQ(rig.row("mon").protection, Protection::both);
+  EXPECT_THAT(why(rig), testing::IsEmpty());
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
+  rig.run(1s);
+  EXPECT_EQ(rig.row("spare").status, Liveness::live);
+}
+
+TEST(RealLinks, AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed) {
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  delay(rig, "room", "venue", 50ms, 3s, false);
+  rig.run(2s);
+  const RouteResult forced =
+      rig.submit(rig.process("reg"), {.id = "forced", .force = true, .routes = {rig.route("spare", "cam")}})
+          ->routes.at(0);
+  EXPECT_EQ(forced.state, TakeState::accepted);
+  EXPECT_THAT(forced.reason, HasSubstr("takes up to 53"));
+  rig.run(8s);
+  EXPECT_EQ(rig.row("spare").status, Liveness::live);
+}
+
+TEST(RealLinks, ForceTakesNoRouteThatThePlantFileShowsToBeTooLong) {
+  SmallPlant rig(across(R"(delay = "50ms")", R"(delay = "50ms")", 40));
+  const Answer forced =
+      rig.submit(rig.process("reg"), {.id = "forced", .force = true, .routes = {rig.route("spare", "cam")}});
+  EXPECT_EQ(forced->routes.at(0).state, TakeState::rejected);
+}
+
+TEST(RealLinks, KnownIssueAQueueOnTheMediasWayCountsInFull) {
+  const test::KnownIssue issue("take_spare(rig)");
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  delay(rig, "venue", "room", 60ms, 10s, true);
+  rig.run(3s);
+  ASSERT_EQ(rig.row("mon").status, Liveness::marked);
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
+}
+
 // The root is in the venue, so the room's clock leans both ways.
 TEST(RealLinks, KnownIssueARouteWithinAFarNodePlays) {
   const test::KnownIssue issue("rig.marked_in(1s)");

@@ -1,0 +1,19 @@
+# A queue on the way back refused takes, and no force could pass a queue
+
+Found by a model that tested measured links on real processes. Both were new since 0.6.0.
+
+**How it showed.** With 150 ms of queue from a room to a venue, where no media went, takes from the venue were rejected: "takes up to 77.25 ms". It took 2 ms, and its other
+routes were `live`. With that queue in one plane, `protection` fell to `single`, and `why` gave the same false figure. Besides, a queue of a few seconds in both directions
+rejected a take that was scheduled an hour ahead, even a forced one.
+
+**Cause.** Half of a round trip was given to each direction. And admission treated a measurement, which holds only for now, like the plant file.
+
+**Fix.** An exchange also gives the difference of its two crossings. That includes the oscillators' offset, but when a link's figure moves, how far the difference moves with it shows
+which direction changed. A drift or a step moves no figure, so it counts for nothing. Each end floods what its way in is **spared**.
+A route that is too late only as measured is now treated like one with no path: it is rejected unless it is forced, and then has a warning.
+
+**What is left.** The direction that gained is still planned with half, so a take there can be accepted and play black, as in 0.6.0. Counting it whole is right at first. But by the flywheel's rules, a clock that has no
+other path moves to the middle of its bound within minutes, and leans by the other half. Valid takes would then be refused for good.
+
+**Tests.** `RealLinks.AQueueOnTheWayBackRefusesNoTakeAndCostsNoProtection` and `RealLinks.AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed`.
+What is left is `RealLinks.KnownIssueAQueueOnTheMediasWayCountsInFull`.
