@@ -171,8 +171,10 @@ bool Edges::unsent(const EdgeAddress& to) const {
     if (unplugged_[static_cast<std::size_t>(to.plane)]) return true;
   } else if (!address.loopback()) {
     const Interface own = interface_in(process_, to.plane);
-    if (blocked_.contains(*ways_.insert({Address(own.address, 0).host(), address.host(), own.name}).first))
-      return true;
+    const std::uint16_t from_port = senders_.empty() ? 0 : port(senders_.begin()->first);
+    const WayOut way{
+        Address(own.address, 0).host(), address.host(), own.name, from_port, to.port, dscp_.media};
+    if (blocked_.contains(*ways_.insert(way).first)) return true;
   }
   return std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });
 }

@@ -18,15 +18,21 @@ namespace fabric::runtime {
 namespace {
 
 struct RouteQuestion {
-  struct Attribute {
+  template <class Value>
+  struct alignas(RTA_ALIGNTO) Attribute {
+    Attribute(unsigned short type, Value given) : header{RTA_LENGTH(sizeof(Value)), type}, value(given) {}
+
     rtattr header;
-    std::uint32_t value;
+    Value value;
   };
   nlmsghdr header;
   rtmsg route;
-  Attribute from;
-  Attribute to;
-  Attribute interface;  // 0 for any
+  Attribute<std::uint32_t> from;
+  Attribute<std::uint32_t> to;
+  Attribute<std::uint32_t> interface;  // 0 for any
+  Attribute<std::uint8_t> protocol;
+  Attribute<std::uint16_t> from_port;
+  Attribute<std::uint16_t> to_port;
 };
 
 struct NextHop {
@@ -40,11 +46,16 @@ struct NextHop {
 NextHop next_hop(const Descriptor& kernel, const WayOut& way) {
   const RouteQuestion question{
       .header = {.nlmsg_len = sizeof question, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
-      .route = {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32},
-      .from = {{sizeof question.from, RTA_SRC}, way.from},
-      .to = {{sizeof question.to, RTA_DST}, way.to},
-      .interface = {{sizeof question.interface, RTA_OIF},
-                    way.interface.empty() ? 0 : if_nametoindex(way.interface.c_str())}};
+      .route = {.rtm_family = AF_INET,
+                .rtm_dst_len = 32,
+                .rtm_src_len = 32,
+                .rtm_tos = static_cast<std::uint8_t>(way.dscp << 2)},
+      .from = {RTA_SRC, way.from},
+      .to = {RTA_DST, way.to},
+      .interface = {RTA_OIF, way.interface.empty() ? 0 : if_nametoindex(way.interface.c_str())},
+      .protocol = {RTA_IP_PROTO, IPPROTO_UDP},
+      .from_port = {RTA_SPORT, htons(way.from_port)},
+      .to_port = {RTA_DPORT, htons(way.to_port)}};
   alignas(nlmsghdr) std::array<char, 1024> buffer{};
   if (send(kernel.get(), &question, sizeof question, 0) < 0) return {};
   const ssize_t size = recv(kernel.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);

@@ -7,11 +7,14 @@
 
 namespace fabric::runtime {
 
-// The hosts are as Address::host gives them. The host's rules may route by either.
+// The hosts are as Address::host gives them. The host's rules may route by any of these.
 struct WayOut {
   std::uint32_t from = 0;
   std::uint32_t to = 0;
   std::string interface;  // that the socket is bound to, if any
+  std::uint16_t from_port = 0;
+  std::uint16_t to_port = 0;
+  std::uint32_t dscp = 0;
 
   auto operator<=>(const WayOut&) const = default;
 };

@@ -97,6 +97,8 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
+  if (const std::optional<Nanos> reported = reported_.origin())
+    numbering.set_reported_origin(reported->count());
 }
 
 // It has seen none of the earlier steps.
@@ -115,6 +117,7 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
   doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
   has_stepped_ = old.has_stepped();
+  if (old.has_reported_origin() && !reported_.origin()) reported_.add(now, Nanos{old.reported_origin()});
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -134,6 +137,20 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
   return false;
 }
 
+void LipSync::write_hand_over(pb::InputHandOver& out) const {
+  pb::InputHandOver::LipSync& sync = *out.mutable_lip_sync();
+  sync.set_basis(static_cast<unsigned>(basis_));
+  sync.set_leader_phase(leader_phase_.count());
+  sync.set_shared(shared_.count());
+}
+
+void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
+  basis_ = std::max(basis_, static_cast<Basis>(old.lip_sync().basis()));
+  leader_phase_ = Nanos{old.lip_sync().leader_phase()};
+  shared_ = Nanos{old.lip_sync().shared()};
+  shared_at_ = now;
+}
+
 LipSync& ForeignSource::sync_of(const ForeignStream& stream) {
   return std::ranges::find(members_, &stream, &Member::stream)->sync;
 }
@@ -142,7 +159,7 @@ void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
   for (const auto& [flow, foreign] : flows_) {
     pb::InputHandOver& input = *out.add_inputs();
     input.set_flow(flow);
-    input.set_basis(foreign.source->sync_of(*foreign.stream).basis());
+    foreign.source->sync_of(*foreign.stream).write_hand_over(input);
     input.set_cohort(foreign.stream->placement().cohort().packed());
     if (foreign.pairing) {
       pb::InputHandOver::Pairing& pairing = *input.mutable_pairing();
@@ -162,7 +179,7 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
     const Foreign& foreign = found->second;
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
-    foreign.source->sync_of(*foreign.stream).raise_basis(input.basis());
+    foreign.source->sync_of(*foreign.stream).inherit(now, input);
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
     foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }

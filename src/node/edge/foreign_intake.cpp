@@ -148,7 +148,11 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
     }
     return false;
   }
+  // Reports describe timestamps, so they hold while those run on, under any SSRC and on either leg.
+  const bool runs_on = running_ && !steps_.is_step(piece);
+  const ReportedClock reported = runs_on ? reported_.from(time_of(piece.place.ticks)) : ReportedClock{};
   forget_content();
+  reported_ = reported;
   steps_.begin(piece);
   started_ = disturbed_ = piece.time;
   doubted_until_ = std::min(doubted_until_, piece.time + flow_.lag + kTroubleLasts);  // if time went back

@@ -13,6 +13,7 @@ void Leg::follow(PlantTime now, const std::optional<Identity>& sender) {
   first_heard_ = last_heard_ = settled_ = now;
   newest_.reset();
   move_.reset();
+  recent_ = {};
   pace_ = 0;
   forgive();
 }
@@ -22,6 +23,9 @@ Leg::Heard Leg::hear(const Arrival& arrival, EdgePeer from) {
   heard.own = is_own(arrival, from, heard);
   if (!heard.own) return heard;
   const wire::RtpHeader& header = arrival.packet.header;
+  const Stamp stamp{header.timestamp, header.sequence, true};
+  heard.repeated = std::exchange(recent_[header.sequence % recent_.size()], stamp) == stamp;
+  if (heard.repeated) return heard;
   heard.renumbered = newest_ && is_renumbered(arrival);
   heard.number = newest_ ? newest_->number + lead(arrival) : header.sequence;
   if (heard.renumbered) forgive();
@@ -49,6 +53,7 @@ bool Leg::is_own(const Arrival& arrival, EdgePeer from, Heard& heard) {
   if (!move_ || (from != move_->from && sender_->peer != move_->from)) return false;
   sender_->peer = move_->from;
   heard.mistaken_from = move_->timestamp;
+  recent_ = {};
   move_.reset();
   return from == sender_->peer;
 }

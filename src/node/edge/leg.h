@@ -37,6 +37,7 @@ class Leg {
     bool own = false;
     std::int64_t number = 0;  // its sequence number, unwrapped
     bool renumbered = false;  // which says nothing of those before it
+    bool repeated = false;    // the leg has just brought that number with that timestamp
 
     // What came from this timestamp on was taken for the sender at a new address, and was a second sender.
     std::optional<std::uint32_t> mistaken_from;
@@ -62,6 +63,13 @@ class Leg {
   struct Newest {
     std::int64_t number = 0;
     std::uint32_t timestamp = 0;
+  };
+  struct Stamp {
+    std::uint32_t timestamp = 0;
+    std::uint16_t sequence = 0;
+    bool came = false;
+
+    bool operator==(const Stamp&) const = default;
   };
   struct Move {
     PlantTime at;
@@ -93,6 +101,7 @@ class Leg {
   PlantTime settled_;
   Coverage heard_;
   std::optional<Extent> unsettled_;  // the numbers that the next settling judges
+  std::array<Stamp, 128> recent_;    // by sequence number
 };
 
 }  // namespace fabric::edge

@@ -38,12 +38,14 @@ Legs::Admitted Legs::admit(PlantTime now, std::size_t leg, Bytes bytes, EdgePeer
     follow(now, leg, Identity{packet->header.ssrc, from});
     heard = legs_[leg].hear(admitted.arrival, from);
   }
+  // A network's duplicates would come between the two packets that confirm a step.
+  if (heard.repeated) {
+    ++counts_->repeated;
+    return {};
+  }
   if (heard.mistaken_from && is_in_use(leg))
     admitted.take_back_from = *heard.mistaken_from + offset_of(leg).ticks;
-  if (heard.renumbered) {
-    twins_.forget(leg);
-    if (leg == leader_) passed_to_.reset();
-  }
+  if (heard.renumbered) renumber(now, leg);
   const bool in_use = heard.own && merge(admitted, heard.number, playing);
   if (heard.own) account(now, leg, troubles);
   if (!in_use) offer(admitted, from, playing);
@@ -72,6 +74,19 @@ void Legs::follow(PlantTime now, std::size_t leg, const std::optional<Identity>&
   twins_.forget_parting();
   unmatched_since_.reset();
   outlasted_ = false;
+}
+
+// Nothing now says which of that leg's packets its twin has brought already, and to pass those on again would
+// look like a step. So the twin leads, until the two are matched again.
+void Legs::renumber(PlantTime now, std::size_t leg) {
+  if (leg == leader_) {
+    passed_to_.reset();
+    if (twins_.proven() && !legs_[1 - leg].is_silent(now) && can_lead(1 - leg)) {
+      swap_lead();
+      passed_to_ = twins_.used_to(leg);
+    }
+  }
+  twins_.forget(leg);
 }
 
 // Returns whether the packet's sender is in use.
@@ -111,7 +126,7 @@ bool Legs::merge(Admitted& admitted, std::int64_t number, Playing playing) {
   arrival.packet.header.ssrc = legs_[leader_].sender().value_or(Identity{}).ssrc;
   // A leg that is too slow for the buffer is a longer path, which the stream must move to follow.
   arrival.skew = health_[leg].behind <= patience(*flow_) ? health_[leg].behind : 0ns;
-  arrival.fills = number < twins_.used_to(1 - leg);
+  arrival.fills = refills(arrival) || number < twins_.used_to(1 - leg);
   twins_.use(leg, number);
   admitted.as = As::own;
   return true;
@@ -120,11 +135,15 @@ bool Legs::merge(Admitted& admitted, std::int64_t number, Playing playing) {
 // The first leg takes the lead back, so that picture and sound keep to one device if the legs ever part. A
 // sender that has replaced another there may be a stray that is only alike for now.
 void Legs::review_lead(std::size_t leg, bool agreed) {
-  const auto can_lead = [&](std::size_t each) {
-    return !health_[each].dead && health_[each].behind <= patience(*flow_);
-  };
   const bool returns = leader_ == 1 && agreed && twins_.proven() && !first_replaced_ && can_lead(0);
-  if (!returns && (leg == leader_ || can_lead(leader_))) return;
+  if (returns || (leg != leader_ && !can_lead(leader_))) swap_lead();
+}
+
+bool Legs::can_lead(std::size_t leg) const {
+  return !health_[leg].dead && health_[leg].behind <= patience(*flow_);
+}
+
+void Legs::swap_lead() {
   offset_ = offset_of(1 - leader_);
   leader_ = 1 - leader_;
   passed_to_.reset();
@@ -145,10 +164,19 @@ void Legs::part(PlantTime now, Twins::Verdict verdict, Admitted& admitted) {
   if (twins_.proven()) {
     const std::optional<std::uint32_t> unchecked = twins_.first_unchecked(twin);
     if (differ && unchecked) admitted.take_back_from = *unchecked + offset_of(twin).ticks;
+    if (const auto last = twins_.last_used(twin); differ && last) refill_to_ = *last + offset_of(twin).ticks;
     if (!differ) passed_to_ = twins_.used_to(twin);
     health_[twin].failed = now;
   }
   twins_.part(differ);
+}
+
+// Whatever the leader's numbers now say, it is not a step back to bring what was taken back from its twin.
+bool Legs::refills(const Arrival& arrival) {
+  if (!refill_to_) return false;
+  const Nanos behind = time_of(*flow_, wrapped_lead(*refill_to_, arrival.packet.header.timestamp));
+  if (behind < 0ns || behind > patience(*flow_)) refill_to_.reset();
+  return refill_to_.has_value();
 }
 
 // By the least in each window, as lateness is, so that a stall of either leg changes nothing.
@@ -237,6 +265,7 @@ void Legs::lead_with(std::size_t leg, const Arrival& first, EdgePeer from) {
   first_replaced_ = first_replaced_ && leg != 0;
   offset_ = {};
   passed_to_.reset();
+  refill_to_.reset();
   unmatched_since_.reset();
   outlasted_ = false;
   health_ = {};

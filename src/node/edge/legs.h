@@ -77,9 +77,13 @@ class Legs {
 
   std::size_t leg_on_shared_port(PlantTime now, const wire::RtpHeader& header, EdgePeer from) const;
   void follow(PlantTime now, std::size_t leg, const std::optional<Identity>& sender);
+  void renumber(PlantTime now, std::size_t leg);
   bool merge(Admitted& admitted, std::int64_t number, Playing playing);
   void review_lead(std::size_t leg, bool agreed);
+  bool can_lead(std::size_t leg) const;
+  void swap_lead();
   void part(PlantTime now, Twins::Verdict verdict, Admitted& admitted);
+  bool refills(const Arrival& arrival);
   void measure_skew(PlantTime now, std::size_t leg, Nanos later);
   void account(PlantTime now, std::size_t leg, Troubles& troubles);
   void offer(Admitted& admitted, EdgePeer from, Playing playing);
@@ -99,6 +103,7 @@ class Legs {
   bool has_led_ = false;
   Twins::Offset offset_;                      // added to the leader's: it may have taken over from another
   std::optional<std::int64_t> passed_to_;     // of the leader's numbers, by a twin that has since been parted
+  std::optional<std::uint32_t> refill_to_;    // likewise of its timestamps, if the content was taken back
   std::optional<PlantTime> unmatched_since_;  // the other leg's sender
   bool outlasted_ = false;                    // the leader played on for long after that
   PlantTime led_since_;

@@ -36,9 +36,9 @@ class LipSync {
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
 
-  // For a hand-over: how good the evidence was that placed it.
-  unsigned basis() const { return static_cast<unsigned>(basis_); }
-  void raise_basis(unsigned to) { basis_ = std::max(basis_, static_cast<Basis>(to)); }
+  // For a hand-over: how good the evidence was that placed it, and which moves that place has in it.
+  void write_hand_over(pb::InputHandOver& out) const;
+  void inherit(PlantTime now, const pb::InputHandOver& old);
 
  private:
   // Weakest first.

@@ -22,6 +22,15 @@ class ReportedClock {
     said_ = {Said{arrived, origin}, said_[0]};
   }
 
+  // The same reports, for a stream that now counts from that much later.
+  ReportedClock from(Nanos later) const {
+    ReportedClock moved = *this;
+    for (std::optional<Said>& said : moved.said_) {
+      if (said) said->origin += later;
+    }
+    return moved;
+  }
+
   // One wild report, or a step of the wall clock, gives two answers. Three show that the sender has none.
   bool erratic() const { return dissents_ >= 2; }
 

@@ -93,12 +93,15 @@ void Twins::try_one_numbering(std::size_t leg, std::int64_t number, const Copy& 
   if (match_ && (to_other(leg).numbers != offset.numbers || to_other(leg).ticks != 0)) return;
   if (const Copy* same = others.find(theirs)) {
     if (match_ || same->timestamp != copy.timestamp) return;
-    if (same->digest == copy.digest) match(leg, number, offset);
-    parted_ = parted_ || same->digest != copy.digest;
+    if (same->digest == copy.digest) {
+      match(leg, number, offset);
+    } else {
+      ++differences_;
+    }
     return;
   }
   const Copy* before = others.find(theirs - 1);
-  if (parted_ || before == nullptr || histories_[leg].find(number - 1) != nullptr) return;
+  if (differences_ > 0 || before == nullptr || histories_[leg].find(number - 1) != nullptr) return;
   const Nanos advance = time_of(*flow_, wrapped_lead(copy.timestamp, before->timestamp));
   const bool is_the_same = advance == 0ns && before->digest == copy.digest;  // under another number
   if (is_the_same || advance < 0ns || advance > frame_time(*flow_) + kRounding) return;
@@ -140,11 +143,12 @@ void Twins::search(std::size_t leg, std::int64_t number, const Copy& copy) {
 
 // Silence is alike from any two senders, so it clears no doubt.
 void Twins::agree(Match& match, const Copy& copy) {
-  if (match.proven || (parted_ && copy.digest == 0)) return;
+  const bool doubted = differences_ > 0;
+  if (match.proven || (doubted && copy.digest == 0)) return;
   match.agreed_since = match.agreed_since.value_or(copy.arrived);
   match.proven =
-      abs(copy.arrived - *match.agreed_since) >= (parted_ ? kProofAfterParting : frame_time(*flow_) * 3 / 2);
-  parted_ = parted_ && !match.proven;
+      abs(copy.arrived - *match.agreed_since) >= (doubted ? kProofAfterParting : frame_time(*flow_) * 3 / 2);
+  if (match.proven) differences_ = 0;
 }
 
 void Twins::use(std::size_t leg, std::int64_t number) {
@@ -153,9 +157,13 @@ void Twins::use(std::size_t leg, std::int64_t number) {
   history.used_to = std::max(history.used_to.value_or(number), number);
 }
 
+// The match outlasts the first difference, unproven, so that the packets after it are compared too.
 void Twins::part(bool differ) {
-  match_.reset();
-  parted_ = parted_ || differ;
+  if (differ && ++differences_ == 1 && match_) {
+    match_ = Match{match_->offset, match_->agreed_to};
+  } else {
+    match_.reset();
+  }
 }
 
 void Twins::forget(std::size_t leg) {
@@ -171,6 +179,12 @@ Twins::Offset Twins::to_other(std::size_t leg) const {
 std::optional<std::int64_t> Twins::used_to(std::size_t leg) const {
   const std::optional<std::int64_t>& number = histories_[leg].used_to;
   return number && proven() ? std::optional(*number + to_other(leg).numbers) : std::nullopt;
+}
+
+std::optional<std::uint32_t> Twins::last_used(std::size_t leg) const {
+  const History& history = histories_[leg];
+  const Copy* copy = history.used_to ? history.find(*history.used_to) : nullptr;
+  return copy != nullptr ? std::optional(copy->timestamp) : std::nullopt;
 }
 
 std::optional<std::uint32_t> Twins::first_unchecked(std::size_t leg) const {

@@ -34,17 +34,21 @@ class Twins {
 
   void part(bool differ);
   void forget(std::size_t leg);  // its packets so far
-  void forget_parting() { parted_ = false; }
+  void forget_parting() { differences_ = 0; }
 
   bool matched() const { return match_.has_value(); }
   bool proven() const { return match_ && match_->proven; }
-  bool parted() const { return parted_; }  // their payloads have differed, and have not been proven since
+
+  // Their payloads have differed, and have not been proven since. One packet may only have been damaged.
+  bool parted() const { return differences_ > 1; }
 
   // What to add to that leg's to get the other's. They must be matched.
   Offset to_other(std::size_t leg) const;
 
   // The highest number of that leg that has been used, as the other numbers it.
   std::optional<std::int64_t> used_to(std::size_t leg) const;
+
+  std::optional<std::uint32_t> last_used(std::size_t leg) const;  // that packet's timestamp
 
   // The timestamp of that leg's first packet to be used since the two last agreed.
   std::optional<std::uint32_t> first_unchecked(std::size_t leg) const;
@@ -83,7 +87,7 @@ class Twins {
   const Flow* flow_;
   std::array<History, 2> histories_;  // by leg
   std::optional<Match> match_;
-  bool parted_ = false;
+  std::int64_t differences_ = 0;  // packets, since they were last proven
 };
 
 }  // namespace fabric::edge

@@ -8,6 +8,7 @@
 #include <netpacket/packet.h>
 
 #include "tests/host/runtime/bench.h"
+#include "tests/known_issue.h"
 
 namespace fabric::runtime {
 namespace {
@@ -242,6 +243,16 @@ TEST_F(TwoCables, WhatGoesThroughAGatewayIsUnsentWhileThatDoesNotAnswer) {
   }
 }
 
+TEST_F(TwoCables, WhatARuleRoutesByItsPortsIsJudgedByThatRulesGateway) {
+  shell("ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev red");
+  shell("ip route add 198.51.100.0/24 via 192.0.2.2 && ip route add 198.51.100.0/24 via 192.0.2.3 table 7");
+  shell("ip rule add ipproto udp sport 40000 dport 5000 table 7");
+  Edges edges({.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}}, {}, 40'000);
+  const EdgeSocket sender = edges.open({"127.0.0.1", 0});
+  EXPECT_TRUE(is_unsent(edges, sender, {.address = "198.51.100.1", .port = 5000}, datagram));
+  EXPECT_FALSE(is_unsent(edges, sender, {.address = "198.51.100.1", .port = 5002}, datagram));
+}
+
 TEST_F(TwoCables, AReceiverThatWasSoughtOnAnotherInterfaceIsNotBlamed) {
   shell("ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev red");
   Edges edges({.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1", "blue"}}}, {});
@@ -284,6 +295,18 @@ TEST_F(TwoCables, ASenderHasItsPortAtEveryStartUnlessThatIsTaken) {
     const UdpSocket other({address, 40'000});
     EXPECT_NE(port(), 40'000);
   }
+}
+
+// GStreamer drops packets that have a known SSRC and come from another port.
+TEST_F(TwoCables, KnownIssueASenderKeepsItsPortFromAProgramThatStartsWhileItIsDown) {
+  const test::KnownIssue issue("port_at_a_start()");
+  const auto port_at_a_start = [] {
+    Edges edges({.interfaces = {Interface{"192.0.2.1"}, Interface{"203.0.113.1"}}}, {}, 40'000);
+    return edges.port(edges.open({"127.0.0.1", 0}));
+  };
+  const std::uint16_t before = port_at_a_start();
+  const UdpSocket other({"192.0.2.1", before});
+  EXPECT_EQ(port_at_a_start(), before);
 }
 
 // IGMP as the switch at the far end of red hears it.

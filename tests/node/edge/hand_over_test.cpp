@@ -52,6 +52,62 @@ TEST(HandOver, KeepsALockedSendersStepsAndItsDoubt) {
   }
 }
 
+// As `fabric restart` does, it goes ahead as soon as the successor is ready.
+void hand_over_at_once(Studio& old, Studio& successor, Nanos begins) {
+  old.play(begins);
+  successor.play(begins);
+  successor.arrivals = old.arrivals;
+  for (Nanos time = begins + 100ms; time < begins + 1500ms; time += 40ms) {
+    old.play(time);
+    successor.play(time);
+    pb::HandOverState handed;
+    old.edges.write_hand_over(old.now, handed);
+    if (!successor.edges.inputs().inherit(successor.now, handed)) return;
+  }
+  FAIL() << "the successor was never ready";
+}
+
+TEST(HandOver, KeepsLipSyncAfterPicturesHaveMovedToAnotherPhase) {
+  Studio old;
+  Studio successor;
+  old.video({.until = 1s});
+  old.video({.from = 1s, .phase = 15ms});
+  old.audio({});
+  hand_over_at_once(old, successor, 3s);
+  const std::vector<Played> frames = successor.play(5900ms);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(HandOver, KeepsALockedStepThatOnlyThePictureMeasured) {
+  Studio old(kLocked);
+  Studio successor(kLocked);
+  old.both({.until = 1s});
+  old.both({.from = 1s, .clock = -10ms});
+  for (auto& [at, sent] : std::exchange(old.arrivals, {})) {
+    const bool hurries = sent.first == Studio::kVideo && at > kBegin + 1s && at < kBegin + 1300ms;
+    const bool delayed = sent.first == Studio::kVideo && !hurries;
+    old.arrivals.insert({at + (delayed ? 10ms : 0ms), std::move(sent)});
+  }
+  hand_over_at_once(old, successor, 3s);
+  expect_nothing_wrong(old.play(5900ms));
+  expect_nothing_wrong(successor.play(5900ms));
+}
+
+TEST(HandOver, KeepsTheReportsForAStreamThatThenStartsAgain) {
+  Studio old;
+  Studio successor;
+  const Stretch picture{.offset = kRandom, .delay = 60ms};
+  old.video(picture);
+  old.audio({.until = 4s});
+  old.audio({.from = 4s, .ssrc = 9});
+  old.report(Essence::video, picture, 500ms);
+  old.report(Essence::audio, {}, 500ms);
+  hand_over_at_once(old, successor, 2s);
+  expect_nothing_wrong(successor.play(5s));
+  EXPECT_EQ(marked(successor.play(5900ms)), 0);
+}
+
 TEST(HandOver, KeepsAnotherSenderOnTheSecondLegOffTheAir) {
   Studio old;
   Studio successor;

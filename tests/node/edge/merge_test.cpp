@@ -1,5 +1,6 @@
 // Legs are merged before anything is timed, and a sender is known by what runs on.
 #include "plant/networks.h"
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -159,6 +160,118 @@ TEST(Legs, ThatLoseInTurnAndShareNoPacketCarryTheStreamTogether) {
 }
 
 // Sound is left in its sockets for 15 ms, and then each is read to its end.
+std::vector<Played> play_with_the_slower_first_renumbered(std::uint16_t by, const char* source) {
+  Studio studio(source);
+  bind_two_legs(studio);
+  studio.both({.until = 2s, .delay = 5ms});
+  studio.both({.from = 2s, .delay = 5ms, .renumbered = by});
+  send_second(studio, {});
+  studio.play(1s);
+  return studio.play(5900ms);
+}
+
+TEST(Legs, OneThatIsRenumberedBehindItsTwinCostsNothing) {
+  for (const char* source : {"", kLocked}) {
+    for (const std::uint16_t by : {5000, 30'000, 50'000}) {
+      SCOPED_TRACE(by);
+      const std::vector<Played> frames = play_with_the_slower_first_renumbered(by, source);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(Legs, OneWhoseNumbersGoBackAFewBehindItsTwinShiftsNoLipSync) {
+  for (const int by : {-60, -14, -2}) {
+    SCOPED_TRACE(by);
+    const std::vector<Played> frames = play_with_the_slower_first_renumbered(by, "");
+    expect_nothing_wrong(frames);
+    EXPECT_TRUE(frames.back().clean());
+  }
+}
+
+TEST(SkippedNumbers, KnownIssueOfALegBehindItsTwinShiftNoLipSync) {
+  const test::KnownIssue issue("sync_error");
+  expect_nothing_wrong(play_with_the_slower_first_renumbered(30, ""));
+}
+
+TEST(SkippedNumbers, KnownIssueInAnOutageShiftNoLipSync) {
+  const test::KnownIssue issue("sync_error");
+  Studio studio;
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.audio({.from = 2600ms, .renumbered = 20});
+  expect_nothing_wrong(studio.play(5900ms));
+}
+
+// The packets are also those of a picture whose old timestamps were wrong.
+TEST(Step, KnownIssueOfALatePictureByAboutItsLatenessShiftsNoLipSync) {
+  const test::KnownIssue issue("sync_error");
+  Studio studio("", "50");
+  studio.video({.until = 2s, .delay = 30ms});
+  studio.video({.from = 2s, .clock = 30ms, .delay = 30ms});
+  studio.audio({});
+  expect_nothing_wrong(studio.play(5900ms), {50, 1});
+}
+
+TEST(Legs, ATwinThatDifferedInOnePacketPlaysIfTheFirstStopsSoonAfter) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 2200ms});
+  send_second(studio, {});
+  std::ranges::find_if(studio.arrivals, [](const auto& each) {
+    return each.first > kBegin + 2s && each.second.first == Studio::kAudio + kSecond;
+  })->second.second.back() ^= 1;
+  expect_nothing_wrong(studio.play(5s));
+  EXPECT_EQ(marked(studio.play(5900ms)), 0);
+}
+
+TEST(Reports, HoldWhileTheTimestampsRunOnUnderOtherNumbersSsrcsOrLegs) {
+  for (const Stretch& after : {Stretch{.ssrc = 9}, Stretch{.renumbered = 30'000}}) {
+    for (const bool two_legs : {false, true}) {
+      SCOPED_TRACE(testing::Message() << after.ssrc << ", " << two_legs);
+      Studio studio;
+      if (two_legs) bind_two_legs(studio);
+      for (const EdgeSocket leg : {EdgeSocket{0}, kSecond}) {
+        if (leg != 0 && !two_legs) continue;
+        for (Stretch stretch : {Stretch{.until = 2s}, after}) {
+          stretch.from = stretch.until == 2s ? 0ms : 2300ms;
+          stretch.delay = leg == 0 ? 5ms : 0ms;
+          stretch.socket = Studio::kAudio + leg;
+          studio.audio(stretch);
+          stretch.delay += 60ms;
+          stretch.offset = kRandom;
+          stretch.socket = Studio::kVideo + leg;
+          studio.video(stretch);
+        }
+      }
+      studio.report(Essence::video, {.offset = kRandom}, 500ms);
+      studio.report(Essence::audio, {}, 500ms);
+      studio.play(1500ms);
+      expect_nothing_wrong(studio.play(4s));
+      const std::vector<Played> frames = studio.play(5900ms);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(Step, IsTakenOffThoughTheNetworkDuplicatesEveryPacket) {
+  for (const Nanos step : {-97ms, 45ms}) {
+    SCOPED_TRACE(step / 1ms);
+    Studio studio;
+    for (const Nanos delay : {0us, 2500us}) {
+      studio.video({.delay = delay});
+      studio.audio({.until = 2s, .delay = delay});
+      studio.audio({.from = 2s, .clock = step, .delay = delay});
+    }
+    expect_nothing_wrong(studio.play(2400ms));
+    const std::vector<Played> frames = studio.play(5900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
 TEST(Legs, ReadInTurnsAreStillCompared) {
   for (Nanos skew = -14ms; skew <= 14ms; skew += 1ms) {
     for (const std::int64_t other_sound : {0, 1}) {

@@ -5,6 +5,7 @@
 
 #include "node/edge/output_sdp.h"
 #include "plant/timing.h"
+#include "tests/known_issue.h"
 #include "tests/node/edge/edge_bench.h"
 
 namespace fabric {
@@ -121,6 +122,23 @@ TEST_P(Output, ARestartLooksLikeLossOnOutputsAndSenders) {
     // Sound may be cut into packets at another sample.
     EXPECT_LE(std::abs(wrapped_lead(first.sequence, same->sequence)), port == kAudio ? 1 : 0) << port;
   }
+}
+
+// ffmpeg drops packets whose numbers seem to be old, by their 16 bits.
+TEST_P(Output, KnownIssueNumbersStillGoForwardAfterALongRestart) {
+  const test::KnownIssue issue("wrapped_lead(after, before)");
+  play(2);
+  const std::uint16_t before = stream(kAudio).at(0).header.sequence;
+  io.sent.clear();
+  Edges restarted(plant, 1, io);
+  const FrameNumber frame = frame_at(frame_start(kFirst, kRate) + 40s, kRate);
+  const Packet video = picture(frame);
+  const Packet sound(4 * (first_sample(frame + 1, kRate) - first_sample(frame, kRate)));
+  const OutputLevel levels[] = {{0, Mark::none, video}, {1, Mark::none, sound}, {kNoFlow, Mark::unrouted}};
+  restarted.write({.frame = frame, .due = due(frame), .levels = levels});
+  poll(restarted, due(frame + 1));
+  const std::uint16_t after = stream(kAudio).at(0).header.sequence;
+  EXPECT_GT(wrapped_lead(after, before), 0);
 }
 
 TEST_P(Output, ASegmentedFramesSenderGivesItOneTimestamp) {
