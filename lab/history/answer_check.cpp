@@ -101,12 +101,14 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     return withdrawn(state_of(answer.json, route)) ||
            (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
   });
-  // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it.
+  // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it on its
+  // frame.
   TrueTime wanted_by = std::max(due + kClockSlack, first.until);
   if (field(first.json, "action") == "fire" && first_lock_ < wanted_by) {
     const auto played = std::ranges::find(
         salvo.accepted, true, [&](const Answer& answer) { return has_played(answer.json, route); });
-    if (played != salvo.accepted.end()) wanted_by = std::max(wanted_by, played->until);
+    if (played != salvo.accepted.end() && field(played->json.at("routes").at(route), "renamed") != true)
+      wanted_by = std::max(wanted_by, played->until);
   }
 
   for (std::size_t level = 0; level < destination.levels.size(); ++level) {
