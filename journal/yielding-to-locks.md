@@ -41,6 +41,9 @@ whole, but only with a quorum and a node that answered.
 - **That the node should skip a take if it holds a lock, and an unlock need only clear that.** A node that is down over the frame and the unlock would then
   start on the take, and undo the override. So the flag is the fact: an unlock clears it only on takes whose frames are still to come. A node that
   skipped such a take, having heard too late, reports a miss. `models/lock.pml` fails without either rule.
+- **That an unlock is in time if it is asked for before the frame.** One seed in 20,000 sent it 5 ms ahead. The node had written that frame, so the take missed and split its salvo, with
+  no fault. An unlock's entry now says from when it binds, as a lock's does, by its own nodes' delays and margins. Releasing the take and excusing the miss would have kept the route, but
+  broken the promise that a salvo cuts at one instant. The cost is that an unlock in the last take time or so leaves the route as it is.
 - **That the log can tell whether a skipped take was needless.** The seeded search showed an override that missed and cut 1.6 s later. The takes before the
   salvo's had set its sources, so the record said that they had played. The node now reports what it played as it skipped.
 - **That every lock judges afresh.** The take now outlives an override, so locking again only to change the reason would have stopped the whole salvo.

@@ -87,6 +87,10 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   if (verb_of(request.intent) == Verb::lock) {
     note_heard(context_, destinations, salvo);
     salvo.set_leader_started(epoch_ns(context_.started()));
+  } else if (verb_of(request.intent) == Verb::unlock) {
+    std::vector<DestinationId> own = destinations;  // it concerns no other node
+    std::erase(own, kNoDestination);
+    if (!own.empty()) salvo.set_binds_from(epoch_ns(frames_.earliest(own)));
   }
 
   under_way_.note_locking(destinations, 1);

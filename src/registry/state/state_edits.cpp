@@ -139,7 +139,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
   return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed))
-                                   : takes().release(std::move(changed), result.asked);
+                                   : takes().release(std::move(changed), decode_time(entry.binds_from()));
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

@@ -253,7 +253,8 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   return commit();
 }
 
-// A take whose frame came under the lock yields for good, however late its node hears of any of this.
+// A take whose frame came under the lock yields for good, however late its node hears of any of this. So does
+// one that is due before its node could hear, which would otherwise cut after the rest of its salvo.
 Changed TakeChanges::release(Changed unlocked, PlantTime since) {
   changed_ = std::move(unlocked);
   for (const DestinationId destination : changed_) {
@@ -275,7 +276,7 @@ void TakeChanges::end_yielding(DestinationId destination, const Flows& played) {
   const Timeline& timeline = schedule_[destination];
   const Take& take = timeline.takes.front();
   assert(take.yields);
-  const std::string lock = timeline.lock ? describe(*timeline.lock) : "locked on its frame";
+  const std::string lock = timeline.lock ? describe(*timeline.lock) : "locked until too late for its frame";
   RouteResult* route = drafts_.take(take.key, destination, take.route);
   if (route != nullptr && changes_nothing(played, take.flows) && changes_nothing(timeline.base, take.flows)) {
     advance(Holder::log, route->state, TakeState::kept);

@@ -241,6 +241,22 @@ TEST_F(RestatedOverride, IsFollowedByTheSalvoIfTheLockGoesJustBeforeItsFrame) {
   }
 }
 
+TEST_F(RestatedOverride, IsFollowedByTheSalvoOnItsFrameOrNotAtAllHoweverLateTheUnlock) {
+  for (Nanos notice = 40ms; notice >= 0ms; notice -= 2ms) {
+    submit(overriding(by("bob", {route("mon1", "cam1")})));
+    run(500ms);
+    submit(lock("bob", "mon1"));
+    const std::string salvo = fire_in(1s, "cam1");
+    override_in(500ms, "cam4");
+    sim.run_until(TrueTime{lookup(salvo)->time.time_since_epoch()} - notice);
+    submit(leader(), lock("bob", "mon1", Verb::unlock));
+    run(1s);
+    EXPECT_FALSE(lookup(salvo)->routes.at(0).rescheduled) << notice.count();
+    EXPECT_EQ(state(salvo), playing("mon1") == "cam1 cam1" ? cut : cancelled) << notice.count();
+    EXPECT_TRUE(notice < 30ms || state(salvo) == cut) << notice.count();
+  }
+}
+
 TEST_F(RestatedOverride, OutlastsANodeThatIsDownOverTheSalvosFrameAndTheUnlock) {
   const std::string salvo = fire_in(2s, "cam1");
   override_in(500ms, "cam4");
