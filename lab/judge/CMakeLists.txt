@@ -1,1 +1,1 @@
-fabric_library(judge fabric_media Boost::json Boost::url spdlog::spdlog Threads::Threads)
+fabric_library(judge fabric_media fabric_plant Boost::json Boost::url spdlog::spdlog Threads::Threads)
