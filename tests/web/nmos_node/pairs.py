@@ -217,10 +217,10 @@ class Pairs(PlantTest):
             wait_until(self.is_in_step, "they are still in step")
             self.wait_until_marked("mon1")
 
-    @known_issue("False is not true")
+    @known_issue("they are never in step")
     def test_known_issue_sound_plays_with_only_one_of_its_pictures(self) -> None:
         with self.sound_with_a_second_picture(6):
-            self.assertTrue(any(self.is_in_step() for _ in range(100)))
+            self.assertTrue(any(self.is_in_step() for _ in range(100)), "they are never in step")
 
     def test_they_play_in_step_at_a_destination_on_another_node(self) -> None:
         port, leg = free_port(), ("127.0.0.1", free_port())
