@@ -53,7 +53,7 @@ So a step that nobody can see in time, forward or under a millisecond, moves all
 
 | Found by | Fault | Change |
 |---|---|---|
-| seeds 36226, 2001182 | A source restarted behind a one-way delay of 91 us or 1 ms. That was under the 4 ms that counts as a queue, so it took the delay for the link's own and proved an alignment that it did not have. | Each end tells the other the first round trip, and the plant file limits it wherever it states the whole delay. A link that starts so with no `latency` declared still [cannot see it](../docs/clocks.md#what-the-bound-assumes). |
+| seeds 36226, 2001182 | A source restarted behind a one-way delay of 91 us or 1 ms. That was under the 4 ms that counts as a queue, so it took the delay for the link's own and proved an alignment that it did not have. | Each end tells the other the first round trip, and the plant file limits it wherever it states the whole delay. A link that starts so with no `latency` declared still [cannot see it](../docs/guarantees.md#assumptions). |
 | seed 900301091 | A queue began while a restarted router first measured a link, so its first round trip had a doubt as large as the queue. The other end then measured afresh, found the queue within that doubt and took it for the path: 14 ms out with a bound of microseconds. In the clocks' own test, 550 pairs of frames were wrongly proven. | The first figure is now an upper limit, so a longer round trip is a change whatever its doubt. |
 | seed 1074695's remainder | With no time measured anywhere, the best-placed router became root even if it had stepped or restarted. | Clocks grade what they hold, pass on the best grade heard, and defer to it for 3 s. |
 | a step forward in a replica | It looks like a stall, so status and salvos were dated ahead. | Each gap between wake-ups counts until a link has explained it. |

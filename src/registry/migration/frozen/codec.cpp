@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint32_t encode_destination(DestinationId destination) { return destination + 1; }
 constexpr DestinationId decode_destination(std::uint32_t wire) { return wire - 1; }
 
-Take decode(const pb::Take& take) {
+Take decode_take(const pb::Take& take) {
   const FrameNumber place = decode_frame(take.place());
   return {.key = take.key(),
           .entry = take.entry(),
@@ -48,7 +48,7 @@ std::vector<LevelChange> decode_levels(const Numbers& numbers) {
   return levels;
 }
 
-void encode(const RouteResult& route, pb::Note& note) {
+void encode_note(const RouteResult& route, pb::Note& note) {
   note.set_state(static_cast<std::uint32_t>(route.state));
   if (!route.name.empty()) note.set_name(route.name);
   if (!route.reason.empty()) note.set_reason(route.reason);
@@ -60,7 +60,7 @@ void encode(const RouteResult& route, pb::Note& note) {
   note.set_aired_at(epoch_ns(route.aired_at));
 }
 
-void decode(const pb::Note& note, RouteResult& route) {
+void decode_note(const pb::Note& note, RouteResult& route) {
   route.state = decode_enum(note.state(), kLastTakeState);
   route.name = note.name();
   route.reason = note.reason();
@@ -100,7 +100,7 @@ void encode(const SalvoResult& result, pb::Result& out) {
         !route.name.empty() || !route.cancelled.empty() || (result.dry_run && !route.levels.empty())) {
       pb::Note& note = *out.add_notes();
       note.set_route(out.destinations_size());
-      encode(route, note);
+      encode_note(route, note);
     }
     out.add_destinations(encode_destination(route.destination));
     out.add_frames(route.frame - before);
@@ -145,7 +145,7 @@ SalvoResult decode(const pb::Result& result) {
     out.routes[i].frame = frame;
   }
   for (const pb::Note& note : result.notes()) {
-    if (note.route() < out.routes.size()) decode(note, out.routes[note.route()]);
+    if (note.route() < out.routes.size()) decode_note(note, out.routes[note.route()]);
   }
   for (const pb::Stoppage& each : result.stopped())
     out.stopped.push_back({each.route(), each.salvo(), digest(each.salvo()), each.who(), each.place(),
@@ -204,7 +204,7 @@ Timeline decode(const pb::Timeline& timeline) {
                .node_behind = timeline.node_behind(),
                .cut = decode_time(timeline.cut())};
   out.takes.reserve(timeline.takes_size());
-  for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
+  for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode_take(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())
     out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry(), decode_flows(each.flows())});
   return out;
