@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "plant/figure_step.h"
+
 namespace fabric {
 namespace {
-
-// Less is within what each hop is allowed anyway, so a plant that is as its file says floods nothing.
-constexpr Nanos kFigureStep = 250us;
 
 // Several exchanges on the quietest link. The first figure is needed before the first take, and comes sooner.
 constexpr Nanos kMeterWindow = 250ms;

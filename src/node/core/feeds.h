@@ -55,8 +55,12 @@ class Feeds {
   bool was_moving(FlowId flow, Plane plane, PacketNumber packet) const {
     return packet < watch_of(flow, plane).moved_by;
   }
+  // The plan follows what is measured, except that confirmation is given only the stated round trip of the
+  // source's own link.
   bool is_behind_plan(FlowId flow, Plane plane, PlantTime now) const {
-    return overdue_by(index_[flow], plane, now) > beat_period(*plant_);
+    const auto& links = watch_of(flow, plane).links;
+    const Nanos unplanned = links.empty() ? 0ns : 2 * paths_.deviation(links.back());
+    return std::max(overdue_by(index_[flow], plane, now), unplanned) > beat_period(*plant_);
   }
 
   const ClockLedger& ledger() const { return ledger_; }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "plant/describe.h"
+#include "plant/figure_step.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
 
@@ -165,18 +166,21 @@ FlowId Admission::add_fetches(PlaneSet late, Fetch& all) const {
   return cut_off;
 }
 
-bool Admission::is_in_time_as_stated(const Destination& destination) const {
-  std::vector<Transits> stated;
+bool Admission::is_in_time(const Destination& destination, Nanos leeway) const {
+  std::vector<Transits> eased;
   for (const Transits& measured : transits_) {
-    Transits& transits = stated.emplace_back(Transits{.flow = measured.flow});
+    Transits& transits = eased.emplace_back(Transits{.flow = measured.flow});
     for (const Plane plane : kPlanes) {
       if (!measured.in_plane[static_cast<int>(plane)]) continue;
-      std::vector<Port> path = paths_.path(destination.node, measured.flow, plane);
-      for (Port& port : path) port.deviation = port.skew = 0ns;
-      transits.in_plane[static_cast<int>(plane)] = live_transit(plant_, measured.flow, path);
+      const Lean lean{paths_.lean(paths_.origin(measured.flow)).captures_late,
+                      paths_.lean(destination.node).outputs_early};
+      Nanos saved = std::min(lean.captures_late, leeway) + std::min(lean.outputs_early, leeway);
+      for (const Port& port : paths_.path(destination.node, measured.flow, plane))
+        saved += std::clamp(port.deviation - paths_.measurements().spared[paths_.way_in(port)], 0ns, leeway);
+      transits.in_plane[static_cast<int>(plane)] = *measured.in_plane[static_cast<int>(plane)] - saved;
     }
   }
-  return !readiness(plant_, destination, stated).unmet;
+  return !readiness(plant_, destination, eased).unmet;
 }
 
 Admitted Admission::check(DestinationId id, const Route& route) {
@@ -189,13 +193,15 @@ Admitted Admission::check(DestinationId id, const Route& route) {
       survey_flow(destination, *flow, result.two_clocks);
   }
   const Readiness ready = readiness(plant_, destination, transits_);
-  if (ready.unmet && !is_in_time_as_stated(destination)) {
+  // What is measured is rounded up, and that alone must refuse nothing.
+  const bool late = ready.unmet && !is_in_time(destination, kFigureStep);
+  if (late && !is_in_time(destination, Nanos::max())) {
     result.refusal = describe_late(plant_, *ready.unmet, destination);
     return result;
   }
   const FlowId cut_off = add_fetches(ready.late, result.fetch);
   result.refusal = check_capacity(destination, trees_, demands_);
-  if (ready.unmet) {
+  if (late) {
     result.slow = result.refusal.empty() && cut_off == kNoFlow;
     result.refusal = describe_late(plant_, *ready.unmet, destination);
   } else if (result.refusal.empty() && cut_off != kNoFlow) {

@@ -122,7 +122,8 @@ class Admission {
   std::string check_formats(const Destination& destination, const Route& route) const;
   void survey_flow(const Destination& destination, FlowId flow, bool two_clocks);
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
-  bool is_in_time_as_stated(const Destination& destination) const;  // of the route just surveyed
+  // Of the route just surveyed, with up to this much taken off each figure that is measured.
+  bool is_in_time(const Destination& destination, Nanos leeway) const;
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
   void respect_guards(FlowTrees::Way way);

@@ -182,7 +182,7 @@ TEST(RealLinks, KnownIssueARouteWithinAFarNodePlays) {
   EXPECT_EQ(rig.marked_in(1s), 0);
 }
 
-std::vector<Finding> check(std::string_view rest) {
+std::vector<fabric::Finding> check(std::string_view rest) {
   return check_plant(parse_plant(fmt::format(R"(
     formats.small = {{ width = 32, height = 18 }}
     formats.mono = {{ channels = 1 }}
@@ -193,8 +193,9 @@ std::vector<Finding> check(std::string_view rest) {
 
 TEST(RealLinks, CheckCountsTheLeanThatTheFileImplies) {
   const auto first_route = [](std::string_view link, int offset_ms) {
-    const std::vector<Finding> findings = check(across(link, link, offset_ms));
-    const auto found = std::ranges::find(findings, Finding::Kind::first_route, &Finding::kind);
+    const std::vector<fabric::Finding> findings = check(across(link, link, offset_ms));
+    const auto found =
+        std::ranges::find(findings, fabric::Finding::Kind::first_route, &fabric::Finding::kind);
     return found == findings.end() ? "" : found->message;
   };
   EXPECT_THAT(first_route(R"(latency = "30ms")", 55), HasSubstr("so it needs 62"));

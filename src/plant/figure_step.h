@@ -1,0 +1,12 @@
+// The step in which a running plant reports what it measures.
+#pragma once
+
+#include "base/time/instant.h"
+
+namespace fabric {
+
+// Less is within what each hop is allowed anyway, so a plant that is as its file says floods nothing.
+// Figures are rounded up to it.
+inline constexpr Nanos kFigureStep = 250us;
+
+}  // namespace fabric
