@@ -196,9 +196,10 @@ Finding Scene::clocks(FlowId flow, std::span<const FlowId> route, Mark mark) con
           .cause = fmt::format(
               R"(it comes from the clock of "{}" ({}) and the rest from that of "{}" ({}), and {})",
               name(own), describe_bound(bounds_[own]), name(other), describe_bound(bounds_[other]), why),
-          .remedy = fmt::format("take every level from one node, or mend the clock of \"{}\": look at its "
-                                "links' state, jitter and max_asymmetry",
-                                wider)};
+          .remedy = fmt::format(
+              "take every level from one node, or mend the clock of \"{}\": look at its "
+              "links' state, jitter and max_asymmetry, and run `fabric measure` on one that was recabled",
+              wider)};
 }
 
 std::vector<Finding> Scene::weaknesses(FlowId flow) const {
