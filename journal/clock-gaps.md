@@ -29,9 +29,7 @@ they catch many blips of 9 to 14 ms. What is left is [an assumption](unmeasurabl
 gap, which also mutes a frame or two that were captured after it, and more at a destination whose link offset is shorter than the plant's longest.
 
 **A link that is not yet measured** has no gap, and no evidence either. For about 0.6 s it leans on the other links that join its ends, and it stopped doing so only when they missed their root, after 0.2 s.
-A blip inside a 100 ms cut of the other plane so misaligned 5 frames, in 4 of 6 timings that we tried. To void such a link would mute every route with one plane whenever its media moves to a restarted router.
-Its confirmation is now marked as leaning, and a destination does not use it if the other plane has just stopped confirming. A route with one plane cannot tell that, which is a known issue.
-Watching an unmeasured link's raw delays for a jump would narrow it, and was not tried.
+A blip inside a 100 ms cut of the other plane so misaligned 5 frames, in 4 of 6 timings that we tried. [It is now void](bugs/blip-beside-a-new-link.md).
 
 ## First round trips
 

@@ -8,7 +8,6 @@ One is sound and is promised to play, and the other is not. Any rule treats them
 |---|---|---|---|
 | A link is as symmetric as declared. | Any link. | The way out is longer by x, the way back shorter by x, and the far oscillator is set by x to match. An exchange gives only delay plus offset and delay less offset, so no stamp differs. | Every two-clock route over more than about 3 km of fibre. A real link that states no `max_asymmetry` does get that. |
 | A change that looks alike both ways is so. | A reroute adds x each way. | One way grows by 2x as the far clock steps by x. | Two-clock sound after every reroute, until the link is measured afresh. |
-| No path changes by just a step, as the clock steps. | One way grows by 2x for a moment, as in a queue. | Both ways grow by x, and the far clock steps by x. One way is then on time and the other late, as in the queue. | A frame for each late message, which is one in 200. Lateness that lasts is acted on, so only the first frame or so is wrong. |
 | A step that comes back lasts 8 ms. | A calm plant. | An oscillator steps and comes back between two messages, so it is never read while it is out. | All two-clock sound: any rate of messages has gaps. |
 | It lasts 40 ms in a stall or a cut. | A host stalls for 20 ms. | The same, with a blip inside the stall. | 29% to 31% of frames, under stalls of up to 24 ms for 5% of the time. Gaps of over 40 ms are muted. |
 | Noise does not hide a step. | A message is on time. | A step makes it early by x, and noise delays it by x. | To allow for two steps of 4 us, bounds could sum to only 12.8 us, and three would defeat that. |
@@ -17,9 +16,8 @@ One is sound and is promised to play, and the other is not. Any rule treats them
 
 The two about foreign streams are under [merging legs](merged-legs.md#what-cannot-be-measured).
 
-Two of these are choices as well as limits. A gap of 8 to 40 ms can be seen, though a blip in it cannot, and we play across it because stalls are common and such blips are not. A late message can be seen too.
-The search draws a reroute of exactly a step's size only beside a pause: without one, 1 of 5,000 seeds played one frame out of step, between two clocks of the venue that stepped.
-It is kept as `drills.Limit.venue-steps-as-its-path-grows`.
+One of these is a choice as well as a limit. A gap of 8 to 40 ms can be seen, though a blip in it cannot, and we play across it because stalls are common and such blips are not.
+We also listed a reroute of exactly a step's size here, which proved to be [a bug](bugs/blip-beside-a-new-link.md). Beside a cut or a reroute with no stall, none of 300 blips of 14 to 39 ms misaligned.
 
 Each test fails if its limit goes away or changes its symptom. The trials behind the figures are in [what no exchange can see](bugs/what-no-exchange-can-see.md),
 [a stall that hides a blip](bugs/stall-hides-a-sources-blip.md), [a blip in a reroute](bugs/blip-in-a-reroute.md) and [the wrong date](bugs/wrong-date-stops-output.md).

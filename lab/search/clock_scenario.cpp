@@ -131,8 +131,8 @@ class ClockAuthor {
       const int choice = between(1, 5);
       if (choice <= 3) cover(fmt::format(R"(kind = "link_cut", {}, one_way = {})", link, choice == 3));
       const bool paused = choice == 5 || dice_.chance(0.4);
-      // A reroute by just the step is one of the things that the guarantees assume away, unless a gap shows.
-      const int delay = paused && dice_.chance(0.5) ? size : magnitude(20, 5000);
+      // A reroute by just the step keeps one way on time.
+      const int delay = dice_.chance(0.5) ? size : magnitude(20, 5000);
       if (choice == 4) cover(fmt::format(R"(kind = "link_impair", {}, delay_us = {})", link, delay));
       if (paused) cover(fmt::format(R"(kind = "pause", target = "{}")", ends[0]));
     }

@@ -76,6 +76,11 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   const Nanos since_end = since_part_end(time, duty_ == Duty::source && awaits_middles_ ? 2 : 1);
   if (duty_ == Duty::source) ask_parents(now, since_end, neighbours, hurry);
   const Nanos to_beat = watched_ != 0 ? until_beat(time) : tick_;
+  // At a source's usual pace one lost Sync leaves a gap that could hide a blip, and one each way mutes. While
+  // one link loses them, the sound often rests on the other alone.
+  const bool lossy = duty_ == Duty::source && std::ranges::any_of(neighbours, [now](const Neighbour& each) {
+                       return each.is_lossy(now);
+                     });
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Neighbour& neighbour = neighbours[port];
     const bool watched = (watched_ >> port & 1) != 0;
@@ -83,7 +88,8 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     const Nanos since = abs(now - neighbour.asked());
     const bool last_beat =
         since + tick_ > kInnerPeriod && since + std::max(to_beat, tick_ / 2) > kInnerPeriod;
-    const bool each_beat = ((brisk_ | dense_ | wary_) >> port & 1) != 0 && since + tick_ / 2 >= kTightPeriod;
+    const bool each_beat =
+        (lossy || ((brisk_ | dense_ | wary_) >> port & 1) != 0) && since + tick_ / 2 >= kTightPeriod;
     if (neighbour.answers()) {
       // A source that steps back asks late, and it is the answers that would show the step.
       if (neighbour.is_source() && last_beat && abs(now - neighbour.heard()) < kLinkTimeout)

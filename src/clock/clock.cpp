@@ -254,8 +254,6 @@ void Clock::update(LocalTime now, bool due) {
   unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
   if (due) compare_times(now);
-  adrift_until_ = std::min(hears_one_root(now) ? adrift_until_ : LocalTime::max(),
-                           now + assumed_.frame_life + 2 * kUpdatePeriod);
   announce(now);
 }
 

@@ -176,7 +176,6 @@ class Clock {
   bool is_news(const clock::Advert& advert) const;
   bool gates_nothing() const;
   void compare_times(LocalTime now);
-  bool hears_one_root(LocalTime now) const;
   std::optional<PlantTime> limit_after_gap(LocalTime now) const;
   unsigned flaws_of(LocalTime now, const clock::Neighbour& neighbour) const;
   ClockStamp::Gate gate_from(LocalTime now, const clock::Neighbour& neighbour) const;
@@ -223,7 +222,6 @@ class Clock {
   LocalTime latest_;
   std::pair<LocalTime, LocalTime> gap_;  // the latest long one between wake-ups
   LocalTime updated_;
-  LocalTime adrift_until_;  // other links may not have joined the clocks around this one
   Nanos output_lead_{0};
   std::optional<std::pair<LocalTime, Nanos>> leapt_;  // when, and how far
   bool stepped_ = false;                              // and the time has not been measured since

@@ -32,38 +32,21 @@ void Clock::compare_times(LocalTime now) {
   }
 }
 
-// If it and its neighbours all do, then links that are measured join them.
-bool Clock::hears_one_root(LocalTime now) const {
-  std::optional<Tenure> tenure;
-  const auto is_joined = [&](const Timescale& timescale, BaseTime time) {
-    tenure = tenure.value_or(timescale.tenure);
-    const bool bridged = tenure->previous == timescale.tenure.id || tenure->id == timescale.tenure.previous;
-    return (tenure->same(timescale.tenure) || bridged) &&
-           timescale.silence(time) < assumed_.root_timeout() / 2;
-  };
-  const Timescale& own = follower_.timescale();
-  if (follower_.has_time() && !is_joined(own, own.base.value_at(now))) return false;
-  return std::ranges::all_of(neighbours_, [&](const Neighbour& neighbour) {
-    const Timescale* theirs = neighbour.only_listens() ? nullptr : neighbour.timescale(now);
-    return theirs == nullptr || is_joined(*theirs, theirs->base.value);
-  });
-}
-
 // Hosts' bounds hold however the links between them behave.
 bool Clock::gates_nothing() const {
   return (hosted_sources_ && on_hosts()) || SABOTAGED("clock-skips-confirmation") ||
          SABOTAGED("clock-ignores-rifts") || SABOTAGED("clock-follows-steps");
 }
 
-// Media moves to a link that is new, or back from a silence, before it is measured. It may lean on the
-// others.
+// A link that is new, or back from a silence, proves nothing until it is measured. Other links may join its
+// ends, but nothing here can tell whether those have a gap just now.
 unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
   if (step_detector.blunt()) return ClockStamp::thin;
   if (step_detector.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
-  if (step_detector.was_out(now) || neighbour.had_long_gap(now)) return ClockStamp::void_;
-  if (step_detector.broken(now, neighbour.link()))
-    return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::leaning;
+  if (step_detector.broken(now, neighbour.link()) || step_detector.was_out(now) ||
+      neighbour.had_long_gap(now))
+    return ClockStamp::void_;
   return step_detector.thin(now) ? ClockStamp::thin : 0;
 }
 
@@ -98,8 +81,7 @@ ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) con
   const unsigned flaws = flaws_of(now, neighbour);
   if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
-  if ((flaws & ClockStamp::void_) == ClockStamp::void_)
-    return ClockStamp::Gate::broken(outward, step_detector.objects(now));
+  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, step_detector.objects(now));
   if (!neighbour.peer_watches() || !step_detector.can_vouch(now, neighbour.link()))
     return ClockStamp::Gate(flaws);
   if (!locked() || stepped_) return ClockStamp::Gate::broken(outward, false);

@@ -17,6 +17,12 @@ constexpr unsigned kFurthestConfirmation = 8;  // in hops
 // Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
 constexpr Nanos kSilence = 60ms;
 
+// Likewise on a link that joins none, which is crossed a fifth as often.
+constexpr Nanos kOuterSilence = 5 * kSilence;
+
+// A link that loses one message in a thousand still counts as lossy for most of the time.
+constexpr Nanos kLossMemory = 10s;
+
 constexpr Nanos kLateAnswer = 3ms;
 
 // A shorter gap between Syncs is common on a busy host, and would often meet a lossy link's losses.
@@ -32,10 +38,14 @@ bool follows_gap(const ptp::Sync& answer) {
          answer.received->time - answer.received_before->time > kShortestBlip;
 }
 
-bool follows_lost_syncs(const ptp::Sync& answer) {
-  return follows_gap(answer) &&
-         static_cast<std::uint16_t>(answer.received->sequence - answer.received_before->sequence) > 1;
+std::uint16_t syncs_skipped(const ptp::Sync& answer) {
+  if (!answer.received || !answer.received_before) return 0;
+  const auto advance =
+      static_cast<std::uint16_t>(answer.received->sequence - answer.received_before->sequence);
+  return advance > 0 ? advance - 1 : 0;
 }
+
+bool follows_lost_syncs(const ptp::Sync& answer) { return follows_gap(answer) && syncs_skipped(answer) > 0; }
 
 }  // namespace
 
@@ -89,7 +99,8 @@ void Neighbour::close() {
 }
 
 std::string_view Neighbour::why_not_to_measure(LocalTime now) const {
-  if (!link_.ready() || !agrees(now)) return "the link is down, or its delay has not settled";
+  if (!link_.ready() || link_.slipping() || abs(now - link_.agreed_at()) > kOuterSilence)
+    return "the link is down, or its delay has not settled";
   if (link_.is_longer_than_stated())
     return "its round trip is longer than the plant file allows, as if it were queued: state its `latency`";
   return {};
@@ -119,6 +130,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   if (answers_) send_sync(now);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
+  if (syncs_skipped(next_sync_) == 1 || syncs_skipped(sync) == 1) stray_loss_ = now;
   peer_watches_ = sync.watches;
   const bool watched = captures_ || (peer_watches_ && next_sync_.watches);
   unwatched_at_ = watched ? std::min(unwatched_at_, now) : now;
@@ -180,6 +192,8 @@ bool Neighbour::had_long_gap(LocalTime now) const {
   return step_detector_.had_long_gap(now, unwatched_at_) ||
          (asked_ > unwatched_at_ && now - asked_ > kLongestGap);
 }
+
+bool Neighbour::is_lossy(LocalTime now) const { return stray_loss_ && abs(now - *stray_loss_) < kLossMemory; }
 
 bool Neighbour::missed_both_ways(LocalTime now) const {
   const Nanos lately = answer_time_ + 3 * kShortestBlip;

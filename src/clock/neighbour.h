@@ -68,6 +68,9 @@ class Neighbour {
   // Its latest Sync showed that what was sent to it after this time may have been lost. Given out once.
   std::optional<LocalTime> take_loss() { return std::exchange(lost_after_, std::nullopt); }
 
+  // Lately a single Sync was lost, either way. A cut loses more.
+  bool is_lossy(LocalTime now) const;
+
   // Lately its messages had a gap, and those to it were lost. So neither end may have seen a blip.
   bool missed_both_ways(LocalTime now) const;
 
@@ -203,6 +206,7 @@ class Neighbour {
   bool unanswered_ = false;  // a Sync that should have reached it has not
   std::optional<LocalTime> lost_after_;
   LocalTime loss_seen_;
+  std::optional<LocalTime> stray_loss_;
 
   LocalTime asked_;
   LocalTime resumed_;  // the end of the latest gap in this end's Syncs

@@ -95,9 +95,6 @@ bool shortly_after(std::int64_t later, std::int64_t earlier) {
   return later > earlier && later - earlier < Nanos{60s}.count() >> ClockStamp::kTimeShift;
 }
 
-// By then, the ends of a link that is not measured have missed their root, if no other link joins them.
-constexpr Nanos kUnnoticedGap = 1500ms;
-
 // The ledger's time may be this far behind.
 constexpr Nanos kLedgerLag = 50ms;
 
@@ -198,14 +195,10 @@ void ClockLedger::note_news(ProcessId node, const ClockStamp& stamp, Plane plane
   if (confirmations.run != stamp.run()) confirmations = {stamp.run()};
   const std::int64_t through = stamp.confirmed(now_);
   if (stamp.breaks() > 0) {
-    if (stamp.has(ClockStamp::thin) || stamp.has(ClockStamp::leaning)) return;
+    if (stamp.has(ClockStamp::thin)) return;
     const bool as_before = std::exchange(confirmations.breaks[by], stamp.breaks()) == stamp.breaks();
     if (!as_before || !shortly_after(confirmations.firm_before_breaks[by], through))
       confirmations.firm_before_breaks[by] = through;
-    return;
-  }
-  if (stamp.has(ClockStamp::leaning)) {
-    if (!shortly_after(confirmations.leaning[by], through)) confirmations.leaning[by] = through;
     return;
   }
   if (!shortly_after(confirmations.any[by], through)) confirmations.any[by] = through;
@@ -239,7 +232,7 @@ bool ClockLedger::has_confirmation(const StampSpan& span, PlantTime start, Plant
                                    Plane plane) const {
   constexpr unsigned kWithAnyBreaks = 0b0101'0101;
   const Standing found = standing(span, start, std::min(end, span.captured_by_) + beyond);
-  return ((found.any | found.leaning | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
+  return ((found.any | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
 }
 
 ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
@@ -252,13 +245,7 @@ ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime sta
   const std::int64_t captured = in_units(end);
   Standing standing;
   for (std::size_t by = 0; by < confirmations.any.size(); ++by) {
-    const bool leans = shortly_after(confirmations.leaning[by], captured);
-    // The links that it leans on may be the other plane's. If that has just stopped confirming, they have a
-    // gap.
-    const bool unsupported = shortly_after(confirmations.any[1 - by], in_units(end - kUnnoticedGap)) &&
-                             !shortly_after(confirmations.leaning[1 - by], captured);
-    const bool any = shortly_after(confirmations.any[by], captured) || (leans && !unsupported);
-    standing.leaning |= unsigned{leans} << by;
+    const bool any = shortly_after(confirmations.any[by], captured);
     standing.any |= unsigned{any} << by;
     standing.firm |= unsigned{shortly_after(confirmations.firm[by], captured)} << by;
     standing.firm |= unsigned{shortly_after(confirmations.firm_before_breaks[by], captured)}

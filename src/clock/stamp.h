@@ -39,8 +39,7 @@ struct ClockStamp {
   enum Flaw : std::uint8_t {
     thin = 1,      // some link could have missed a step that came back
     objected = 2,  // some link disagrees
-    leaning = 4,   // some link is not yet measured, and only other links show that its ends keep step
-    void_ = thin | leaning,  // it confirms nothing. The two together are no better, which saves a bit
+    void_ = 4,     // it confirms nothing
   };
 
   // What one link lets a confirmation say.
@@ -55,7 +54,7 @@ struct ClockStamp {
     static Gate broken(bool outward, bool objects);
 
     bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
-    bool interrupts() const { return breaks_ || (flaws_ >> kTimeBits & void_) == void_; }
+    bool interrupts() const { return breaks_ || (flaws_ >> kTimeBits & void_) != 0; }
 
     void pass(std::array<std::uint8_t, kBytes>& stamp) const {
       std::uint32_t confirmation = boost::endian::load_big_u24(&stamp[8]);
@@ -112,7 +111,7 @@ struct ClockStamp {
   }
 
   unsigned breaks() const { return bytes[8] >> (kBreaksShift - 16); }
-  bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) == flaw; }
+  bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) != 0; }
   bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
   unsigned run() const { return run_of(claim()); }
@@ -232,7 +231,6 @@ class ClockLedger {
     unsigned run = 0;
     ByPlane any{};
     ByPlane firm{};
-    ByPlane leaning{};
     ByPlane firm_before_breaks{};
     std::array<unsigned, 2> breaks{};
   };
@@ -245,7 +243,6 @@ class ClockLedger {
   // Of one essence's frame, as masks of planes.
   struct Standing {
     unsigned any = 0;
-    unsigned leaning = 0;
     unsigned firm = 0;  // and again, shifted for each count of breaks
     bool objected = false;
   };

@@ -39,7 +39,9 @@ void Witness::allow_no_excuse(PortId port) {
     slip->least = -kLargestSlip;
 }
 
+// A link that is being measured afresh has no path to compare with, and any tolerance at all.
 void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
+  if (!link.ready()) return;
   std::erase_if(slips_, [&](const Slip& slip) {
     // Only a shorter path makes a message early.
     const int sign = slip.plain_since ? -1 : 1;

@@ -12,6 +12,7 @@ constexpr Nanos kStartGrace = 1s;
 constexpr Nanos kEditionSpread = 1s;       // until every process has taken it up, as a rule
 constexpr Nanos kTakesUnderWay = 200ms;    // their frames leave no time for their flows to move
 constexpr Nanos kBlueLag = 300ms;          // so that one plane carries each flow while the other moves it
+constexpr Nanos kMeasuring = 3s;           // the longest link is measured by then, if it ever will be
 constexpr Nanos kSettledInterval = 200ms;  // between hellos
 constexpr Nanos kSettling = 1s;
 constexpr Nanos kTrunkTimeout = 2s;  // with clock messages alone, as behind a firewall that passes only those
@@ -101,7 +102,8 @@ void LinkStates::add_ports(LocalTime silent_at) {
                            .trunk_heard = silent_at,
                            .troubled = silent_at,
                            .blue = blue,
-                           .peer = port.peer});
+                           .peer = port.peer,
+                           .awaits_clocks_until = silent_at + kMeasuring + backlog_time(*plant_)});
   }
 }
 
@@ -126,6 +128,7 @@ void LinkStates::take_edition(LocalTime now, const Plant& plant) {
     const Nanos lag = extra + (neighbours_[port].blue ? kBlueLag + extra : 0ms);
     const bool moves_flows = !is_dead_end(plant, self_, plant.processes[self_].ports[port], old_processes);
     neighbours_[port].follows_at = now + wait + (moves_flows ? lag : 0ms);
+    neighbours_[port].lag = moves_flows ? std::optional(lag) : std::nullopt;
   }
   close_at_ = now + kEditionSpread + 3 * extra;
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
@@ -137,6 +140,15 @@ void LinkStates::take_edition(LocalTime now, const Plant& plant) {
     if (link >= known) judge_links(plant.links[link].a);
     if (plant.links[link].removed && !routes_media) paths_.set_link_up(link, false);
   }
+}
+
+// The far end may start at any time, so the wait is limited from when it was last silent.
+void LinkStates::await_clocks(LocalTime now, PortId port) {
+  Neighbour& neighbour = neighbours_[port];
+  if ((held_ & port_bit(port)) == 0 || !neighbour.lag) return;
+  if (now >= neighbour.silent_at) neighbour.awaits_clocks_until = now + kMeasuring + backlog_time(*plant_);
+  if (now < neighbour.awaits_clocks_until)
+    neighbour.follows_at = std::max(neighbour.follows_at, now + 2 * kHelloInterval + *neighbour.lag);
 }
 
 // A neighbour that keeps coming back from silences is slow, not gone, so its timeout follows those silences.

@@ -24,6 +24,9 @@ class LinkStates {
   // Its link was removed, and has had time to empty. Nothing may be sent on it.
   bool closed(PortId port) const { return (closed_ & port_bit(port)) != 0; }
 
+  // Call while the link cannot yet confirm two clocks. If it was just added, media then waits to move to it.
+  void await_clocks(LocalTime now, PortId port);
+
   // Anything at all has arrived on the port's trunk.
   void heard(LocalTime now, PortId port) {
     neighbours_[port].trunk_heard = now;
@@ -80,6 +83,8 @@ class LinkStates {
     bool blue = false;  // its plane is the second to follow an edition
     ProcessId peer = 0;
     LocalTime follows_at = LocalTime::max();  // its link was just added or removed
+    std::optional<Nanos> lag;                 // of its plane, if that moves flows
+    LocalTime awaits_clocks_until;
   };
 
   void adopt(ProcessId origin, const State& state, PortMask tell);

@@ -204,6 +204,7 @@ void Station::watch_links(LocalTime now) {
   link_states_.set_measurements(meter_);
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
     if (link_states_.closed(port)) clock_.close(port);
+    if (clock_.gate_in(now, port).interrupts()) link_states_.await_clocks(now, port);
     if (!link_states_.hello_due(now, port, joins_.has_news(port) || slots_.divided())) continue;
     message_.Clear();
     link_states_.fill(now, port, *message_.mutable_hello());

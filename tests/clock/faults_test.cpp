@@ -200,6 +200,20 @@ TEST_F(TwoPlanes, LossOnEveryLinkMutesNothing) {
   expect_clean(network.run(30s));
 }
 
+// At their usual pace, sources would have about 90 pairs of frames muted.
+TEST(LossOnEveryLink, SeldomMutesWhateverTheSeed) {
+  std::uint64_t muted = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Network network(two_planes(seed), seed);
+    settle(network);
+    for (ProcessId id = 0; id < network.plant().processes.size(); ++id) {
+      for (Host::Way& way : network[id].ways) way.impairment.loss = 0.01;
+    }
+    muted += network.run(30s).muted;
+  }
+  EXPECT_LE(muted, 20U);
+}
+
 TEST_F(TwoPlanes, TheBoundGrowsInHoldoverAndStaysTrue) {
   network.isolate("west");
   const Tally tally = network.run(120s);

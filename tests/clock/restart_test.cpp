@@ -180,6 +180,16 @@ TEST_F(Recabled, ARoundTripThatTheFileDoesNotAllowIsNotTaken) {
   EXPECT_NE(cause("west", 0).find("longer than the plant file allows"), std::string_view::npos);
 }
 
+TEST(ALinkThatIsCrossedSeldom, CanBeMeasuredAfreshAtAnyMoment) {
+  Network network(two_planes());
+  settle(network);
+  const Host& registry = network["registry"];
+  for (int turn = 0; turn < 100; ++turn) {
+    network.run(14ms);
+    ASSERT_EQ(registry.clock->neighbour(0).why_not_to_measure(registry.local()), "");
+  }
+}
+
 TEST(UndeclaredLatency, MutesNothingThroughRestarts) {
   Network network(on_many_machines(two_planes()));
   network.allowance = 16ms;
