@@ -240,6 +240,12 @@ Record Ledger::find_or_departed(const std::string& id) const {
   return gone == departed_.end() ? find(id) : gone->second;
 }
 
+Ledger Ledger::unwatched_copy() const {
+  Ledger copy = *this;
+  copy.on_change_ = [](const Record&, bool) {};
+  return copy;
+}
+
 Ledger Ledger::orders_alone() const {
   Ledger left([](const Record&, bool) {}, limits_);
   for (const auto& [id, receiver] : departed_) left.keep_departed(*receiver);

@@ -81,7 +81,8 @@ class Ledger {
   Contents freeze();
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);
-  Ledger orders_alone() const;  // as if every device had left
+  Ledger unwatched_copy() const;  // whose changes are told to nobody
+  Ledger orders_alone() const;    // as if every device had left
 
   const stored::Head& head() const { return contents_.head; }
   const KeptSubscriptions& subscriptions() const { return subscriptions_; }

@@ -22,6 +22,14 @@ void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
   }
 }
 
+bool is_acknowledgement(const pb::SalvoEntry& salvo) {
+  return salvo.intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge);
+}
+
+void clear_alarms(Ledger& ledger, const pb::SalvoEntry& salvo) {
+  for (const pb::ThirdPartyTarget& target : salvo.third_parties()) ledger.clear_alarm(target.id());
+}
+
 // An earlier entry may have had the same id.
 bool decides_its_id(const registry::Applied& applied) {
   const auto record = applied.record(digest(applied.entry.salvo().result().id()));
@@ -174,9 +182,7 @@ void Registrar::apply(const registry::Applied& applied) {
   const pb::Entry& entry = applied.entry;
   if (entry.has_annex()) apply_batch(entry);
   if (entry.salvo().orders_size() > 0 && decides_its_id(applied)) apply_orders(entry.salvo());
-  if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge) &&
-      decides_its_id(applied))
-    apply_acknowledgement(entry.salvo());
+  if (is_acknowledgement(entry.salvo()) && decides_its_id(applied)) clear_alarms(ledger_, entry.salvo());
   if (entry.salvo().settings_size() > 0) senders_.look_again();
   if (entry.has_cancel() && !entry.cancel().near())
     ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
@@ -214,10 +220,6 @@ void Registrar::apply_batch(const pb::Entry& entry) {
     if (change.has_absence()) briefed_ = 0;  // rare, so the service is given everything again
   }
   outbox_.on_applied(batch, verdicts);
-}
-
-void Registrar::apply_acknowledgement(const pb::SalvoEntry& salvo) {
-  for (const pb::ThirdPartyTarget& target : salvo.third_parties()) ledger_.clear_alarm(target.id());
 }
 
 void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
@@ -334,11 +336,20 @@ bool Registrar::borrows(FlowId spare) const {
   return !ledger_.empty() && ledger_.borrows(names_->resources().sender_id(spare), epoch_ns(context_.time()));
 }
 
+// A replica that has restarted has applied nothing since its snapshot, so those entries also say which takes
+// were delivered.
 std::vector<std::string> Registrar::salvage(const registry::State& state) const {
-  Ledger left = ledger_.orders_alone();
+  Ledger whole = ledger_.unwatched_copy();
   for (const auto& bytes : context_.log->unapplied()) {
-    if (pb::Entry entry; entry.ParseFromString(*bytes)) add_orders(left, entry.salvo());
+    pb::Entry entry;
+    if (!entry.ParseFromString(*bytes)) continue;
+    if (stored::Batch batch; entry.has_annex() && batch.ParseFromString(entry.annex()))
+      whole.apply(batch, entry.made());
+    add_orders(whole, entry.salvo());
+    if (entry.amend().stops_all()) whole.withdraw_orders(entry.amend().key());
+    if (is_acknowledgement(entry.salvo())) clear_alarms(whole, entry.salvo());
   }
+  Ledger left = whole.orders_alone();
   left.drop_orders([&](const stored::Order& order) {
     const RouteResult* route = route_of(state.history().record(order.salvo()).get(), order);
     return route == nullptr || route->state != TakeState::relayed;

@@ -50,7 +50,6 @@ class Registrar final : public registry::Annex {
   void look_up(Kind kind, Minor minor, std::string id, OnVerdict done);
   void apply_batch(const pb::Entry& entry);
   void apply_orders(const pb::SalvoEntry& salvo);
-  void apply_acknowledgement(const pb::SalvoEntry& salvo);
   void on_change(const Record& record, bool gone);
   void renew_lease(const std::string& node);
   void hear(const std::string& node);

@@ -1,8 +1,10 @@
 """Takes to third-party receivers get the same care as those to the plant's own destinations."""
 import json
 import os
+import select
 import signal
 import socket
+import subprocess
 import tempfile
 import time
 import unittest
@@ -289,6 +291,22 @@ class Waiting(Takes):
         wait_until(lambda: self.plant.call("POST", "/api/v1/admin/recover")[0] == 200, "the quorum is lost")
         self.assertEqual(self.plant.call("POST", recover)[0], 201)
         self.assertIn("has a take waiting", self.plant.get("/api/v1/destinations/speaker")["alarm"])
+
+    def test_a_forced_recovery_after_a_restart_fails_no_take_that_was_delivered(self) -> None:
+        delivered = self.take("mic")
+        self.pass_frame_of(delivered)
+        self.handed_over(self.take("mic"))  # so the delivery of the one before is on record
+        doomed = self.take("mic", frame=self.frame_in(8))  # it fails in its turn: registrations are dropped
+        for name in ("reg1", "reg2", "reg3"):
+            with open(os.pidfd_open(self.plant.processes[name]["pid"])) as ended:
+                os.kill(self.plant.processes[name]["pid"], signal.SIGKILL)
+                select.select([ended], [], [])
+        alone = subprocess.Popen(self.plant.processes["reg1"]["argv"], stderr=subprocess.DEVNULL)
+        self.addCleanup(alone.wait)
+        self.addCleanup(alone.kill)
+        wait_until(lambda: self.plant.fabric("recover", "--confirm").returncode == 0, "it has recovered")
+        self.failure_of(doomed)
+        self.assertEqual(self.state_of(delivered), "accepted")
 
     def test_a_device_that_hangs_holds_up_no_other(self) -> None:
         hung = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=1024))
