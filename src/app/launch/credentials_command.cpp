@@ -52,7 +52,8 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
   } else if (!options.replaced.empty()) {
     done += "What was replaced is accepted until --revoke. ";
   }
-  return done + "Copy the folder to each host. Nothing needs a restart.";
+  return fmt::format("{}Copy the folder to each host{}. Nothing needs a restart.", done,
+                     security::holds_authority_key(options.folder) ? ", without authority.key" : "");
 }
 
 void run_credentials(const CredentialsOptions& options) {

@@ -48,22 +48,30 @@ void list_only_current_tokens(const fs::path& folder) {
   write_private(folder / kReplacedTokens, list);
 }
 
-}  // namespace
-
-fs::path authority_key_of(const fs::path& folder) {
+fs::path key_beside(const fs::path& folder) {
   const fs::path whole = weakly_canonical(absolute(folder) / "");
   return fs::path(whole.has_filename() ? whole : whole.parent_path()).concat(".").concat(kAuthorityKey);
 }
 
-bool move_authority_key_out(const fs::path& folder) {
-  if (!exists(folder / kAuthorityKey)) return false;
-  if (exists(authority_key_of(folder))) {
+}  // namespace
+
+bool holds_authority_key(const fs::path& folder) { return exists(folder / kAuthorityKey); }
+
+fs::path authority_key_of(const fs::path& folder) {
+  if (!holds_authority_key(folder)) return key_beside(folder);
+  if (exists(key_beside(folder))) {
     throw std::runtime_error(
         fmt::format("there are two authority keys, {} and {}: remove the one that is not in use",
-                    (folder / kAuthorityKey).string(), authority_key_of(folder).string()));
+                    (folder / kAuthorityKey).string(), key_beside(folder).string()));
   }
-  rename(folder / kAuthorityKey, authority_key_of(folder));
-  return true;
+  return folder / kAuthorityKey;
+}
+
+bool move_authority_key_out(const fs::path& folder) {
+  if (exists(key_beside(folder))) return false;
+  std::error_code stays;
+  rename(folder / kAuthorityKey, key_beside(folder), stays);
+  return !stays;
 }
 
 void create_credentials(const Plant& plant, const fs::path& folder) {
@@ -96,8 +104,8 @@ void renew_certificate(const Plant& plant, const fs::path& folder) {
 
 void replace_authority(const fs::path& folder) {
   const Issued made = issue_authority();
+  write_private(authority_key_of(folder), made.key);  // first, since its place is the likelier to be refused
   write_private(folder / kAuthority, made.certificate + text_in(folder / kAuthority));
-  write_private(authority_key_of(folder), made.key);
 }
 
 void replace_token(const fs::path& folder, Rank rank, bool overlap) {

@@ -8,8 +8,10 @@ namespace fabric::security {
 // Whoever has the authority's key can pass for any host, so it lies beside the folder that hosts are given.
 std::filesystem::path authority_key_of(const std::filesystem::path& folder);
 
-// Releases up to 0.6.0 kept it inside. Returns whether it was there.
+// Releases up to 0.6.0 kept it inside. It stays there, and serves, if it cannot be moved, as from a mounted
+// folder: a leaked token must be revocable all the same. Returns whether it moved.
 bool move_authority_key_out(const std::filesystem::path& folder);
+bool holds_authority_key(const std::filesystem::path& folder);
 
 // The certificate names every address in the plant. Throws if the folder or its key exists, so that no secret
 // is lost.

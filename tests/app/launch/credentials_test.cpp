@@ -27,7 +27,7 @@ class Credentials : public SmallPlant {
 TEST_F(Credentials, AreNeededToListenBeyondLoopback) {
   const std::string text = boost::replace_first_copy(contents(plant_file), R"(name = "hub")",
                                                      R"(name = "hub", address = "192.0.2.1")");
-  std::ofstream(plant_file) << text;
+  std::ofstream(plant_file) << "defaults.link.capacity = \"10Gbit/s\"\n" << text;
   for (const Words& command :
        {Words{"up", plant_file, "--dir", dir}, Words{"router", plant_file, "--dir", dir, "--name", "hub"}}) {
     fs::remove(folder / "output");
@@ -119,6 +119,20 @@ TEST_F(Credentials, TheFolderThatHostsAreGivenHasNoAuthorityKey) {
 
   remove_all(secrets);
   EXPECT_NE(finish(start({"credentials", plant_file, secrets})), 0);
+}
+
+TEST_F(Credentials, ATokenIsRevokedThoughTheAuthorityKeyCannotBeMoved) {
+  const std::string leaked = security::read_secret(secrets / "operator.token");
+  fs::copy(security::authority_key_of(secrets), secrets / "authority.key");
+  ASSERT_EQ(finish(start({"credentials", plant_file, secrets, "--replace", "operator", "--revoke"})), 0);
+  EXPECT_FALSE(security::Credentials(secrets).rank_of(leaked));
+}
+
+TEST_F(Credentials, AnAuthorityWhoseKeyCannotBeWrittenReplacesNothing) {
+  const auto before = file_size(secrets / "authority.pem");
+  create_directory(security::authority_key_of(secrets).concat(".new"));
+  EXPECT_NE(finish(start({"credentials", plant_file, secrets, "--replace", "authority"})), 0);
+  EXPECT_EQ(file_size(secrets / "authority.pem"), before);
 }
 
 TEST_F(Credentials, APlantStartsAndPlaysWithACertificateThatHasLapsed) {
