@@ -33,6 +33,7 @@ void Blemishes::note_start(const OutputFrame& frame) {
   append_flows(*start.mutable_active(), route_of(frame));
 }
 
+// A run is of the first level that is marked, so the loss of an earlier one begins another.
 void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark,
                     std::uint8_t level) {
   const Destination& spec = plant_->destinations[frame.destination];
@@ -40,21 +41,39 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
   const auto goes_on = [&](const pb::Blemish& run) {
     const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
     return std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
-           decode_flows(run.active()) == route;
+           level >= run.marked_level() && decode_flows(run.active()) == route;
+  };
+  const auto extend = [&](pb::Blemish& run) {
+    if (run.frames() == 0) {
+      run.set_destination(frame.destination);
+      run.set_first_frame(first.value);
+      run.set_mark(static_cast<std::uint32_t>(mark));
+      run.set_marked_level(level);
+      append_flows(*run.mutable_active(), route);
+    }
+    run.set_last_frame(last.value);
+    run.set_frames(run.frames() + (last - first + 1));
   };
   std::vector<MarkedSpan>& runs = runs_[frame.destination];
-  if (runs.empty() || !goes_on(runs.back().blemish)) {
-    pb::Blemish& begun = runs.emplace_back().blemish;
-    begun.set_destination(frame.destination);
-    begun.set_first_frame(first.value);
-    begun.set_mark(static_cast<std::uint32_t>(mark));
-    begun.set_marked_level(level);
-    append_flows(*begun.mutable_active(), route);
-  }
+  if (runs.empty() || !goes_on(runs.back().blemish)) runs.emplace_back();
   MarkedSpan& run = runs.back();
   if (!run.blemish.open()) run.changed = 0;
-  run.blemish.set_last_frame(last.value);
-  run.blemish.set_frames(run.blemish.frames() + (last - first + 1));
+  if (run.tail.frames() == 0) run.own_last = run.blemish.last_frame();
+  extend(run.blemish);
+  if (level == run.blemish.marked_level()) return run.tail.Clear();
+  extend(run.tail);
+  if (due_at(spec, last) - due_at(spec, FrameNumber{run.own_last}) >= kGap) split_off_tail(runs);
+}
+
+// Not as soon as its level plays again, or losses that fall on one level and another by turns would be a run
+// each.
+void Blemishes::split_off_tail(std::vector<MarkedSpan>& runs) {
+  MarkedSpan& run = runs.back();
+  pb::Blemish tail = std::exchange(run.tail, {});
+  run.blemish.set_last_frame(run.own_last);
+  run.blemish.set_frames(run.blemish.frames() - tail.frames());
+  run.changed = 0;
+  runs.push_back({std::move(tail)});
 }
 
 void Blemishes::survey(PlantTime now, std::uint64_t number) {

@@ -38,6 +38,8 @@ class Blemishes {
     pb::Blemish blemish;
     std::uint64_t changed = 0;                        // the report; zero until one has had it as it is
     std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
+    pb::Blemish tail = {};  // its frames since `own_last`, on which only later levels were marked
+    std::int64_t own_last = 0;
   };
 
   struct Start {
@@ -47,6 +49,7 @@ class Blemishes {
   };
 
   void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
+  static void split_off_tail(std::vector<MarkedSpan>& runs);
 
   const Plant* plant_;
   std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order

@@ -77,12 +77,12 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
   if (stored_) filler_.on_message(steady(), from, bytes);
 }
 
-void Recorder::poll(PlantTime now, bool informed, bool recovered) {
+void Recorder::poll(PlantTime now, bool informed, Era era) {
   scribe_.poll();
   if (steady() < next_survey_) return;
   next_survey_ = steady() + kSurveyPeriod;
   if (informed) {
-    watch(now, recovered);
+    watch(now, era);
     outages_.poll(now, watch_->from);
     if (stored_ && std::exchange(may_have_lost_salvos_, false)) doubt_lost_salvos(now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
@@ -98,22 +98,29 @@ void Recorder::poll(PlantTime now, bool informed, bool recovered) {
 }
 
 // A step of the time, either way, ends a watch too.
-void Recorder::watch(PlantTime now, bool recovered) {
+void Recorder::watch(PlantTime now, Era era) {
   if (watch_ && (steady() - watch_->seen > kHarmlessAbsence || abs(now - watch_->through) > kHarmlessAbsence))
     end_watch();
   if (!watch_) {
-    watch_ = {.from = now, .vouched = now};
-    if (state_.history().ids() == 0 && !recovered) next_.born = epoch_ns(now);
+    watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
     filler_.on_return(steady());
   }
+  if (watch_->from_birth && has_a_past(era)) watch_->from_birth = false;
   watch_->through = now;
   watch_->seen = steady();
+}
+
+// An empty log may only have lost its disks. The nodes then play by another era's.
+bool Recorder::has_a_past(Era era) const {
+  return era.epoch > 0 ||
+         std::ranges::any_of(evidence_.all(), [&](const auto& said) { return shuns(said.era, era); });
 }
 
 void Recorder::vouch() {
   if (!watch_ || watch_->through - kSettledAfter <= watch_->vouched) return;
   const PlantTime from = std::exchange(watch_->vouched, watch_->through - kSettledAfter);
   next_.watched += Span(epoch_ns(from), epoch_ns(watch_->vouched));
+  if (std::exchange(watch_->from_birth, false)) next_.born = epoch_ns(watch_->from);
 }
 
 void Recorder::end_watch() {
@@ -212,6 +219,7 @@ View Recorder::view() {
             .waiting = waiting_,
             .covered = covered(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
+  if (watch_ && watch_->from_birth) view.born = epoch_ns(watch_->from);
   for (const std::int64_t born : {next_.born, writing_.born, stored_ ? stored_->born() : 0}) {
     if (born != 0) view.born = born;
   }

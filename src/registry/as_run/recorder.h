@@ -19,8 +19,8 @@ class Recorder {
   void on_message(ProcessId from, const std::string& bytes);
   Outages& outages() { return outages_; }
 
-  // `informed`: it is in service, with a quorum and the time. `recovered`: the log is not of its first epoch.
-  void poll(PlantTime now, bool informed, bool recovered);
+  // `informed`: it is in service, with a quorum and the time. `era` is that of the registry's log.
+  void poll(PlantTime now, bool informed, Era era);
 
   View view();
   void count(const CounterSink& sink) const;
@@ -29,15 +29,17 @@ class Recorder {
   struct Watch {
     PlantTime from;
     PlantTime through;
-    SteadyTime seen;    // when that was
-    PlantTime vouched;  // what is before this has been passed on to the ledger
+    SteadyTime seen;          // when that was
+    PlantTime vouched;        // what is before this has been passed on to the ledger
+    bool from_birth = false;  // of the plant, as far as is known; false once that has been passed on too
   };
 
   SteadyTime steady() const { return evidence_.clock().now(); }
   void gather(const std::shared_ptr<const registry::Record>& salvo);
   void import_history();
   void seal();
-  void watch(PlantTime now, bool recovered);
+  void watch(PlantTime now, Era era);
+  bool has_a_past(Era era) const;
   void vouch();
   void end_watch();
   void doubt_lost_salvos(PlantTime now);

@@ -171,7 +171,7 @@ LocalTime Replica::poll() {
   }
   recorder->poll(dated_,
                  in_service_ && context.knows_time() && context.log->has_quorum(context.now, timing::kLease),
-                 context.log->epoch() > 0);
+                 context.era());
   if (tidy_at_ && context.steady() >= *tidy_at_) {
     tidy_at_.reset();
     context.io.aside(tidy, {});

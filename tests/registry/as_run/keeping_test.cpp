@@ -26,9 +26,12 @@ const Plant& three_replicas() {
     router = [{ name = "hub" }]
     node = [{ name = ["in", "out", "aux"] }]
     link = [{ a = "reg{1..3}", b = "hub", media = false }, { a = "hub", b = ["in", "out", "aux"], plane = "red" }]
-    source = [{ name = "cam{1..3}", node = "in", video = "small" }]
+    formats.mono = { channels = 1, packet_time = "4ms" }
+    source = [{ name = "cam{1..3}", node = "in", video = "small" },
+              { name = "talk", node = "in", video = "small", audio = "mono" }]
     destination = [{ name = "pgm", node = "out", video = "small", link_offset = "40ms", plane = "red", route = "cam1" },
-                   { name = "mon", node = "aux", video = "small", link_offset = "40ms", plane = "red" }])");
+                   { name = "mon", node = "aux", video = "small", link_offset = "40ms", plane = "red" },
+                   { name = "both", node = "aux", video = "small", audio = "mono", link_offset = "40ms", plane = "red" }])");
   return plant;
 }
 
@@ -103,13 +106,16 @@ class KeptLog : public testing::Test {
   }
   Lines all(const char* via = "reg1") { return lines("all=true&since=" + began_, via); }
 
-  void lose_signal(Nanos time) {
-    const FlowId flow = three_replicas().sources[three_replicas().source_ids.at("cam1")].flows[0];
+  void begin_loss(const char* source, std::size_t level, Nanos time) {
+    const FlowId flow = three_replicas().sources[three_replicas().source_ids.at(source)].flows[level];
     world_.inject({.kind = FaultKind::essence_loss,
                    .start = world_.now(),
                    .end = world_.now() + time,
                    .targets = {id_of("in")},
                    .flows = {flow}});
+  }
+  void lose_signal(Nanos time) {
+    begin_loss("cam1", 0, time);
     wait(time + 2s);
   }
 
@@ -209,6 +215,34 @@ TEST_F(KeptLog, HasTheFirstAndLastFrameOfAMarkedRun) {
   EXPECT_NEAR(frames, 50, 2);
   EXPECT_EQ(log.at(0).at("reason").as_string(), fmt::format("after {} marked frames", frames));
   EXPECT_THAT(lines("since=" + began_), IsEmpty());
+}
+
+TEST_F(KeptLog, HasTheStartAndEndOfALostPictureWithinLostSound) {
+  take("on", "talk", "both");
+  wait(1s);
+  const std::string since = now();
+  begin_loss("talk", 1, 6s);
+  wait(2s);
+  begin_loss("talk", 0, 1s);
+  wait(6s);
+  const json::array log = get("/api/v1/as-run?all=true&since=" + since).as_array();
+  Lines said;
+  for (const json::value& line : log)
+    said.insert(said.begin(), fmt::format("{} {}", line.at("level").as_string().c_str(),
+                                          line.at("result").as_string().c_str()));
+  ASSERT_THAT(said, ElementsAre("audio marked", "video marked", "audio marked", "audio clear"));
+  EXPECT_NEAR(log[1].at("frame").as_int64() - log[2].at("frame").as_int64(), 50, 2);
+}
+
+TEST_F(KeptLog, HasAHorizonOnceEveryDiskIsLostUnderNodesThatPlayOn) {
+  take("lost", "cam2");
+  for (const char* replica : kReplicas) {
+    kill(replica);
+    lose_disk(replica);
+  }
+  for (const char* replica : kReplicas) start(replica);
+  wait(15s);
+  for (const char* replica : kReplicas) EXPECT_THAT(lines("all=true", replica), Contains("horizon"));
 }
 
 TEST_F(KeptLog, HasANodeThatDiesAndWhatItComesBackOn) {
