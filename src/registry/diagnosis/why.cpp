@@ -224,6 +224,7 @@ class Inquiry {
 
 // The one at that time, or else the next. One that is open has lasted as long as its node has been `heard`,
 // and would hide all that led up to it, so it counts as next only for a time that is given to the second.
+// The same goes for those that lead straight into it, as the loss of one level does into another's.
 std::optional<registry::Event> blemish_near(const Annals& annals, DestinationId destination, PlantTime time,
                                             PlantTime heard) {
   std::optional<registry::Event> found;
@@ -231,14 +232,23 @@ std::optional<registry::Event> blemish_near(const Annals& annals, DestinationId 
     const bool near = event.id == destination && event.before < epoch_ns(time + kNearby) && time < event.time;
     if (near && (!found || event.before < found->before)) found = event;
   };
+  std::int64_t unbroken_from = std::numeric_limits<std::int64_t>::max();
+  const auto consider_unbroken = [&](const registry::Event& event) {
+    unbroken_from = event.before;
+    if (epoch_ns(time) % kNanosPerSecond == 0 || event.before <= epoch_ns(time)) consider(event);
+  };
   if (const auto open = annals.open_blemishes.find(destination); open != annals.open_blemishes.end()) {
     registry::Event so_far = open->second;
     so_far.time = std::max(so_far.time, heard);
     so_far.after = 0;
-    if (epoch_ns(time) % kNanosPerSecond == 0 || so_far.before <= epoch_ns(time)) consider(so_far);
+    consider_unbroken(so_far);
   }
   const Annals::Events& events = annals.of(Topic::blemish);
-  for (std::size_t at = events.end(); at-- > events.first();) consider(events[at]);
+  for (std::size_t at = events.end(); at-- > events.first();) {
+    const registry::Event& event = events[at];
+    event.id == destination&& epoch_ns(event.time) >= unbroken_from ? consider_unbroken(event)
+                                                                    : consider(event);
+  }
   return found;
 }
 
