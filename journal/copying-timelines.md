@@ -46,7 +46,6 @@ The node holds the answer: a committed timeline, and the state of each take.
 
 ## Limits
 
-- A take that lost entries renamed and then ended keeps its first frame on record. The judge takes that for a fault, so the search draws no miss before the disks go.
 - A node that has restarted holds nothing, and gets the log's routes.
-- A lock made since the recovery stops a lost take of its own destination, but not the rest of an all-or-nothing salvo.
+- A lock made since the recovery [splits a lost all-or-nothing salvo](bugs/recovery-splits-a-lost-salvo.md), if its node is away until the frame.
 - Copied routes are not checked against capacity. To refuse them would be to switch outputs back.

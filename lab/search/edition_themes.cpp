@@ -34,7 +34,7 @@ constexpr int kDisksLost = 2900;
 
 // Cues, of one level or all, that fall due before the registry is lost, while it has no quorum, or after its
 // recovery. Some miss their frames, and some are cancelled before or after.
-void add_cues(Pen& pen, int recovered) {
+void add_cues(Pen& pen, int recovered, int doomed) {
   std::array<bool, 4> has_whole{};  // by monitor
   for (int count = pen.roll(0, 4); count > 0; --count) {
     const int sent = pen.roll(100, 2200);
@@ -49,11 +49,16 @@ void add_cues(Pen& pen, int recovered) {
     pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", {} = "cam{}" }}], scheduled_in_ms = {})",
             ++pen.salvos, monitor, level, camera, due - sent);
     pen.end();
-    // New frames that were named before the disks went would be lost from the record, and so to the judge.
-    if (is_whole && due > kDisksLost && pen.dice.chance(0.5)) {
+    if (is_whole && pen.dice.chance(0.5)) {
       pen.begin("essence_loss", at_ms(due - 100));
       pen.add("target = \"cam{}\"", camera);
       pen.end_after(pen.roll(200, 700) * 1ms);
+      // The record of its new frames may go with the disks, so the judge must have seen it by then.
+      if (due < kDisksLost) {
+        pen.begin("request", at_ms(kDisksLost - 30));
+        pen.add(R"(via = "reg{}", path = "/api/v1/salvos/s{}")", doomed, pen.salvos);
+        pen.end();
+      }
     }
     if (pen.dice.chance(0.15)) add_cancel(pen, at_ms(pen.roll(sent + 100, 2400)), pen.salvos);
     if (pen.dice.chance(0.15)) add_cancel(pen, at_ms(recovered + pen.roll(500, 2500)), pen.salvos);
@@ -126,7 +131,8 @@ void write_recovery(Pen& pen) {
   // recover.
   ask(2500, left % 3 + 1,
       R"(method = "POST", path = "/api/v1/unlock", body = { id = "last", destinations = ["mon2", "mon4"] })");
-  if (!restores) add_cues(pen, kRecovered);  // a restore cancels them, which the judge would not know
+  // A restore cancels cues, which the judge would not know.
+  if (!restores) add_cues(pen, kRecovered, left % 3 + 1);
   for (int count = pen.roll(-1, 2); count > 0; --count) {
     const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(1500, 3000);
     // A restore that waits for a silent node would lift a sooner one. The unlock below is lost with the

@@ -1,5 +1,7 @@
 // Putting a node's timelines in place of the log's, and a restore's takes on top. No take is worked out from
 // what plays: each is copied as its node holds it, and goes on from there by the usual rules.
+#include <fmt/core.h>
+
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/as_run.h"
@@ -37,8 +39,12 @@ void insert_by_place(Timeline& timeline, Take take) {
 // One destination's.
 class TakeChanges::Adoption {
  public:
-  Adoption(TakeChanges& changes, const pb::Unadopted& node, Revision recovered, const pb::Timeline& held)
+  using Stopped = std::map<SalvoKey, DestinationId>;  // one of each salvo's takes that adoption has stopped
+
+  Adoption(TakeChanges& changes, const pb::Unadopted& node, Revision recovered, const pb::Timeline& held,
+           Stopped& stopped)
       : changes_(changes),
+        stopped_(stopped),
         node_(node),
         recovered_(recovered),
         now_(changes.leader_started_),
@@ -59,7 +65,7 @@ class TakeChanges::Adoption {
     changes_.schedule_.edit(id_, [&](Timeline& timeline) { timeline = next_; });
     changes_.changed_.push_back(id_);
     for (const Take& take : next_.takes) {
-      if (const Take* held = take_of(held_, take.key)) stop_if_called_off(*held);
+      if (take_of(held_, take.key) != nullptr) stop_if_called_off(take);
     }
     if (node_.has_restore()) follow_restore();
   }
@@ -104,15 +110,18 @@ class TakeChanges::Adoption {
       take.named_by = changes_.revision_;
       take.closing = route->state == TakeState::closing;
       take.overdue = take.closing && due(take) <= now_;
-      if (relocked_) take.yields = yields(take);
+      if (relocked_) take.yields = yields(take, *record);
       next_.takes.push_back(std::move(take));
     }
   }
 
-  // Under a lock that was made or lifted since the recovery.
-  bool yields(const Take& held) const {
-    const Take* own = take_of(own_, held.key);
-    return (held.yields && (own_.lock || due(held) <= now_)) || (own != nullptr && own->yields);
+  // Under a lock that was made or lifted since the recovery. One that only the node held gets its verdict
+  // now.
+  bool yields(const Take& held, const Record& salvo) const {
+    if (held.yields && (own_.lock || due(held) <= now_)) return true;
+    if (const Take* own = take_of(own_, held.key)) return own->yields;
+    return own_.lock && salvo.result.verb == Verb::fire && !held.immediate && due(held) > now_ &&
+           changes_nothing(wanted_at(held_, changes_.schedule_.first_due(id_, now_)), held.flows);
   }
 
   // A take that has cut and left the node's timeline is in its base, or is still being put back.
@@ -129,24 +138,42 @@ class TakeChanges::Adoption {
         advance(Holder::log, route->state, TakeState::withdrawn);
         route->reason = kStoppedByLostEntry;
         route->levels = foresee(own, take);
+        stopped_.emplace(take.key, id_);
       } else if (take.entry > recovered_) {
         insert_by_place(next_, take);
-      } else {
-        changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
-        if (route != nullptr && route->state == TakeState::cancelled)
-          route->reason = "it was stopped by an entry that was lost in a forced recovery";
+      } else if (route != nullptr && is_pending(route->state)) {
+        end_as_lost_entries_did(take, *route);
       }
     }
   }
 
+  // They may have rescheduled it first. The node's timeline has its last frame, while any level is still its.
+  void end_as_lost_entries_did(const Take& take, RouteResult& route) {
+    changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
+    if (route.state == TakeState::cancelled) {
+      route.reason = "it was stopped by an entry that was lost in a forced recovery";
+      stopped_.emplace(take.key, id_);
+      return;
+    }
+    for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
+      if (held_.level_cuts[level].salvo != take.key) continue;
+      route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
+      route.rescheduled = route.rescheduled || route.frame != take.place;
+      return;
+    }
+    route.reason += ", and it may have been given a later frame";
+  }
+
   // Cancels and locks since the recovery could not meet the takes that only the node held.
-  void stop_if_called_off(const Take& held) {
+  void stop_if_called_off(const Take& take) {
+    const Take& held = *take_of(held_, take.key);
     const std::string& cancel = changes_.drafts_.record(held.key)->cancelled_by;
     if (!cancel.empty()) {
       changes_.stop_take(id_, held.key, cancel, false);
-    } else if (relocked_ && own_.lock && !held.repair && !held.yields && take_of(own_, held.key) == nullptr) {
+    } else if (relocked_ && own_.lock && !held.repair && !take.yields && take_of(own_, held.key) == nullptr) {
       changes_.stop_take(id_, held.key, describe(*own_.lock),
                          held.immediate || due(held) <= decode_time(own_.lock->since()));
+      stopped_.emplace(held.key, id_);
     } else if (held.closing) {
       changes_.stop_take(id_, held.key, kStoppedByLostEntry, true);
     }
@@ -167,6 +194,7 @@ class TakeChanges::Adoption {
   }
 
   TakeChanges& changes_;
+  Stopped& stopped_;
   const pb::Unadopted& node_;
   const Revision recovered_;
   const PlantTime now_;
@@ -179,7 +207,21 @@ class TakeChanges::Adoption {
 
 Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now) {
   leader_started_ = now;  // nobody here has heard of any cut before now
-  for (const pb::Timeline& held : entry.timelines()) Adoption(*this, node, entry.recovered(), held).apply();
+  Adoption::Stopped stopped;
+  for (const pb::Timeline& held : entry.timelines())
+    Adoption(*this, node, entry.recovered(), held, stopped).apply();
+  // What stops one take of an all-or-nothing salvo before its frame stops them all, at every node.
+  for (const auto& [key, id] : stopped) {
+    Record& record = *drafts_.record(key);
+    const RouteResult* first = drafts_.take(key, id);
+    if (!record.result.require_all || record.result.time <= now || !record.cancelled_by.empty() ||
+        first == nullptr || !is_called_off(first->state) || schedule_.due(id, first->frame) <= now)
+      continue;
+    record.cancelled_by = fmt::format("all routes were required, and that of \"{}\" was stopped: {}",
+                                      schedule_.name_of(*first), first->reason);
+    for (RouteResult& route : record.result.routes) stop(record, route, record.cancelled_by, false);
+    drop_settings_if_void(record);
+  }
   return commit();
 }
 

@@ -6,6 +6,7 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
@@ -21,6 +22,13 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
   return std::nullopt;
 }
 
+// Leaving out the blank routes of a salvo that a forced recovery lost.
+bool has_known_route_aired(const SalvoResult& salvo) {
+  return std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
+    return is_over(route.state) && route.state != TakeState::replaced && !is_blank(route);
+  });
+}
+
 // What a lock says of the salvos that it met, as they now stand.
 class Following {
  public:
@@ -28,6 +36,9 @@ class Following {
 
   void add(const Record& record) {
     const SalvoResult& salvo = record.result;
+    // Its blank routes are stopped as their nodes are adopted, and until then nobody can say so.
+    if (!record.cancelled_by.empty() && std::ranges::any_of(salvo.routes, is_blank))
+      return void(salvos_[record.key] = {&salvo, TakeState::withdrawn, has_known_route_aired(salvo)});
     salvos_[record.key] = {&salvo, worst_doubt(salvo), has_partly_aired(salvo),
                            std::ranges::any_of(salvo.routes, stands, &RouteResult::state)};
   }
@@ -160,6 +171,7 @@ class TakeChanges::Locking {
   }
 
   bool is_near(const Record& record, const RouteResult& route) const {
+    if (is_blank(route)) return record.result.time < from_;
     if (route.destination == kNoDestination) return record.result.time < relays_from_;
     const Take* take = schedule_.find(route, record.entry);
     return record.result.time < from_ || (take != nullptr && take->immediate);
@@ -195,7 +207,8 @@ class TakeChanges::Locking {
     const auto passes = [&](const Waiting& take) {
       return salvo.verb == Verb::fire && names_what_plays(record, take.destination, under_way);
     };
-    const bool whole = salvo.require_all && !has_partly_aired(salvo) && !std::ranges::all_of(takes, passes);
+    const bool aired = under_way ? has_partly_aired(salvo) : has_known_route_aired(salvo);
+    const bool whole = salvo.require_all && !aired && !std::ranges::all_of(takes, passes);
     const RouteResult* first_stopped = nullptr;
     const std::size_t met_before = result_.stopped.size();
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
@@ -220,6 +233,7 @@ class TakeChanges::Locking {
     if (first_stopped != nullptr) {
       const std::string cause = changes_.cause_for_all(*first_stopped, cause_);
       for (RouteResult& route : salvo.routes) changes_.stop(record, route, cause, false);
+      if (std::ranges::any_of(salvo.routes, is_blank)) record.cancelled_by = cause;
     }
     record.closes_whole = record.closes_whole || (whole && under_way);
     if (result_.stopped.size() > met_before) record.locks.push_back(key_);

@@ -1,5 +1,6 @@
 // What survives a forced recovery because a node holds it, and what a restore then does, in virtual time.
 #include "control/codec.h"
+#include "tests/known_issue.h"
 #include "tests/web/editions/forced_recovery.h"
 
 namespace fabric::test {
@@ -15,8 +16,9 @@ class Adopted : public RecoveryWithoutANode {
     ASSERT_EQ(verdict(await(send(via, "POST", "/api/v1/locks", body))), "\"accepted\"");
   }
 
-  SalvoRequest cue(Nanos time, std::vector<RouteRequest> routes) {
+  SalvoRequest cue(Nanos time, std::vector<RouteRequest> routes, bool require_all = false) {
     SalvoRequest request{.id = "cue", .frame = frame_in(time), .who = "ada", .routes = std::move(routes)};
+    request.require_all = require_all;
     EXPECT_EQ(submit(first, request)->outcome, Outcome::accepted);
     run(500ms);
     return request;
@@ -163,6 +165,108 @@ TEST_F(Adopted, ALockSinceTheRecoveryStopsALostCueOnItsNodesReturn) {
   EXPECT_THAT(watch("mon1", 10s), testing::ElementsAre("cam1 cam1"));
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
   EXPECT_THAT(serialize(await(send(survivor, "GET", "/api/v1/locks"))), HasSubstr("mon1"));
+}
+
+// The node of mon1 and mon2 is away over the recovery, and that of far1 and far2 is not.
+class LostWholeCue : public Adopted, public testing::WithParamInterface<const char*> {};
+
+TEST_P(LostWholeCue, IsStoppedWholeByALockSinceTheRecovery) {
+  lose_survivor();
+  cue(15s, {route("mon1", "cam2"), route("mon2", "cam2"), route("far1", "cam2"), route("far2", "cam2")},
+      true);
+  const std::string far = playing("far1") + playing("far2");
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  run(6s);  // nearer to its frame than a third party's take could be stopped
+  lock(survivor, GetParam());
+  const std::string answer = "/api/v1/salvos/" + std::to_string(ids_);
+  tap = nullptr;
+  EXPECT_THAT(watch("mon2", 10s), testing::ElementsAre("cam1 cam1"));
+  EXPECT_EQ(playing("far1") + playing("far2"), far);
+  for (std::size_t place = 0; place < 4; ++place) EXPECT_EQ(state_of("cue", place), "cancelled");
+  EXPECT_THAT(serialize(await(send(survivor, "GET", answer))), testing::Not(HasSubstr("its take in")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Adopted, LostWholeCue, testing::Values("mon1", "far1"));
+
+TEST_F(Adopted, KnownIssueALockSplitsALostWholeCueIfItsNodeIsAwayUntilTheFrame) {
+  const KnownIssue issue("the salvo is split");
+  lose_survivor();
+  cue(10s, {route("mon1", "cam2"), route("far1", "cam2")}, true);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  lock(survivor, "mon1");
+  run(4s);
+  expect_on_return("cam1");
+  EXPECT_EQ(playing("far1"), "cam1 cam1") << "the salvo is split";
+}
+
+TEST_F(Adopted, ALostCancelOfAWholeCueReachesANodeThatHasRestarted) {
+  cue(15s, {route("mon1", "cam2"), route("far1", "cam2")}, true);
+  lose_survivor();
+  ASSERT_EQ(await(send(first, "DELETE", "/api/v1/salvos/cue")).at("outcome"), "accepted");
+  run(1s);
+  sim.kill(process("out1"), true);
+  lose_the_others();
+  confirm();
+  sim.start(process("out1"));
+  run(10s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(state_of("cue", 0), "cancelled");
+}
+
+TEST_F(Adopted, ALostSavedSalvoYieldsToALockOnWhatItNames) {
+  accept(first, "salvos", R"({"id": "first", "routes": [{"destination": "mon1", "source": "cam3"}]})");
+  const json::value saved = json::parse(R"({"id": "save", "routes": [
+      {"destination": "mon1", "source": "cam3"}, {"destination": "mon2", "source": "cam2"}]})");
+  ASSERT_EQ(verdict(await(send(first, "PUT", "/api/v1/saved/news", saved))), "\"accepted\"");
+  lose_survivor();
+  const json::value fire{{"id", "cue"}, {"frame", frame_in(15s).value}, {"require", "all"}};
+  accept(first, "saved/news/fire", serialize(fire).c_str());
+  run(500ms);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  lock(survivor, "mon1");
+  tap = nullptr;
+  EXPECT_THAT(watch("mon1", 10s), testing::ElementsAre("cam3 cam3"));
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
+  EXPECT_NE(state_of("cue", 0), "cancelled");
+}
+
+class LostReschedule : public Adopted {
+ protected:
+  // Returns the frame that it cut on.
+  json::value miss_and_cut() {
+    const SalvoRequest request = cue(3s, {route("mon1", "cam2")});
+    lose_survivor();
+    lose_source("cam2", 900ms);
+    run(3s);
+    json::value frame = await(send(first, "GET", "/api/v1/salvos/cue")).at_pointer("/routes/0/frame");
+    EXPECT_GT(frame.as_int64(), cut_of(request.frame->value));
+    EXPECT_EQ(playing("mon1"), "cam2 cam2");
+    return frame;
+  }
+};
+
+TEST_F(LostReschedule, TheRecordHasTheFrameThatTheTakeCutOn) {
+  const json::value frame = miss_and_cut();
+  lock(first, "mon1");  // its push leaves the settled take out
+  lose_the_others();
+  confirm();
+  EXPECT_EQ(salvo("cue").at_pointer("/routes/0/frame"), frame);
+  EXPECT_EQ(salvo("cue").at_pointer("/routes/0/renamed"), true);
+}
+
+TEST_F(LostReschedule, TheRecordDoubtsItsFrameOnceTheNodeHasMovedOn) {
+  miss_and_cut();
+  cut(first, "mon1", "cam3");
+  lock(first, "mon1");
+  lose_the_others();
+  confirm();
+  EXPECT_THAT(serialize(salvo("cue")), HasSubstr("may have been given a later frame"));
 }
 
 TEST_F(Adopted, ALockThatAnEmptyRegistryTookStaysAndStopsALostCue) {

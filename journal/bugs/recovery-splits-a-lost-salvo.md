@@ -1,0 +1,33 @@
+# After a forced recovery, a lock splits a lost salvo, and a take keeps an old frame
+
+The author of [the design](../copying-timelines.md) noted both as limits. A model that had written none of it showed them, and two more of the first kind.
+
+## An all-or-nothing salvo is stopped in part
+
+**How it showed.** A scheduled salvo survived only at its nodes, and one of them was away. A lock on any of its destinations stopped that route, and the rest cut.
+A lost cancel stopped it only at the nodes that still held the cancel, so one that had restarted cut alone. And a lost saved salvo was stopped by a lock on what it named.
+
+**Cause.** Adoption stopped takes one by one. A lock took the blank routes of a lost salvo for routes that had aired.
+
+**Fix.** When adoption stops a take before its frame, it stops the rest of an all-or-nothing salvo, and notes that on its record for the nodes that return later. A lock notes the same.
+A saved salvo's take that only the node held yields, as it would have if the lock had met it.
+
+**What went wrong.** The first fix passed its tests, and failed 13 of 700 seeds of a search that drew such salvos beside late locks. In six, a blank route was taken for
+a third party's, which cannot be stopped in its last 2 s. The other seven are the limit below, so the search keeps no such draw.
+
+**Still open.** If the locked destination's node stays away until the frame, nobody knows that the salvo names it. Every route cuts, and only the locked one is put back.
+A cure needs every node to hold the whole list of a salvo's destinations, which every push would then carry.
+
+**Tests.** `LostWholeCue`, and the `Adopted` cases `ALostCancelOfAWholeCue...`, `ALostSavedSalvoYields...` and `KnownIssueALockSplits...`.
+
+## A rescheduled take keeps its first frame
+
+**How it showed.** A take missed its frame and cut half a second later. The entries that said so were lost, and a lookup then gave the frame that it had missed.
+
+**Fix.** A node's timeline says which salvo last changed each level, and when, so the record takes its frame from there. If later takes have changed every level, nobody
+knows the frame, and the reason says so. Either way the take stays `unconfirmed`.
+
+**The search** had stopped drawing misses before the disks are lost, which hid this. It draws them again. One of its failures was no fault of the product: the judge had
+not looked the salvo up between its last new frame and the loss of its record. The theme now does.
+
+**Tests.** `LostReschedule`.
