@@ -168,6 +168,9 @@ class FrameCheck {
       case Flaw::mislabelled:
         return accuse("P2", "mislabelled", run.due, frames_of(run) + ", name another source or due time");
       case Flaw::marked:
+        if (is_foreign_mark(run.mark))
+          return accuse("P3", "muted_as_foreign", run.due,
+                        frames_of(run) + ", were " + cause_of(run.flaw, run.mark));
         check_clock_mark(run);
         [[fallthrough]];
       case Flaw::late:

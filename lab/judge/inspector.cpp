@@ -124,7 +124,7 @@ void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel&
   frame.blame(Flaw::marked);
   frame.marked_levels |= 1U << level;
   if (is_clock_mark(mark)) frame.clock_levels |= 1U << level;
-  if (frame.mark == Mark::none) frame.mark = mark;
+  if (frame.mark == Mark::none || is_foreign_mark(mark)) frame.mark = mark;
 }
 
 std::optional<Reading> Inspector::decode(const Frame& frame, std::size_t level, Bytes bytes) {

@@ -35,6 +35,9 @@ std::string cause_of(Flaw flaw, Mark mark);
 
 inline bool is_clock_mark(Mark mark) { return mark == Mark::clock_bound || mark == Mark::clock_unconfirmed; }
 
+// Only streams from outside can earn these. A drill sends none, so no fault excuses one.
+inline bool is_foreign_mark(Mark mark) { return mark == Mark::out_of_step || mark == Mark::other_stream; }
+
 // On a level of which nothing is known, as before a restarted node has its routes.
 inline constexpr FlowId kUnknownFlow = kNoFlow - 1;
 

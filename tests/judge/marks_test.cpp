@@ -20,7 +20,9 @@ TEST(Marks, EachIsCountedUnderANameOfItsOwnHereAndFromAWitness) {
     Stage present;
     play_mark(present, value);
     const Verdict verdict = present.finish();
-    EXPECT_THAT(kinds(verdict), ElementsAre("muted")) << value;
+    EXPECT_THAT(kinds(verdict),
+                ElementsAre(value <= static_cast<int>(Mark::clock_bound) ? "muted" : "muted_as_foreign"))
+        << value;
     ASSERT_THAT(verdict.unclean, ElementsAre(Pair(MatchesRegex("marked_[a-z_]+"), 1))) << value;
     EXPECT_TRUE(names.insert(verdict.unclean.begin()->first).second) << value;
 
@@ -31,6 +33,21 @@ TEST(Marks, EachIsCountedUnderANameOfItsOwnHereAndFromAWitness) {
     judge.begin(witness.due(0) - 1ms);
     judge.end(witness.due(20) - 1ms);
     EXPECT_EQ(judge.finish(witness.due(20)).unclean, verdict.unclean) << value;
+  }
+}
+
+TEST(Marks, OneFrameWithAForeignStreamsMarkFailsARealRunThoughAFaultExcusesAnyOther) {
+  for (const Mark mark : {Mark::missing, Mark::out_of_step, Mark::other_stream}) {
+    for (const bool with_fault : {false, true}) {
+      Stage stage({.strict = false});
+      if (with_fault) stage.fault(FaultNote::Kind::down, {"red1", "blue1"}, 5, 15);
+      stage.play(20, on("mon1", 10, 11, [=](Shot& shot) {
+                   shot.marks[0] = Mark::missing;  // which must not hide it
+                   shot.marks[1] = mark;
+                 }));
+      const Verdict verdict = stage.finish();
+      EXPECT_EQ(verdict.violations.size(), mark == Mark::missing ? 0U : 1U) << describe(mark);
+    }
   }
 }
 
