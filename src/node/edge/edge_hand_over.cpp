@@ -87,6 +87,9 @@ std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
 
 void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const {
   legs_.write_hand_over(out);
+  if (sender_check) {
+    for (const Identity& sender : sender_check->known()) encode(sender, *out.add_admitted());
+  }
   if (!active(now)) return;
   steps_.write_hand_over(out);
   out.set_timestamp(first_timestamp() + static_cast<std::uint32_t>(steps_.last_ticks()));
@@ -121,6 +124,11 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
+  if (sender_check) {
+    std::vector<Identity> admitted;
+    for (const pb::InputHandOver::Sender& sender : old.admitted()) admitted.push_back(decode(sender));
+    sender_check->inherit(admitted);
+  }
   // A stream that has stopped is left to start on any sender but one that is known to be wrong.
   const bool same_sender = (!old.has_place() && !old.unlike_legs()) || legs_.inherit(now, old);
   if (!old.has_place()) {

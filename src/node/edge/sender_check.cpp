@@ -47,4 +47,11 @@ void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   keep(known_, sender);
 }
 
+void SenderCheck::inherit(const std::vector<Identity>& known) {
+  if (known.empty()) return;
+  known_ = known;
+  std::erase_if(strangers_,
+                [&](const Stranger& each) { return std::ranges::count(known, each.sender) != 0; });
+}
+
 }  // namespace fabric::edge

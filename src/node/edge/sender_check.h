@@ -24,6 +24,10 @@ class SenderCheck {
   // One that was refused may be admitted later.
   void note_verdict(const Identity& sender, PortVerdict verdict);
 
+  // For a hand-over. A node that forgot them would take the next stranger for the first to be heard.
+  const std::vector<Identity>& known() const { return known_; }
+  void inherit(const std::vector<Identity>& known);
+
  private:
   struct Stranger {
     Identity sender;

@@ -61,6 +61,24 @@ class Newcomer(WithStranger):
             self.call("DELETE", f"resource/senders/{newcomer}")
 
 
+class HandedOver(WithStranger):
+    def test_a_node_that_restarts_on_air_does_not_take_a_stranger_for_its_first_sender(self) -> None:
+        own = self.add_own()
+        routes = [{"destination": "speaker", "source": "booth"}]
+        self.plant.post({"id": "take", "force": True, "routes": routes})
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
+        self.call("DELETE", f"resource/senders/{own}")
+        restart = ("restart", "out", "--dir", str(self.plant.dir))
+        wait_until(lambda: self.plant.fabric(*restart).returncode == 0, "it has handed over")
+        with tone(0x22, self.legs["/A"]):
+            heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)}
+        self.assertNotIn(0x22, heard)
+        self.add_own()
+        with tone(0x12, self.legs["/A"]):
+            self.hear(0x12)
+
+
 class Rival(WithStranger):
     def test_a_restarted_sender_plays_unless_another_is_registered_for_its_port(self) -> None:
         self.add_own()
