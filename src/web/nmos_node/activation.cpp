@@ -25,7 +25,7 @@ struct Item : PatchOutcome {
   std::size_t route = 0;
   bool locks = false;     // it has made its end busy
   bool recorded = false;  // the mirror has held its record
-  std::optional<std::multimap<FlowId, edge::Binding>::iterator> claim;
+  std::optional<Service::Claims::iterator> claim;
 
   bool failed() const { return code >= 400; }
   bool activates() const { return !failed() && !patched.activation.mode.empty(); }
@@ -127,7 +127,7 @@ class Job : public std::enable_shared_from_this<Job> {
           first != first_spares.end() ? first->second : service_.mirror().first_spare(receiver);
       item.attempt([&] { item.choice = choose_flow(service_, *item.end, item.connection, beside); });
       if (!item.choice.binding) continue;
-      item.claim = service_.claimed.emplace(item.choice.flow, *item.choice.binding);
+      item.claim = service_.claimed.emplace(item.choice.flow, item.choice.input);
       first_spares.emplace(receiver.destination, item.choice.flow);
     }
   }

@@ -28,15 +28,14 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
 
   // A receiver is connected whether or not its stream has begun.
   request.force = request.forces_only_spares = true;
-  const pb::Connection& input = choice.stored ? mirror_.input(choice.flow) : connection;
-  const StreamTag stream = tag_of(input.SerializeAsString());
+  const std::string input = choice.input.SerializeAsString();
+  const StreamTag stream = tag_of(input);
   request.routes[route->second].tags.set(end.receiver.level, stream);
   if (!choice.stored)
-    request.settings.push_back(
-        {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
+    request.settings.push_back({node_.name, input_key(plant_, choice.flow), input, route->second});
   const std::string colour = colour_key(plant_, choice.flow);
   if (is_spare_picture(plant_.flows[choice.flow]) && !connection.sdp().empty() &&
-      !mirror_.stays_coloured(choice.flow, input, colour_of(connection)) &&
+      !mirror_.stays_coloured(choice.flow, choice.input, colour_of(connection)) &&
       std::ranges::count(request.settings, colour, &SettingChange::key) == 0) {
     pb::Connection said;
     said.set_stream(stream);

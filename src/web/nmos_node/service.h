@@ -60,8 +60,9 @@ class Service {
   void call_device(const std::string& url, web::Request request,
                    const std::function<void(http::Result)>& done);
 
-  // Spare inputs that activations on their way have taken.
-  std::multimap<FlowId, edge::Binding> claimed;
+  // Spare inputs that activations on their way have taken, each with the stream that it is to have.
+  using Claims = std::multimap<FlowId, pb::Connection>;
+  Claims claimed;
 
  private:
   struct Waiter {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/input_stream.h"
 #include "plant/describe.h"
 #include "web/api/router.h"
 #include "web/nmos_node/staging.h"
@@ -20,7 +21,7 @@ bool is_free(Service& service, FlowId flow) {
 Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, DestinationId own, FlowId beside) {
   Mirror& mirror = service.mirror();
   if (const auto claim = service.claimed.find(flow); claim != service.claimed.end())
-    return claim->second == binding ? Fit::coming : Fit::none;
+    return binding_of(claim->second, mirror.node()) == binding ? Fit::coming : Fit::none;
   const SourceId id = mirror.plant().flow_sources[flow];
   const Source& source = mirror.plant().sources[id];
   const bool same = binding_of(mirror.input(flow), mirror.node()) == binding;
@@ -71,9 +72,16 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   }
   choice.running = best == Fit::running || best == Fit::running_apart;
   const pb::Connection& input = service.mirror().input(choice.flow);
-  choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
-                                     input.peer() == connection.peer());
-  choice.reused = input.enabled() && binding_of(input, service.mirror().node()) != choice.binding;
+  const bool is_there = binding_of(input, service.mirror().node()) == choice.binding;
+  // Receivers that share a spare share its stream, though they may name its sender differently.
+  if (const auto claim = service.claimed.find(choice.flow); claim != service.claimed.end()) {
+    choice.input = claim->second;
+  } else {
+    const bool is_shared = choice.running || best == Fit::coming;
+    choice.input = is_shared || (is_there && input.peer() == connection.peer()) ? input : connection;
+  }
+  choice.stored = is_there && tag_of(input.SerializeAsString()) == tag_of(choice.input.SerializeAsString());
+  choice.reused = input.enabled() && !is_there;
   return choice;
 }
 

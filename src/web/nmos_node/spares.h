@@ -8,6 +8,7 @@ namespace fabric::nmos_node {
 struct Choice {
   FlowId flow = kNoFlow;
   std::optional<edge::Binding> binding;  // of a foreign stream
+  pb::Connection input;                  // the spare's, by which every route to it knows that stream
   bool running = false;                  // the spare has that stream already, and will keep it
   bool stored = false;                   // its input names that stream already, though it may not be running
   bool reused = false;  // the spare had another stream, of which frames may still be on their way
