@@ -51,6 +51,11 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
         time.sleep(0.05)
 
 
+def true_time() -> float:
+    """TAI, as the plant that started last keeps it. The host's date may have been stepped since then."""
+    return time.monotonic() + RunningPlant.time_anchor
+
+
 def claim_ports(claim: socket.socket) -> int:
     """The first of 200 ports that no other test uses while the socket is open."""
     for base in random.sample(range(12_000, 20_000, 200), 40):
@@ -61,6 +66,8 @@ def claim_ports(claim: socket.socket) -> int:
 
 
 class RunningPlant:
+    time_anchor = 0.0
+
     def __init__(
         self, plant_file: Path = PLANT_FILE, stored: Optional[Path] = None, options: Sequence[str] = ()
     ) -> None:
@@ -81,6 +88,7 @@ class RunningPlant:
         self.processes = {
             each["name"]: each for each in json.loads((self.dir / "plant.json").read_text())["processes"]
         }
+        RunningPlant.time_anchor = int((self.dir / "time-anchor").read_text().split()[0]) / 1e9
         self.url: str = next(each["url"] for each in self.processes.values() if each["role"] == "registry")
 
     def start(self, base_port: int) -> bool:

@@ -6,8 +6,8 @@ import uuid
 from typing import Any
 from urllib.parse import quote
 
-from nmos_plant import NOW, TAI_LEAD_S, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
-from running_plant import wait_until
+from nmos_plant import CONNECTION, NOW, PlantTest, Registering, audio_sdp, free_port, request, tone, with_file
+from running_plant import true_time, wait_until
 
 DELAY = "/api/v1/sources/cam1/audio-delay"
 
@@ -68,6 +68,40 @@ class LentSpare(Keeping):
                 return bool(self.spares()["spare1"] == [f"127.0.0.1:{third[1]}"])
 
             wait_until(is_reused, "the spare is free again")
+
+
+class SharedSpare(Keeping):
+    """Two receivers ask for one stream before it runs, and only the first names its sender."""
+
+    def test_both_get_it_in_one_bulk(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        bulk = [
+            {
+                "id": self.resource("receivers", label)["id"],
+                "params": with_file(audio_sdp(leg), sender_id=sender, activation=NOW),
+            }
+            for label, sender in (("mon1 audio", str(uuid.uuid4())), ("speaker audio", None))
+        ]
+        codes: list[int] = []
+
+        def has_verdict() -> bool:
+            replies = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)[1]
+            codes[:] = [each["code"] for each in replies]
+            return 503 not in codes
+
+        with tone(0x11, leg):
+            wait_until(has_verdict, "the node has a lease")
+            self.assertEqual(codes, [200, 200])
+            self.hear(0x11)
+
+    def test_the_second_gets_it_while_the_first_is_scheduled(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        later = {"mode": "activate_scheduled_relative", "requested_time": "600:0"}
+        with tone(0x22, leg):
+            first = with_file(audio_sdp(leg), sender_id=str(uuid.uuid4()), activation=later)
+            self.patch(self.receiver("mon2 audio"), first, 202)
+            self.connect(leg)
+            self.hear(0x22)
 
 
 class Exported(Keeping):
@@ -242,7 +276,7 @@ class DelayedSpare(Keeping):
             speaker = self.receiver("speaker audio")
             self.patch(speaker, self.to("cam2 audio"))
             soon = {"mode": "activate_scheduled_relative", "requested_time": "0:1"}
-            asked = time.time() + TAI_LEAD_S
+            asked = true_time()
             staged = self.patch(speaker, with_file(audio_sdp(second), activation=soon), 202)
             seconds, nanoseconds = map(int, staged["activation"]["activation_time"].split(":"))
             self.assertGreater(seconds + nanoseconds / 1e9 - asked, 0.8, "delay, buffer and link offset")
@@ -397,12 +431,12 @@ class Backups(Keeping):
 
             def is_as_it_was() -> bool:
                 """But for its time, which is that of the restore's cut."""
-                shown = self.get(speaker + "/active")
-                cut = self.plant.get(f"/api/v1/salvos/{reply['salvo']}")["time"]
-                when = shown["activation"]["activation_time"]
-                is_cut = [int(part) for part in when.split(":")] >= [int(part) for part in cut.split(":")]
-                again = {**active, "activation": {**active["activation"], "activation_time": when}}
-                return is_cut and bool(shown == again)
+                routes = self.plant.get(f"/api/v1/salvos/{reply['salvo']}")["routes"]
+                frame = next(each["frame"] for each in routes if each["destination"] == "speaker")
+                frame += 6  # it is output a frame and the link offset after its capture began
+                cut = f"{frame // 25}:{frame % 25 * 40_000_000:09}"
+                again = {**active, "activation": {**active["activation"], "activation_time": cut}}
+                return bool(self.get(speaker + "/active") == again)
 
             wait_until(is_as_it_was, "the receiver is as it was")
             wait_until(lambda: not self.get(sender + "/active")["master_enable"], "the sender has stopped")

@@ -20,11 +20,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Callable, Iterator, Optional
 
-from running_plant import PATIENCE_S, RunningPlant, wait_until
+from running_plant import PATIENCE_S, RunningPlant, true_time, wait_until
 
 NODE, CONNECTION = "/x-nmos/node/v1.3", "/x-nmos/connection/v1.1"
 NOW = {"mode": "activate_immediate"}
-TAI_LEAD_S = 37
 
 
 def request(method: str, url: str, body: Any = None) -> tuple[int, Any]:
@@ -106,8 +105,8 @@ def sending(
     def run() -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as udp:
             udp.bind((source, 0))
-            tick = int((time.time() + TAI_LEAD_S) * rate)
-            while not stop.wait(max(0, tick / rate - TAI_LEAD_S - time.time())):
+            tick = int(true_time() * rate)
+            while not stop.wait(max(0, tick / rate - true_time())):
                 for packet, address in make(tick):
                     udp.sendto(packet, address)
                 tick += 1

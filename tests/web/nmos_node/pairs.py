@@ -3,7 +3,6 @@ import contextlib
 import itertools
 import socket
 import struct
-import time
 import unittest
 from collections.abc import Iterator
 from typing import Any
@@ -12,7 +11,6 @@ from known_issue import known_issue
 from nmos_plant import (
     CONNECTION,
     NOW,
-    TAI_LEAD_S,
     PlantTest,
     audio_sdp,
     free_port,
@@ -25,7 +23,7 @@ from nmos_plant import (
     tone,
     with_file,
 )
-from running_plant import wait_until
+from running_plant import true_time, wait_until
 from streams import ROW_BYTES, ROWS, VIDEO_SDP, row_of, timestamp
 
 Sent = list[tuple[bytes, tuple[str, int]]]
@@ -85,7 +83,7 @@ class Pairs(PlantTest):
 
     @staticmethod
     def number_in(picture: bytes) -> int:
-        now = int((time.time() + TAI_LEAD_S) * 25)
+        now = int(true_time() * 25)
         return now - (now - int.from_bytes(picture[-5:-1], "big")) % 2**24
 
     def test_picture_and_sound_that_are_connected_apart_play_in_step(self) -> None:

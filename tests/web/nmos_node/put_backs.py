@@ -8,8 +8,8 @@ import uuid
 from typing import Iterator
 
 from keeping import Keeping
-from nmos_plant import NOW, TAI_LEAD_S, audio_sdp, free_port, packets, request, tone, with_file
-from running_plant import wait_until
+from nmos_plant import NOW, audio_sdp, free_port, packets, request, tone, with_file
+from running_plant import true_time, wait_until
 
 A, B, C = 0x11, 0x22, 0x33
 
@@ -39,7 +39,7 @@ class ThreeStreams(Keeping):
         wait_until(lambda: request("PATCH", staged, body)[0] == 200, "it has left its spare")
 
     def cut_off(self, node: str, seconds: int) -> None:
-        start = time.time_ns() + TAI_LEAD_S * 10**9
+        start = int(true_time() * 1e9)
         fault = {"kind": "partition", "target": node, "control_only": True, "duration_s": seconds}
         for name in self.plant.processes:
             status, reply = request("POST", self.url(name) + "/debug/faults", {**fault, "start_ns": start})

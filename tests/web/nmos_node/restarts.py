@@ -5,9 +5,9 @@ import unittest
 import uuid
 from typing import Any, ContextManager
 
-from nmos_plant import NODE, NOW, TAI_LEAD_S, PlantTest, free_port, packets, request
+from nmos_plant import NODE, NOW, PlantTest, free_port, packets, request
 from pairs import counting
-from running_plant import PATIENCE_S, wait_until
+from running_plant import PATIENCE_S, true_time, wait_until
 from streams import timestamp
 
 
@@ -70,7 +70,7 @@ class Restarts(PlantTest):
         status, reply = self.first_answer("PATCH", receiver + "/staged", patch)
         self.assertEqual(status, 202, reply)
         seconds = int(reply["activation"]["activation_time"].split(":")[0])
-        self.assertGreater(seconds, time.time() + TAI_LEAD_S + 3000)
+        self.assertGreater(seconds, true_time() + 3000)
 
     def test_no_route_is_claimed_without_the_registry(self) -> None:
         receiver = self.receiver("mon1 video")
