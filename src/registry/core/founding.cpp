@@ -1,5 +1,7 @@
 #include "registry/core/founding.h"
 
+#include <fmt/format.h>
+
 namespace fabric::registry {
 
 std::set<std::string> hosts_awaited(const Context& context, const std::function<PlantTime()>& last_restart) {
@@ -15,6 +17,15 @@ std::set<std::string> hosts_awaited(const Context& context, const std::function<
   }
   if (!awaited.empty() && last_restart() != PlantTime{}) awaited.clear();
   return awaited;
+}
+
+std::string why_unfounded(const Context& context, const std::function<PlantTime()>& last_restart) {
+  if (context.state.revision() > 0 || !context.log->serving()) return {};
+  const std::set<std::string> awaited = hosts_awaited(context, last_restart);
+  if (awaited.empty()) return {};
+  return fmt::format(
+      "this new plant has yet to hear from the host {:?}; to do without it, start with --new-plant",
+      *awaited.begin());
 }
 
 }  // namespace fabric::registry

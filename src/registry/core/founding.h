@@ -10,4 +10,7 @@ namespace fabric::registry {
 // has joined a plant, or has been told that this one is new: `last_restart` is then set.
 std::set<std::string> hosts_awaited(const Context& context, const std::function<PlantTime()>& last_restart);
 
+// Why a replica that has a quorum can take no request yet, or nothing.
+std::string why_unfounded(const Context& context, const std::function<PlantTime()>& last_restart);
+
 }  // namespace fabric::registry

@@ -1,6 +1,7 @@
 #include "registry/core/registry.h"
 
 #include "registry/as_run/recorder.h"
+#include "registry/core/founding.h"
 #include "registry/core/recovery.h"
 #include "registry/core/replica.h"
 
@@ -45,6 +46,8 @@ LocalTime Registry::poll(LocalTime now) {
 
 void Registry::submit(LocalTime now, SalvoRequest request, SalvoCallback done) {
   replica_->wake(now);
+  if (const std::string cause = why_unfounded(replica_->context, replica_->last_restart); !cause.empty())
+    return done(bare_result(request.id, Outcome::rejected, Refusal::unavailable, cause));
   replica_->tracker.submit(std::move(request), std::move(done));
 }
 

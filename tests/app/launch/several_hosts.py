@@ -219,8 +219,9 @@ class MissedChange(Hosts):
 
     def form_a_quorum(self) -> None:
         """It has a leader, but founds no second plant."""
-        wait_until(lambda: self.get("/api/v1/admin/log").get("leader"), "a replica leads")
-        self.assertNotEqual(self.fabric("lock", "mon1", "--reason", "it has a quorum").returncode, 0)
+        wait_until(lambda: self.get("/api/v1/admin/log").get("serving"), "it has a quorum")
+        refused = self.fabric("lock", "mon1", "--reason", "it has a quorum", "--timeout", "2")
+        self.assertIn('has yet to hear from the host "main"', refused.stdout + refused.stderr)
         self.assertIsNone(self.get("/api/v1/admin/plant/lineage")["confirmed_ns"])
 
     def test_so_does_an_empty_one_with_all_replicas_and_a_router(self) -> None:
