@@ -29,6 +29,26 @@ sender's reports and put lip sync 68 ms out. Waiting for the old address to fall
 whose SSRC, number and time run on is believed at once. If both addresses then send one number, they are two senders: the newcomer's content is taken back
 before it is due, and it must wait for silence like any other.
 
+## Skipped numbers
+
+A sender that skips 20 numbers in an outage sends the headers of one that steps back 20 ms. The numbers were believed whenever they were within an eighth of the gap,
+so skips of up to about 100 shifted lip sync. Only arrival tells the two apart, and only one way: a packet can be late for many reasons, but is never early.
+
+| Option | Result |
+|---|---|
+| believe the timestamps after any gap | Not built. It misses every small step in a loss, which `Step.DuringALossIsSeen` forbids. |
+| judge by the first packet's arrival | Right on a quiet path. But a queue after the outage makes a skip look like a step. |
+| **do that, and put a step back on trial for 120 ms** | Chosen. At 250 ms, 1 of 3,000 seeds marked a frame on two legs that one leg played, 405 ms after a step. Nothing plays meanwhile, and one packet on time undoes the step. Plain loss is never on trial, since its numbers and timestamps agree. |
+
+A slower leg that skipped seemed to be ahead of its twin, so its old packets were passed on as new, and looked like a step back. The twin holds the fact: it has
+brought the same packet under a number in the gap. The first eight packets after a gap are looked for there. This at first took two equal packets in one frame of data for a skip.
+
+## A step that fits the arrivals better
+
+A picture that comes 80 ms late and steps forward 80 ms sends the packets of a punctual one whose wrong timestamps are put right. Believing the step, as we did,
+is wrong for the first. Taking it off is wrong for the second, and no test noticed when we tried that. So the sound is marked in both, until the stream that stepped starts afresh or the two agree again.
+The cost is a mute that needs an operator, where one of the two used to play rightly.
+
 ## What failed
 
 - **"Twins share packets."** A test sends each packet on one leg only, in turn, and no comparison was ever possible. Legs that run on from each other now match too.
@@ -59,3 +79,9 @@ no reports. So they play as `assumed`, and `sync_by_arrival = false` mutes them 
 **Which of two senders is meant.** A true second leg, with a stray that reaches the first later, sends the same packets as a wrongly patched second leg
 with the true sender coming late. Believing the first leg let any stray take an input over. Muting both would let any stray stop it. So what plays stays on
 air, with an alarm. A `source_ip` settles it, and so does the first leg if both senders are first heard within half a second.
+
+**Whether a sender's first timestamps were right.** Every step is either a fault or a correction, and the packets are the same. Marking them all would end the sound
+at any step of one stream, so the first relation that plays is kept unless arrival speaks against it. A relation that the buffers cannot hold has never played. The step that ends it is believed,
+as a new sender with those timestamps would be.
+
+**A skip on a path that slows by as much.** Its packets, and their arrival, are those of a step back on an unchanged path, which is promised to play in step. The reading that needs the smaller change of path is taken.

@@ -75,7 +75,8 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const PlantTime target =
         flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
     if (!flow.sync_by_arrival && !flow.locked_within && sync.is_by_arrival())
-      stream->hold_back_unrelated(now);
+      stream->hold_back(now, InputFault::unrelated);
+    if (sync.is_disputed()) stream->hold_back(now, InputFault::jumped);
     if (stays_apart(now, member, *leader, target)) continue;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
@@ -93,8 +94,7 @@ bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& le
   const ForeignStream& stream = *member.stream;
   const Flow& flow = stream.flow();
   const Nanos later = parted(stream, leader, target);
-  const bool holds = later <= std::max(holdable(flow), flow.input_buffer) &&
-                     -later <= holdable(flow) + flow.input_buffer / 2;
+  const bool holds = can_hold(flow, later);
   member.given_up = !holds && (member.given_up || !member.shielded);
   if (holds || member.given_up || flow.locked_within || &leader != members_.front().stream) return false;
   member.apart = true;

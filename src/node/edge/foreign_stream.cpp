@@ -108,9 +108,9 @@ void ForeignStream::hold_back(PlantTime now, Nanos apart) {
   troubles_.note(now, apart > 0ns ? InputFault::late : InputFault::early, abs(apart));
 }
 
-void ForeignStream::hold_back_unrelated(PlantTime now) {
+void ForeignStream::hold_back(PlantTime now, InputFault why) {
   held_back_ = true;
-  troubles_.note(now, InputFault::unrelated);
+  troubles_.note(now, why);
 }
 
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.

@@ -72,7 +72,7 @@ class ForeignStream final : public Input {
   // It does not play while a stream that must not move is too far from it: so much earlier, or later if
   // negative.
   void hold_back(PlantTime now, Nanos apart);
-  void hold_back_unrelated(PlantTime now);  // likewise, while only arrival places it
+  void hold_back(PlantTime now, InputFault why);  // likewise, while its place is in doubt
   void release() { held_back_ = false; }
 
   // How long after its place on the timeline content came, at best, in the last window.
@@ -88,6 +88,7 @@ class ForeignStream final : public Input {
   PlantTime started() const { return started_; }
   PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
+  bool on_trial() const { return steps_.on_trial(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
   const Legs& legs() const { return legs_; }

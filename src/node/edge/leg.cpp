@@ -28,7 +28,6 @@ Leg::Heard Leg::hear(const Arrival& arrival, EdgePeer from) {
   if (heard.repeated) return heard;
   heard.renumbered = newest_ && is_renumbered(arrival);
   heard.number = newest_ ? newest_->number + lead(arrival) : header.sequence;
-  if (heard.renumbered) forgive();
   if (!newest_ || heard.renumbered || heard.number > newest_->number)
     newest_ = {heard.number, header.timestamp};
   if (!unsettled_) unsettled_ = Extent{heard.number, heard.number};

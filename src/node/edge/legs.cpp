@@ -45,7 +45,8 @@ Legs::Admitted Legs::admit(PlantTime now, std::size_t leg, Bytes bytes, EdgePeer
   }
   if (heard.mistaken_from && is_in_use(leg))
     admitted.take_back_from = *heard.mistaken_from + offset_of(leg).ticks;
-  if (heard.renumbered) renumber(now, leg);
+  if (heard.renumbered || (heard.own && twins_.has_skipped(leg, heard.number, admitted.arrival)))
+    renumber(now, leg);
   const bool in_use = heard.own && merge(admitted, heard.number, playing);
   if (heard.own) account(now, leg, troubles);
   if (!in_use) offer(admitted, from, playing);
@@ -79,6 +80,7 @@ void Legs::follow(PlantTime now, std::size_t leg, const std::optional<Identity>&
 // Nothing now says which of that leg's packets its twin has brought already, and to pass those on again would
 // look like a step. So the twin leads, until the two are matched again.
 void Legs::renumber(PlantTime now, std::size_t leg) {
+  legs_[leg].forgive();
   if (leg == leader_) {
     passed_to_.reset();
     if (twins_.proven() && !legs_[1 - leg].is_silent(now) && can_lead(1 - leg)) {

@@ -33,6 +33,11 @@ Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime
 
 Nanos holdable(const Flow& flow) { return flow.input_buffer / 2 + frame_period(flow.format.rate) + 200ms; }
 
+bool can_hold(const Flow& flow, Nanos later) {
+  return later <= std::max(holdable(flow), flow.input_buffer) &&
+         -later <= holdable(flow) + flow.input_buffer / 2;
+}
+
 bool wait_alike(const Flow& flow, const Flow& other) {
   return abs(flow.input_buffer - other.input_buffer) <
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
@@ -112,9 +117,15 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     basis_ = best.basis;
     leader_phase_ = leader.phase();
     shared_at_ = now;
-    if (before.leader_ == &leader) calm_ = before.calm_;
+    // A dispute ends with the stream that stepped, whose new start is believed like any other.
+    const bool settled = before.disputed_ && stream.bridged() == 0ns && leader.bridged() == 0ns;
+    if (before.leader_ == &leader && !settled) {
+      calm_ = before.calm_;
+      disputed_ = before.disputed_;
+    }
     return afresh ? despite_steps(stream, leader, best) : stream.origin();
   }
+  if (stream.on_trial() || leader.on_trial()) return stream.origin();
   return review(now, stream, leader, best);
 }
 
@@ -156,6 +167,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const auto adopt = [&] {
     basis_ = best.basis;
     proposal_.reset();
+    disputed_ = false;
     usual_ = parted(stream, leader, best.origin);
     parted_ = sudden_ = 0ns;
     if (calm_) calm_->overruled = 0ns;
@@ -167,6 +179,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   if (best.basis > basis_ && (together || calm)) return adopt();
   if (const Nanos by = basis_ == Basis::reports ? 0ns : drift(now, stream, leader); by != 0ns) {
     basis_ = Basis::arrival;
+    disputed_ = false;
     two_clocks_ = true;
     return here + by;
   }
@@ -176,12 +189,19 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     case Basis::reports:
       return reports_insist(now, stream, leader, change) ? adopt() : here;
     default: {
-      // After a step in one stream alone, either the old timestamps were wrong or the new ones are.
+      // After a step in one stream alone, either the old timestamps were wrong or the new ones are. Arrival
+      // cannot say which, since a stream may rightly be late. It can only cast doubt on the old.
       const bool fits_better =
           abs(parted(stream, leader, best.origin)) + frame < abs(parted(stream, leader, here));
       if (calm)
         calm_ = {now, best.basis, change, parted(stream, leader, here), stream.bridged(), leader.bridged()};
-      return best.basis >= basis_ && fits_better && (together || calm) ? adopt() : here;
+      if (best.basis >= basis_ && fits_better && (together || calm)) {
+        // A place that the buffers cannot hold has never played, so there is no lip sync to keep.
+        if (!can_hold(stream.flow(), parted(stream, leader, here))) return adopt();
+        disputed_ = true;
+      }
+      if (abs(change) <= frame) disputed_ = false;  // it has stepped back, or the other has followed
+      return here;
     }
   }
 }

@@ -10,6 +10,7 @@ Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime
 
 // How much later than its leader a stream may come, with both still in their buffers.
 Nanos holdable(const Flow& flow);
+bool can_hold(const Flow& flow, Nanos later);  // or earlier, if negative
 
 // Whether their input buffers are the same but for being rounded to frames.
 bool wait_alike(const Flow& flow, const Flow& other);
@@ -35,6 +36,9 @@ class LipSync {
   static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
+
+  // A step has been taken off, though the new timestamps fit the arrivals better. Either may be right.
+  bool is_disputed() const { return disputed_; }
 
   // For a hand-over: how good the evidence was that placed it, and which moves that place has in it.
   void write_hand_over(pb::InputHandOver& out) const;
@@ -83,9 +87,10 @@ class LipSync {
   Nanos shared_{0};      // such moves of a locked stream together
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
-  Nanos usual_{0};           // how much later than its leader it came, when it was placed
-  Nanos parted_{0};          // and how much more than that since
-  Nanos sudden_{0};          // of which so much came suddenly
+  Nanos usual_{0};   // how much later than its leader it came, when it was placed
+  Nanos parted_{0};  // and how much more than that since
+  Nanos sudden_{0};  // of which so much came suddenly
+  bool disputed_ = false;
   bool two_clocks_ = false;  // they have drifted apart, so their timestamps say nothing of each other
 };
 

@@ -105,7 +105,9 @@ void StepBridge::count_across_gap(Piece& piece) const {
       framed() ? place.ticks - phase_ticks_ - frame_ticks(stamped - std::llround(*surplus), rate).value
                : std::llround(*surplus * static_cast<double>(place.next - place.ticks));
   const Nanos misfit = abs(piece.earliness - time_of(step));
-  const bool numbers_run_on = !framed() && piece.jump == 0 && place.ticks != sequence_.reached();
+  // A packet may be late for many reasons, but is never early: one that is on time has not stepped back.
+  const bool numbers_run_on = !framed() && piece.jump == 0 && place.ticks != sequence_.reached() &&
+                              (step > 0 || piece.earliness < time_of(step) / 2);
   piece.counted =
       numbers_run_on ||
       misfit < std::min({abs(piece.earliness), abs(piece.earliness - time_of(piece.jump)), patience(*flow_)});
@@ -182,6 +184,8 @@ bool StepBridge::bridge(const Piece& piece) {
                        piece.time - last_step_->at < kFarJump && !piece.counted;
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
+  trial_.reset();
+  if (piece.counted && !is_next && step < 0) trial_ = {piece.time, usual_origin()};
   take_off(step);
   last_bridged_ = step;
   last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
@@ -197,8 +201,25 @@ bool StepBridge::follows_odd_size(const Piece& piece) const {
   return !framed() && piece.jump != 0 && piece.jump == -sequence_.odd_excess();
 }
 
+// Returns whether the step is undone: with it taken off, a packet has come sooner than the path allows.
+bool StepBridge::try_step(Piece& piece) {
+  if (!trial_ || piece.second_field || piece.place.along != 0) return false;
+  if (trial_->usual_origin - piece.punctual_origin <= time_of(-last_bridged_) / 2) {
+    if (abs(piece.time - trial_->began) > kTrial) trial_.reset();
+    return false;
+  }
+  take_off(-std::exchange(last_bridged_, 0));
+  usual_origin_ = trial_->usual_origin;
+  trial_.reset();
+  window_ = {};
+  last_step_ = {.at = piece.time, .measured = true};
+  locate(piece);
+  return true;
+}
+
 bool StepBridge::follow(Piece& piece) {
   stray_.clear();
+  if (try_step(piece)) return true;
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
   if (!framed() && !locked() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
     piece.place.next -= piece.jump;
@@ -246,6 +267,7 @@ bool StepBridge::follow_phase(const Piece& piece) {
 }
 
 bool StepBridge::withholds(const Place& place) const {
+  if (trial_) return true;
   return withheld_ &&
          (framed() ? *withheld_ == place.ticks : *withheld_ >= place.ticks && *withheld_ < place.next);
 }

@@ -73,6 +73,7 @@ class StepBridge {
   std::int64_t phase_ticks() const { return phase_ticks_; }
   std::int64_t bridged() const { return bridged_; }  // all its steps together
   const std::optional<Step>& last_step() const { return last_step_; }
+  bool on_trial() const { return trial_.has_value(); }  // that step may yet be undone, and nothing plays
 
   // In the last window: the origin that would make the lateness zero, the time from a frame's first packet to
   // its last, and the skew that was taken off.
@@ -103,6 +104,13 @@ class StepBridge {
     PlantTime usual_origin;  // before they began
   };
 
+  // A step back that was counted across a gap may be a skip of the numbers, with a packet that came late.
+  struct Trial {
+    PlantTime began;
+    PlantTime usual_origin;  // before the gap
+  };
+
+  bool try_step(Piece& piece);
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
   bool follow_phase(const Piece& piece);
@@ -125,6 +133,7 @@ class StepBridge {
   std::int64_t last_bridged_ = 0;
   std::optional<Step> last_step_;
   std::optional<std::int64_t> withheld_;
+  std::optional<Trial> trial_;  // of the last step
   Drifted drifted_;
 
   Window window_;

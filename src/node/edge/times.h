@@ -20,6 +20,9 @@ inline constexpr Nanos kLeastStep = 2ms;
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 inline constexpr Nanos kInCadence = 8ms;
 
+// A queue that built up in an outage has drained by then, and a few pictures have begun at their usual time.
+inline constexpr Nanos kTrial = 120ms;
+
 // Nothing arrives before it is captured. These allow for the node's own clock, and then for a sender's
 // rounding.
 inline constexpr Nanos kDoubtfullyEarly = 1ms;

@@ -9,6 +9,7 @@ namespace fabric::edge {
 namespace {
 
 constexpr std::size_t kMostCopies = 1 << 20;  // a little over a second of 2160p50
+constexpr int kLooksAfterGap = 8;             // packets, since the other leg may have lost the first few
 
 // It is 0 for silence and for empty data. A picture's long packets are sampled, and no payload's own part of
 // the sequence number counts.
@@ -59,6 +60,32 @@ bool Twins::History::add(std::int64_t number, const Copy& copy) {
   copies.push_back(copy);
   if (begins) beginnings.push_back(number);
   return begins;
+}
+
+bool Twins::has_skipped(std::size_t leg, std::int64_t number, const Arrival& arrival) {
+  History& own = histories_[leg];
+  if (!proven() || own.copies.empty()) return false;
+  if (const std::int64_t gap = number - own.first - std::ssize(own.copies); gap > 0) {
+    own.gap = gap + (own.looks_left > 0 ? own.gap : 0);
+    own.looks_left = kLooksAfterGap;
+  }
+  if (own.looks_left == 0) return false;
+  --own.looks_left;
+  const Offset offset = to_other(leg);
+  const std::uint32_t digest = digest_of(flow_->format.essence, arrival.packet.payload);
+  const std::uint32_t timestamp = arrival.packet.header.timestamp + offset.ticks;
+  const History& others = histories_[1 - leg];
+  // Two packets in one frame of data may be the same, so the twin must have got past that frame.
+  if (flow_->format.essence == Essence::data && !others.copies.empty() &&
+      others.copies.back().timestamp == timestamp)
+    return false;
+  for (std::int64_t back = 0; back <= own.gap; ++back) {
+    const Copy* other = others.find(number + offset.numbers - back);
+    if (other == nullptr || other->digest != digest || other->timestamp != timestamp) continue;
+    own.looks_left = 0;
+    return back != 0;
+  }
+  return false;
 }
 
 Twins::Comparison Twins::compare(std::size_t leg, std::int64_t number, const Arrival& arrival) {

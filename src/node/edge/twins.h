@@ -28,6 +28,10 @@ class Twins {
     bool used = false;  // that copy was
   };
 
+  // Whether a gap in that leg's numbers is no loss: its twin has brought the packet under a number in the
+  // gap. Ask before comparing.
+  bool has_skipped(std::size_t leg, std::int64_t number, const Arrival& arrival);
+
   // After a verdict against the match, the caller must part the legs.
   Comparison compare(std::size_t leg, std::int64_t number, const Arrival& arrival);
   void use(std::size_t leg, std::int64_t number);
@@ -68,6 +72,8 @@ class Twins {
     std::optional<std::int64_t> used_to;
     std::uint32_t ssrc = 0;
     PlantTime searched;
+    std::int64_t gap = 0;  // how many numbers it last left out
+    int looks_left = 0;    // for packets after that gap, among the other leg's
 
     const Copy* find(std::int64_t number) const;
     bool add(std::int64_t number, const Copy& copy);  // returns whether it is a beginning

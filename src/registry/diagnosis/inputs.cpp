@@ -104,8 +104,10 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
           "loses packets before it reaches the node",
           "mend the network from its sender; if the node counts socket_overflows, raise net.core.rmem_max"};
     case InputFault::jumped:
-      return {"had a jump in its timestamps",
-              "it plays on by itself; if this recurs, look at its sender's clock"};
+      return {
+          "had a jump in its timestamps",
+          "it plays on by itself; if this recurs, look at its sender's clock. If it stays marked, its lip "
+          "sync is in doubt: restart the sender whose timestamps jumped"};
     case InputFault::slipped:
       return {"slipped, to stay in its input buffer or in step with its picture",
               "it plays on by itself; to stop that, lock its sender to the plant's time"};

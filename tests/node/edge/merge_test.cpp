@@ -1,6 +1,5 @@
 // Legs are merged before anything is timed, and a sender is known by what runs on.
 #include "plant/networks.h"
-#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -190,13 +189,11 @@ TEST(Legs, OneWhoseNumbersGoBackAFewBehindItsTwinShiftsNoLipSync) {
   }
 }
 
-TEST(SkippedNumbers, KnownIssueOfALegBehindItsTwinShiftNoLipSync) {
-  const test::KnownIssue issue("sync_error");
+TEST(SkippedNumbers, OfALegBehindItsTwinShiftNoLipSync) {
   expect_nothing_wrong(play_with_the_slower_first_renumbered(30, ""));
 }
 
-TEST(SkippedNumbers, KnownIssueInAnOutageShiftNoLipSync) {
-  const test::KnownIssue issue("sync_error");
+TEST(SkippedNumbers, InAnOutageShiftNoLipSync) {
   Studio studio;
   studio.video({});
   studio.audio({.until = 2s});
@@ -204,14 +201,155 @@ TEST(SkippedNumbers, KnownIssueInAnOutageShiftNoLipSync) {
   expect_nothing_wrong(studio.play(5900ms));
 }
 
+// Holds up all that is sent to a socket from then on, and lets it go at once.
+void stall(Studio& studio, EdgeSocket socket, Nanos from, Nanos until) {
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+    const bool held = sent.first == socket && at > kBegin + from && at < kBegin + until;
+    studio.arrivals.insert({held ? kBegin + until : at, std::move(sent)});
+  }
+}
+
+TEST(SkippedNumbers, InAnOutageCostNoMoreThanTheOutage) {
+  const auto play = [](std::uint16_t by) {
+    Studio studio;
+    studio.video({});
+    studio.audio({.until = 2s});
+    studio.audio({.from = 2600ms, .renumbered = by});
+    return marked(studio.play(5900ms));
+  };
+  for (const std::uint16_t by : {1, 3, 20, 70, 100, 500}) EXPECT_EQ(play(by), play(0)) << by;
+}
+
+// After the outage, one stream has skipped numbers or stepped back. Its first packets may wait in a queue.
+TEST(Drawn, ASkipInAnOutageIsToldFromAStepThoughAQueueDelaysIt) {
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
+    DrawnLegs drawn(seed);
+    Studio studio(drawn.below(4) == 0 ? kLocked : "");
+    const bool of_sound = drawn.below(4) != 0;
+    const bool steps = of_sound && drawn.below(4) == 0;
+    const Nanos back = 2s + drawn.below(900) * 1ms;
+    const std::int64_t by = 1 + drawn.below(2 << drawn.below(7));
+    const Nanos queue = drawn.below(2) * drawn.below(60) * 1ms;
+    SCOPED_TRACE(testing::Message() << seed << ": sound " << of_sound << ", steps " << steps << " by " << by
+                                    << " at " << back / 1ms << " ms, queue " << queue / 1ms << " ms");
+    const auto send = of_sound ? &send_sound : &send_picture;
+    (of_sound ? &send_picture : &send_sound)(studio, {});
+    send(studio, {.until = 2s});
+    send(studio, {.from = back,
+                  .clock = steps ? -(2 + by) * 1ms : 0ms,
+                  .renumbered = static_cast<std::uint16_t>(steps ? 0 : by)});
+    stall(studio, of_sound ? Studio::kAudio : Studio::kVideo, back, back + queue);
+    expect_nothing_wrong(studio.play(4500ms));
+    const std::vector<Played> frames = studio.play(5900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+// Either leg may be the slower, and either or both may skip. One that skips may lose some packets first.
+TEST(Drawn, SkipsOnTwoLegsShiftNoLipSync) {
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
+    DrawnLegs drawn(seed);
+    Studio studio(drawn.below(4) == 0 ? kLocked : "");
+    bind_two_legs(studio);
+    const std::int64_t slower = drawn.below(2);
+    const Nanos skew = drawn.below(30) * 1ms;
+    const std::int64_t skips = drawn.below(3);
+    const auto by = static_cast<std::uint16_t>(1 + drawn.below(2 << drawn.below(7)));
+    const Nanos at = 2s + drawn.below(500) * 1ms;
+    const Nanos out = drawn.below(2) * drawn.below(2 << drawn.below(9)) * 1ms;
+    SCOPED_TRACE(testing::Message() << seed << ": leg " << slower << " is " << skew / 1ms << " ms slower, "
+                                    << skips << " skips " << by << " after " << out / 1ms << " ms");
+    for (const int leg : {0, 1}) {
+      const Nanos delay = leg == slower ? skew : 0ms;
+      const bool runs_on = skips == 1 - leg;
+      send_second(studio, {.until = runs_on ? 6s : at, .delay = delay}, leg * kSecond);
+      if (!runs_on) send_second(studio, {.from = at + out, .delay = delay, .renumbered = by}, leg * kSecond);
+    }
+    expect_nothing_wrong(studio.play(4500ms));
+    const std::vector<Played> frames = studio.play(5900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
 // The packets are also those of a picture whose old timestamps were wrong.
-TEST(Step, KnownIssueOfALatePictureByAboutItsLatenessShiftsNoLipSync) {
-  const test::KnownIssue issue("sync_error");
+TEST(Step, OfALatePictureByAboutItsLatenessShiftsNoLipSync) {
   Studio studio("", "50");
   studio.video({.until = 2s, .delay = 30ms});
   studio.video({.from = 2s, .clock = 30ms, .delay = 30ms});
   studio.audio({});
   expect_nothing_wrong(studio.play(5900ms), {50, 1});
+}
+
+// Two senders whose packets come at the same times with the same headers. One's stream is late and steps
+// wrong, and the other's is on time and is put right.
+void send_disputed_step(Studio& studio, bool of_sound, Nanos step, bool put_right, Nanos until) {
+  const auto send = of_sound ? &send_sound : &send_picture;
+  const Nanos delay = put_right ? 0ns : step;
+  send(studio, {.from = -delay, .until = 2s - delay, .clock = delay - step, .delay = delay});
+  send(studio, {.from = 2s - delay, .until = until - delay, .clock = delay, .delay = delay});
+}
+
+TEST(Step, ThatMayHaveBeenACorrectionMarksTheSoundUntilItsStreamRestartsOrStepsBack) {
+  for (const Nanos step : {80ms, 120ms, 200ms}) {
+    for (int variant = 0; variant < 8; ++variant) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, variant " << variant);
+      const bool of_sound = variant % 2 == 0;
+      const bool put_right = variant / 2 % 2 == 0;
+      const Nanos delay = put_right ? 0ns : step;
+      Studio studio;
+      send_disputed_step(studio, of_sound, step, put_right, 6s);
+      // The other stream's restart settles nothing.
+      const auto other = of_sound ? &send_picture : &send_sound;
+      other(studio, {.until = 4s});
+      other(studio, {.from = 4200ms, .until = 9s, .ssrc = 2});
+      const bool restarts = put_right || variant / 4 == 0;
+      (of_sound ? &send_sound : &send_picture)(
+          studio, {.from = 6s - delay, .until = 9s, .delay = delay, .ssrc = restarts ? 2U : 1U});
+      const std::vector<Played> before = studio.play(3800ms);
+      if (!put_right) expect_nothing_wrong(before);
+      for (const Played& frame : studio.play(5900ms)) ASSERT_FALSE(frame.clean());
+      EXPECT_NE(studio.trouble(1).fault, InputFault::none);
+      expect_nothing_wrong(studio.play(8s));
+      const std::vector<Played> after = studio.play(8900ms);
+      expect_nothing_wrong(after);
+      EXPECT_EQ(marked(after), 0);
+    }
+  }
+}
+
+TEST(Step, ThatBringsSoundWithinReachOfItsPictureIsBelieved) {
+  for (const bool of_sound : {false, true}) {
+    Studio studio;
+    send_disputed_step(studio, of_sound, 800ms, true, 7s);
+    (of_sound ? &send_picture : &send_sound)(studio, {.until = 7s});
+    studio.play(5500ms);
+    const std::vector<Played> frames = studio.play(6500ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+// The packets are those of a step of -20 ms in an outage, on a path that stays as it was.
+TEST(SkippedNumbers, LimitThatComeWithAPathAsMuchSlowerAreTakenForAStep) {
+  Studio studio;
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.audio({.from = 2600ms, .delay = 20ms, .renumbered = 20});
+  const Played last = studio.play(5900ms).back();
+  ASSERT_TRUE(last.clean() && last.assumed);
+  EXPECT_NEAR(last.sync_error(), -20 * 48, 1);
+}
+
+// The packets are those of a punctual picture whose timestamps were 800 ms wrong, and are put right.
+TEST(Step, LimitThatHidesMoreLatenessThanTheBufferHoldsIsBelieved) {
+  Studio studio;
+  send_disputed_step(studio, false, 800ms, false, 7s);
+  studio.audio({.until = 7s});
+  const Played last = studio.play(6500ms).back();
+  ASSERT_TRUE(last.clean() && last.assumed);
+  EXPECT_NEAR(last.sync_error(), 800 * 48, 1);
 }
 
 TEST(Legs, ATwinThatDifferedInOnePacketPlaysIfTheFirstStopsSoonAfter) {
