@@ -34,8 +34,12 @@ void Outages::add_line(Item& item, DestinationId destination, std::size_t level,
   if (!is_flow(active[level])) return;
   const SourceId source = plant_.flow_sources[active[level]];
   const auto flows = plant_.source_levels.flows(source);
-  const std::string name = source_name(plant_.sources[source].name, plant_.source_levels.names(source),
-                                       std::ranges::find(flows, active[level]) - flows.begin(), line.level());
+  const auto flow = std::ranges::find(flows, active[level]);
+  // A node may tell of a flow that a change to the plant has since removed.
+  const std::string name = flow == flows.end()
+                               ? kNotKnown
+                               : source_name(plant_.sources[source].name, plant_.source_levels.names(source),
+                                             flow - flows.begin(), line.level());
   if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kNotKnown : name);
   if (item.kind() != Item::REMOVED) line.set_to(name);
 }
@@ -103,20 +107,10 @@ void Outages::note_account(PlantTime now, ProcessId node, const pb::Report& repo
 void Outages::note_silence(ProcessId node, PlantTime from, const char* reason) {
   nodes_[node].unheard = true;
   for (const DestinationId id : plant_.processes[node].destinations) {
-    if (const auto run = runs_.extract(id)) end_run(run.mapped().frames);
+    if (const auto run = runs_.extract(id)) end_run(run.mapped());
     const bool is_wanted = id < state_.destinations() && is_routed(state_.timeline(id).base);
     if (is_wanted || is_routed(evidence_.observation(id)->active))
       add(Item::UNHEARD, id, from, reason).add_lines();
-  }
-}
-
-// A run has the mark and level of its first frame. Frames that were skipped are of no one level.
-void Outages::add_run(Item::Kind kind, const pb::Blemish& run, FrameNumber frame, std::string reason) {
-  Item& item = add(kind, run.destination(), frame, std::move(reason));
-  if (run.mark() == 0) {
-    item.add_lines();
-  } else {
-    add_line(item, run.destination(), run.marked_level(), decode_flows(run.active()));
   }
 }
 
@@ -130,27 +124,38 @@ void Outages::note_run(PlantTime now, const pb::Blemish& run) {
     const std::int64_t behind = before.first_frame() - run.last_frame();
     if (behind > 0 && behind < timing::kFarAhead / frame_period(plant_.destinations[run.destination()].rate))
       return;
-    if (run.first_frame() != before.last_frame() + 1) end_run(before);
+    if (run.first_frame() != before.last_frame() + 1) end_run(latest->second);
   }
   if (is_new) {
     const Mark mark = decode_enum(run.mark(), kLastMark);
-    add_run(mark == Mark::none ? Item::SKIPPED : Item::MARKED, run, FrameNumber{run.first_frame()},
-            mark == Mark::none ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
+    Item& item = add(
+        mark == Mark::none ? Item::SKIPPED : Item::MARKED, run.destination(), FrameNumber{run.first_frame()},
+        mark == Mark::none ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
+    // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
+    if (mark == Mark::none) {
+      item.add_lines();
+    } else {
+      add_line(item, run.destination(), run.marked_level(), decode_flows(run.active()));
+    }
+    latest->second.line = item.lines(0);
   }
-  latest->second = {run, now};
+  latest->second.frames = run;
+  latest->second.reported = now;
 }
 
-void Outages::end_run(const pb::Blemish& run) {
+void Outages::end_run(const Run& ended) {
+  const pb::Blemish& run = ended.frames;
   if (run.open()) return;
-  add_run(Item::CLEAR, run, FrameNumber{run.last_frame() + 1},
-          fmt::format("after {} {} frame{}", run.frames(), run.mark() == 0 ? "skipped" : "marked",
-                      run.frames() == 1 ? "" : "s"));
+  *add(Item::CLEAR, run.destination(), FrameNumber{run.last_frame() + 1},
+       fmt::format("after {} {} frame{}", run.frames(), run.mark() == 0 ? "skipped" : "marked",
+                   run.frames() == 1 ? "" : "s"))
+       .add_lines() = ended.line;
 }
 
 void Outages::poll(PlantTime now, PlantTime watching_from) {
   std::erase_if(runs_, [&](const auto& each) {
     const bool is_over = !each.second.frames.open() && abs(now - each.second.reported) > kRunMayResume;
-    if (is_over) end_run(each.second.frames);
+    if (is_over) end_run(each.second);
     return is_over;
   });
   if (evidence_.listening_for() <= timing::kEvidenceAge) return;

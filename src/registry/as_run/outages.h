@@ -31,19 +31,19 @@ class Outages {
   struct Run {
     pb::Blemish frames;
     PlantTime reported;
+    Item::Line line;  // named when it began, since a change to the plant may remove its source
   };
 
   Item& add(Item::Kind kind, DestinationId destination, PlantTime time, std::string reason);
   Item& add(Item::Kind kind, DestinationId destination, FrameNumber frame, std::string reason);
   void add_line(Item& item, DestinationId destination, std::size_t level, const Flows& active) const;
   void add_routed(Item& item, DestinationId destination, const Flows& active) const;
-  void add_run(Item::Kind kind, const pb::Blemish& run, FrameNumber frame, std::string reason);
 
   bool is_sound(ProcessId from, const pb::Blemish& run) const;
   void note_account(PlantTime now, ProcessId node, const pb::Report& report);
   void note_silence(ProcessId node, PlantTime from, const char* reason);
   void note_run(PlantTime now, const pb::Blemish& run);
-  void end_run(const pb::Blemish& run);
+  void end_run(const Run& run);
 
   const Plant& plant_;
   const registry::Evidence& evidence_;

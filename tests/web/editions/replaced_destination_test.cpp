@@ -47,5 +47,28 @@ TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
               testing::ElementsAre("started \"cam1\"", "cut \"cam2\"", "removed null", "started \"cam2\""));
 }
 
+// A replica holds a marked run for a while, in case it goes on, and its node repeats it for longer.
+TEST_F(ReplacedDestination, AnOutageKeepsTheNameOfASourceThatIsRemovedJustAfter) {
+  await(take(leader(), "pgm", "cam4"));
+  run(1s);
+  sim.inject({.kind = FaultKind::essence_loss,
+              .start = sim.now(),
+              .end = sim.now() + 10s,
+              .targets = {process("in")},
+              .flows = {plant.sources[3].flows[0]}});
+  run(1s);
+  await(take(leader(), "pgm", "cam2"));
+  for (int tries = 0; apply({{"cam{1..4}", "cam{1..3}"}}) != "\"accepted\""; run(5ms))
+    ASSERT_LT(++tries, 400);
+  run(4s);
+  const json::value log = get("/api/v1/as-run?all=true&destination=pgm");
+  std::vector<std::string> named;
+  for (const json::value& line : log.as_array()) {
+    if (line.at("action") == "outage") named.push_back(serialize(line.at("from")));
+  }
+  named.resize(2);  // the latest come first, and the rest are of the plant's start
+  EXPECT_THAT(named, testing::ElementsAre("\"cam4\"", "\"cam4\""));
+}
+
 }  // namespace
 }  // namespace fabric::test
