@@ -150,6 +150,7 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   sync.set_basis(static_cast<unsigned>(basis_));
   sync.set_leader_phase(leader_phase_.count());
   sync.set_shared(shared_.count());
+  sync.set_disputed(disputed_);
 }
 
 void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -157,6 +158,7 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
   leader_phase_ = Nanos{old.lip_sync().leader_phase()};
   shared_ = Nanos{old.lip_sync().shared()};
   shared_at_ = now;
+  disputed_ = old.lip_sync().disputed();
 }
 
 LipSync& ForeignSource::sync_of(const ForeignStream& stream) {
@@ -189,6 +191,7 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
     foreign.source->sync_of(*foreign.stream).inherit(now, input);
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
+    if (input.lip_sync().disputed()) foreign.stream->hold_back(now, InputFault::jumped);
     foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }
   return misplaced;

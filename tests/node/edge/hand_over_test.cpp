@@ -79,6 +79,19 @@ TEST(HandOver, KeepsLipSyncAfterPicturesHaveMovedToAnotherPhase) {
   EXPECT_EQ(marked(frames), 0);
 }
 
+TEST(HandOver, KeepsSoundMarkedWhoseLipSyncIsDisputed) {
+  for (Nanos begins = 2500ms; begins < 3s; begins += 100ms) {
+    SCOPED_TRACE(begins / 1ms);
+    Studio old;
+    Studio successor;
+    old.video({.until = 1s, .clock = -80ms});
+    old.video({.from = 1s});
+    old.audio({});
+    hand_over_at_once(old, successor, begins);
+    for (const Played& frame : successor.play(5900ms)) ASSERT_FALSE(frame.clean());
+  }
+}
+
 TEST(HandOver, KeepsALockedStepThatOnlyThePictureMeasured) {
   Studio old(kLocked);
   Studio successor(kLocked);
