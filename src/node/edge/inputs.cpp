@@ -125,8 +125,12 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
   foreign.stream->leave();
-  if (foreign.stream->sender_check) foreign.stream->sender_check.emplace();
+  if (foreign.stream->sender_check) foreign.stream->sender_check->start_again();
   open(foreign, foreign.stream->flow(), binding);
+}
+
+void Inputs::set_stream(FlowId flow, StreamTag stream) {
+  if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
 
 Inputs::Strangers Inputs::strangers() const {

@@ -41,6 +41,7 @@ class Inputs {
   Strangers strangers() const;
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
+  void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);

@@ -25,7 +25,7 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     return false;
   }
   const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
-  if (stranger->refused || abs(now - stranger->since) < kLongestLookUp ||
+  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp ||
       (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
     return false;
   note_verdict(sender, PortVerdict::own);
@@ -42,9 +42,25 @@ void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
   if (stranger == strangers_.end()) return;
   stranger->refused = true;
-  if (verdict == PortVerdict::contested || (verdict == PortVerdict::unclaimed && !known_.empty())) return;
+  if (verdict == PortVerdict::contested ||
+      (verdict == PortVerdict::unclaimed && (!known_.empty() || is_anothers(sender))))
+    return;
   strangers_.erase(stranger);
   keep(known_, sender);
+}
+
+void SenderCheck::start_again() {
+  for (const Identity& sender : std::exchange(known_, {})) {
+    std::erase_if(former_, [&](const auto& each) { return each.first == sender; });
+    keep(former_, {sender, stream_});
+  }
+  strangers_.clear();
+}
+
+bool SenderCheck::is_anothers(const Identity& sender) const {
+  return std::ranges::any_of(former_, [&](const auto& each) {
+    return each.first == sender && is_other_stream(stream_, each.second);
+  });
 }
 
 void SenderCheck::inherit(const std::vector<Identity>& known) {

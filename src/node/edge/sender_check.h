@@ -1,6 +1,7 @@
 // A source that takes a registered sender must not play whoever else comes to send to that sender's port.
 #pragma once
 
+#include "base/media/stream_tag.h"
 #include "node/edge/leg.h"
 
 namespace fabric::edge {
@@ -24,6 +25,11 @@ class SenderCheck {
   // One that was refused may be admitted later.
   void note_verdict(const Identity& sender, PortVerdict verdict);
 
+  // When the input is bound afresh. A sender that it admitted for one device is not the first of another:
+  // a restore can bring back an earlier device on the same port, and empties the registry that would tell.
+  void start_again();
+  void set_stream(StreamTag stream) { stream_ = stream; }
+
   // For a hand-over. A node that forgot them would take the next stranger for the first to be heard.
   const std::vector<Identity>& known() const { return known_; }
   void inherit(const std::vector<Identity>& known);
@@ -35,8 +41,12 @@ class SenderCheck {
     bool refused = false;
   };
 
+  bool is_anothers(const Identity& sender) const;
+
+  StreamTag stream_ = kUntagged;
   std::vector<Identity> known_;  // oldest first, as below
   std::vector<Stranger> strangers_;
+  std::vector<std::pair<Identity, StreamTag>> former_;  // each with the stream that it was admitted for
   bool has_news_ = false;
 };
 

@@ -225,6 +225,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
       edges_.inputs().bind(flow, {});
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
+    edges_.inputs().set_stream(flow, spare.captured.tag);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }

@@ -4,6 +4,7 @@ import threading
 import time
 import unittest
 
+from keeping import Keeping
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
 from running_plant import wait_until
 
@@ -106,6 +107,32 @@ class NextDevice(WithBox):
         self.add_sender(self.owner, self.box, "A", "First")
         with tone(0x33, self.leg):
             self.hear(0x33)
+
+
+class RestoredDevice(WithBox, Keeping):
+    def call(self, method: str, path: str) -> None:
+        """A restore has already dropped every registration."""
+        request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
+
+    def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
+        leg = self.legs["/B"] = self.legs["/A"]
+        first = self.add_sender(self.owner, self.box, "A", "First")
+        self.wait_for("guest1", "A")
+        with tone(0x11, leg):
+            self.take("speaker", "guest1")
+            backup = self.backup()
+        self.take("speaker", "cam1")
+        self.call("DELETE", f"resource/senders/{first}")
+        wait_until(lambda: self.plant.call("DELETE", "/api/v1/inputs/guest1")[0] < 300, "it is freed")
+        self.add_sender(self.owner, self.box, "B", "Second")
+        self.wait_for("guest1", "B")
+        with tone(0x22, leg):
+            self.take("far", "guest1")
+            self.restore(backup)
+            heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
+        self.assertNotIn({0x22}, map(set, heard))
+        with tone(0x11, leg):
+            self.hear(0x11)
 
 
 if __name__ == "__main__":
