@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
-from .record import MS, Destination, Record
+from .record import MS, Destination, Record, anchor_time
 
 PLANT_FILE = Path(__file__).with_name("plant.toml")
 SUCCESSOR = "-successor"  # and a number, after the seat's name
@@ -68,6 +68,7 @@ class Plant:
         self.starter = ThreadPoolExecutor(1)
         self.children: list[subprocess.Popen[bytes]] = []
         self.handles: dict[str, int] = {}  # pidfds, which cannot come to mean another process
+        anchor_time()
         self.up = self.spawn(
             "up",
             [

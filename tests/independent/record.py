@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,12 +21,20 @@ CLOCK_MARKS = (5, 6)
 CLOCK_SLACK = 50 * MS
 ADDED_OFFSET = 80 * MS  # the link offset of every destination that is added
 TAI_LEAD = 37 * SECOND  # over UTC
+TIME_ANCHOR = "CHECKER_TIME_ANCHOR"  # in the environment: true time less the monotonic clock
 NEVER = 1 << 80
+
+
+def anchor_time() -> None:
+    """As a plant starts, since it ignores later steps of the host's date. Child processes inherit this."""
+    os.environ[TIME_ANCHOR] = str(time.time_ns() + TAI_LEAD - time.monotonic_ns())
 
 
 def now() -> int:
     """True time, which is TAI."""
-    return time.time_ns() + TAI_LEAD
+    if TIME_ANCHOR not in os.environ:
+        anchor_time()
+    return time.monotonic_ns() + int(os.environ[TIME_ANCHOR])
 
 
 def instant_of(text: str) -> int:
