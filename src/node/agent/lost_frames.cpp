@@ -7,7 +7,10 @@ namespace fabric {
 void LostFrames::note(DestinationId destination, FrameNumber first, FrameNumber end, Mark mark,
                       std::uint8_t level) {
   Record& record = records_[destination];
-  if (record.runs.empty() || record.runs.back().end < first) record.runs.push_back({first, end});
+  // Frames that were whole, though late, were seen between this loss and the one before.
+  const bool follows_whole = std::exchange(record.parted, false);
+  if (record.runs.empty() || record.runs.back().end < first || follows_whole)
+    record.runs.push_back({first, end});
   record.runs.back().end = std::max(record.runs.back().end, end);
   record.mark = mark;
   record.level = level;
@@ -15,8 +18,11 @@ void LostFrames::note(DestinationId destination, FrameNumber first, FrameNumber 
 }
 
 void LostFrames::note_late(DestinationId destination, FrameNumber frame) {
+  Record& record = records_[destination];
+  record.parted = false;
   note(destination, frame, frame + 1, Mark::none, 0);
-  ++records_[destination].runs.back().late;
+  LostSpan& run = record.runs.back();
+  record.parted = ++run.late < run.end - run.first;
 }
 
 bool LostFrames::lacks_media(DestinationId destination, Rate rate, FrameNumber latest) const {

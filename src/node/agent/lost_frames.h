@@ -43,6 +43,7 @@ class LostFrames {
     Mark mark = Mark::none;  // of the latest
     std::uint8_t level = 0;
     FrameNumber lacked_until;
+    bool parted = false;  // the latest run has lost frames, and whole ones after them
   };
 
   std::unordered_map<DestinationId, Record> records_;

@@ -20,6 +20,14 @@ TEST(LostFrames, OneStallIsASingleOutage) {
   EXPECT_FALSE(is_degraded(lost, kFirst + 46));
 }
 
+TEST(LostFrames, TwoLossesAreNotOneOutageBecauseTheFramesBetweenWereLate) {
+  LostFrames lost;
+  lost.note(0, kFirst, kFirst + 1, Mark::missing, 0);
+  for (int i = 1; i < 3; ++i) lost.note_late(0, kFirst + i);
+  lost.note(0, kFirst + 3, kFirst + 9, Mark::missing, 0);
+  EXPECT_TRUE(is_degraded(lost, kFirst + 12));
+}
+
 TEST(LostFrames, AnOutputWhoseEveryFrameIsLateIsDegraded) {
   LostFrames lost;
   for (int i = 0; i < 50; ++i) lost.note_late(0, kFirst + i);
