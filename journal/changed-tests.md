@@ -701,3 +701,68 @@ The rest are additions, and each asserts something.
 
 At 6c2a7a9e every line names an expected failure that exists, and every expected failure has a line. The line for `seed-2400115289` now describes it.
 The 4 ms blips that leak have no line or test of their own: `shortest-blips` has blips of 2 ms, and `docs/clocks.md` still says that one of 4 ms is seen.
+
+## Twenty-second reading
+
+Changes to existing tests, drills and the judge from ac0a57f9 to dacbddd2. Each part was read by a model that had written none of it, and one more model then read what those readers changed.
+Verdicts are by reading, unless they give a run.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| check of answers: a saved salvo's scheduled take that cut on its first frame may become `wanted` as late as the first answer that shows the cut | **Looser than its reason.** The old check was wrong about a take that yields to a lock and is fired unawares (seed 9100011564). But any earlier lock counts, even of another destination, or one since lifted. So an ordinary saved take could be shown late. |
+| judge: a saved take whose destination was locked from its sending to its frame does not count as stopped by a cancel | **Looser.** The old check was wrong, since such a take ends `cancelled` by itself (seed 9200132456). But it also covers a salvo fired with `override`, which does not yield. The search draws none. |
+| judge: an unscheduled saved route that says `unchanged` beside a lock may be accepted at a node that is cut off | **Looser.** The reason holds, since no take is made (seed 9200036947). A cut is still caught if the lock was surely on, but not if it was only on its way. |
+| judge: a saved take that passed a later lock may cut, if an unlock was sent before its frame | **Looser**, in that case alone, and the reason holds. With the yield taken out of the product, it accused within 230 seeds. |
+| theme `recovery` looks a missed cue up 30 ms before the disks are lost | The reason holds: without it, seed 1000000052 fails as `unasked`, with the fix or without. With it, the seed passes either way, so it **shows no fix**. The judge does not object if a later lookup gives an earlier frame. Only `LostReschedule` does. |
+| `noise-on-a-long-link` and the expected failure `late-pair-on-a-long-link` swapped seeds | **Looser.** Seed 2 had to lose no frame, and now loses 57, with no limit. Seed 3 is stricter. It hides no decline: of seeds 1 to 24, 0.6.0 mutes in 9 (269 frames) and this code in 5 (205). But seeds 9 and 13 mute as `clock_unconfirmed`, which the expected failure does not cover. So did seed 8 in 0.6.0. |
+| a saved salvo that passed a lock by a take which then misses | The tests are stricter, but **the promise is weaker** than 0.6.0's: it goes ahead without that route. The changelog says so. |
+| three expected failures of full links became tests of the alarm | **Not as strict.** They asked for no overload, and failed. They now assert the overload, the alarm and its routes, which is all that the manual promises. |
+| the search hides its long links' delay in eight seeds of ten | Harder for planning. **Looser for sound:** a clock mute is excused where a route's proof crosses an unstated link. The theme `clocks` is as strict. About one seed in 1,500 expects a take that is rightly refused. |
+| drawn plants with unstated links have no split sources or breakaways | Less is covered from seed 10,000 on. Such sound is rightly muted. |
+| two expected failures of spares now expect a mark | They allow a mark where they asked for a refusal or a wait, as the manual says. None of the other stream may play. |
+| the node's NMOS tests take true time from the plant's anchor | Needed, since a step of the host's date failed them. They would now miss a wrong anchor. The independent check takes its own, and would not. |
+| `recovery.py` forces the take of a source that was only just added | That source need not be capturing yet. It was a race in the set-up. |
+
+### Looser, and made strict again
+
+| Change | Verdict |
+|---|---|
+| judge: a foreign stream's two marks were counted like any other | **Not as strict.** Up to 1% of a real run's frames could have passed with them, and any fault excused them. One such frame now fails a drill, even behind another level's mark. |
+| judge: it took the product's forecast of each clock's lean | **Not as strict.** A lean that was too large would have excused its own black frames. The judge now has its own copy of the rule, for hidden delays alone, and `AsBuilt.*` pins the figures. The manual does not give that rule between 4 and 8 ms. |
+| the search left out a reroute of exactly a step's size, and the guarantees assumed it away | **Not as strict, and the reason was wrong.** The drill misaligned 8 frames at four destinations, through [a bug](bugs/blip-beside-a-new-link.md). It is fixed, and drawn again. |
+| the guarantees asked 40 ms of a blip beside a cut or reroute, where 0.6.0 asked 14 | **A weaker promise**, for no reason: none of 300 blips of 14 to 39 ms misaligned. It is 14 ms again, and 40 only beside a stall. |
+| theme `recovery` drew no miss before the disks are lost | **It hid a wrong answer:** a lookup gave the frame that the take had missed. It is fixed, and drawn again. |
+| `nmos_node.Backups` | Any later `activation_time` passed. It must now be exactly the restore's cut. |
+| `console.GivenUp` | Its held request went out 1.2 s later than before. It now goes at once, which is stricter than 0.6.0. |
+
+### Passing by chance, or not drawn
+
+| Test | Verdict |
+|---|---|
+| seeds 2800020041, 2400115289 and 900002279 became ordinary drills | Stricter, but they pass by chance, and **show no fix**. Their issues are still listed. |
+| `TwoPlanes.LossOnEveryLinkMutesNothing` | Unchanged. It passes 86 of 100 seeds, where it passed 7, and its one seed chose among three fixes. A test with ten seeds stands beside it. |
+| theme `recovery` leaves out three other draws | Each was put back for 250 seeds. A lock whose unlock is lost failed one, and so did a lock within 1.5 s of a restore: neither was a fault. A missed cue that a later one replaces failed none. Its shorter outage was not tried again. It draws no all-or-nothing cue, and so could not show that a lock splits one. |
+| an unlock that releases nothing | The judge does not catch it: 250 seeds showed nothing with that planted. Only the registry's own tests do. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| judge: `still_waiting`, `replaced_late`, `unasked`; lookups go on for longer | As strict: each still fails a drill. A lost take beside a lost frame is now named `still_waiting`, so such a failure needs tracing. |
+| `may_restate`; independent `check_ending`; drills and models that must fail; three benches | Stricter. |
+| check of answers: `unchanged` counts as withdrawn | As strict. A planted false `done` was caught, and so was a release after the frame. |
+| judge: a new ground for refusing a cue while an undo waits | It does not compare levels. A registry test does. |
+| expected failures name their failure | Stricter. One in `Pairs` matched any `assertTrue`, and is mended. `LongSchedule`'s word is the least exact. |
+| expected failures of legs, steps, skipped numbers, data, saved salvos, spares, taken senders, recovery and clocks became plain tests | The same assertions or more. `NewLeader` fails at once in any round in which the new leader had time. |
+| six drills moved to `limits`; `Asymmetry.Limit*`, `WrongDate.Limit*` and `LipSync.Limit*` | As strict. Each pins the error that a stated assumption allows. |
+| tests that began with a salvo passing by a scheduled override; `OverrideStory`; the early undo | As strict, or stricter. The first is now refused, and a test pins that. |
+| `SpareStreams.*` are rewritten; other tests leave a spare before it gets another stream | As strict, and they check the samples too. One checks what is heard, and no longer the refusal's words. |
+| two tests of legs have other content; `Likeness.ComparesLegsThatAreReadInTurns` is gone | As strict. New tests cover the old input and the same 29 offsets, reading 90 ms for 60. |
+| three tests of forced recovery expect more to survive | As strict. Each is still exact. |
+| `MissedChange`: an empty host takes no lock | Stricter on founding. It no longer checks that such a lock survives, since none can be taken. Any failure of `lock` passed at first, and it must now give the cause. |
+| the as-run sheet is asked for with `--takes` | As strict. `as_run.py` reads the full sheet. |
+| `Stored.*` and `Unsound.*` follow today's rules, and old entries moved to `OldLog` | As strict. The void entry is replayed, but its id is not resent. |
+| `Pacing.*` also bounds TROFF | Stricter. |
+| the independent check keeps its own steady time; `console.HeldUp` follows new words; `Supervising` starts with `--new-plant`; plants state a capacity; `TwoCables`, `Calls`, renamed fields and shared helpers | No assertion changed. |
