@@ -741,7 +741,7 @@ Verdicts are by reading, unless they give a run.
 
 | Test | Verdict |
 |---|---|
-| seeds 2800020041, 2400115289 and 900002279 became ordinary drills | Stricter, but they pass by chance, and **show no fix**. Their issues are still listed. |
+| seeds 2800020041, 2400115289 and 900002279 became ordinary drills | Stricter, but they pass by chance, and **show no fix**. The first two still have their issue listed. The third's, that `both` comes back a second late after a venue's step, lost its words in the list and its test. |
 | `TwoPlanes.LossOnEveryLinkMutesNothing` | Unchanged. It passes 86 of 100 seeds, where it passed 7, and its one seed chose among three fixes. A test with ten seeds stands beside it. |
 | theme `recovery` leaves out three other draws | Each was put back for 250 seeds. A lock whose unlock is lost failed one, and so did a lock within 1.5 s of a restore: neither was a fault. A missed cue that a later one replaces failed none. Its shorter outage was not tried again. It draws no all-or-nothing cue, and so could not show that a lock splits one. |
 | an unlock that releases nothing | The judge does not catch it: 250 seeds showed nothing with that planted. Only the registry's own tests do. |
