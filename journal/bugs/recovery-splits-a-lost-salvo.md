@@ -30,4 +30,14 @@ knows the frame, and the reason says so. Either way the take stays `unconfirmed`
 **The search** had stopped drawing misses before the disks are lost, which hid this. It draws them again. One of its failures was no fault of the product: the judge had
 not looked the salvo up between its last new frame and the loss of its record. The theme now does.
 
-**Tests.** `LostReschedule`.
+**Still open.** Two of 30,000 fresh seeds rescheduled a take, cancelled it, and lost both entries. Its record went back to an earlier frame, with no sign of doubt. The
+reason now says so. The frame itself is gone, since a node forgets a withdrawal once the log has confirmed it, so the judge still reports `withdrawn_renamed`.
+
+**Two other seeds of that search were the lab's.**
+
+- In 5100008065 a cue missed at 3.4 s, when there was no quorum to give it a new frame. A later cue cut to the same source at 6.3 s, before the recovery, and the record
+  rightly says `replaced`. The judge's last fault ends as the empty replicas start, so it allows 2 s. The drill passes if the later cue comes at 5.2 s, or after the recovery.
+- In 5100016036 the operator's replica was killed 9 ms into an `apply`, and a red router 4 ms later. The change was made, but the operator is cabled to the red plane
+  alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue.
+
+**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/known`.

@@ -137,6 +137,7 @@ class TakeChanges::Adoption {
       if (held_.find_withdrawn(take.key) != nullptr && route != nullptr && is_pending(route->state)) {
         advance(Holder::log, route->state, TakeState::withdrawn);
         route->reason = kStoppedByLostEntry;
+        doubt_frame(*route);
         route->levels = foresee(own, take);
         stopped_.emplace(take.key, id_);
       } else if (take.entry > recovered_) {
@@ -152,6 +153,7 @@ class TakeChanges::Adoption {
     changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
     if (route.state == TakeState::cancelled) {
       route.reason = "it was stopped by an entry that was lost in a forced recovery";
+      doubt_frame(route);
       stopped_.emplace(take.key, id_);
       return;
     }
@@ -161,7 +163,13 @@ class TakeChanges::Adoption {
       route.rescheduled = route.rescheduled || route.frame != take.place;
       return;
     }
-    route.reason += ", and it may have been given a later frame";
+    doubt_frame(route);
+  }
+
+  // Only a take whose frame has come can have missed it. A node forgets the frame of one that has ended.
+  void doubt_frame(RouteResult& route) const {
+    if (changes_.schedule_.due(id_, route.frame) <= now_)
+      route.reason += ", and it may have been given a later frame";
   }
 
   // Cancels and locks since the recovery could not meet the takes that only the node held.

@@ -269,6 +269,23 @@ TEST_F(LostReschedule, TheRecordDoubtsItsFrameOnceTheNodeHasMovedOn) {
   EXPECT_THAT(serialize(salvo("cue")), HasSubstr("may have been given a later frame"));
 }
 
+TEST_F(LostReschedule, TheRecordDoubtsTheFrameOfATakeThatWasThenCancelled) {
+  cue(3s, {route("mon1", "cam2")});
+  lose_survivor();
+  lose_source("cam2", 60s);
+  const auto is_rescheduled = [&] {
+    return serialize(await(send(first, "GET", "/api/v1/salvos/cue"))).find("renamed") != std::string::npos;
+  };
+  for (int tries = 0; tries < 100 && !is_rescheduled(); ++tries) run(50ms);
+  ASSERT_TRUE(is_rescheduled());
+  ASSERT_EQ(await(send(first, "DELETE", "/api/v1/salvos/cue")).at_pointer("/routes/0/state"), "cancelled");
+  run(1s);
+  lose_the_others();
+  confirm();
+  EXPECT_EQ(state_of("cue", 0), "cancelled");
+  EXPECT_THAT(serialize(salvo("cue")), HasSubstr("may have been given a later frame"));
+}
+
 TEST_F(Adopted, ALockThatAnEmptyRegistryTookStaysAndStopsALostCue) {
   cut(first, "mon1", "cam3");
   cue(12s, {route("mon1", "cam2")});
