@@ -711,12 +711,12 @@ Verdicts are by reading, unless they give a run.
 
 | Change | Verdict |
 |---|---|
-| check of answers: a saved salvo's scheduled take that cut on its first frame may become `wanted` as late as the first answer that shows the cut | **Looser than its reason.** The old check was wrong about a take that yields to a lock and is fired unawares (seed 9100011564). But any earlier lock counts, even of another destination, or one since lifted. So an ordinary saved take could be shown late. |
-| judge: a saved take whose destination was locked from its sending to its frame does not count as stopped by a cancel | **Looser.** The old check was wrong, since such a take ends `cancelled` by itself (seed 9200132456). But it also covers a salvo fired with `override`, which does not yield. The search draws none. |
-| judge: an unscheduled saved route that says `unchanged` beside a lock may be accepted at a node that is cut off | **Looser.** The reason holds, since no take is made (seed 9200036947). A cut is still caught if the lock was surely on, but not if it was only on its way. |
+| check of answers: a saved salvo's scheduled take that cut on its first frame may become `wanted` as late as the first answer that shows the cut | **Looser than its reason.** The old check was wrong about a take that yields to a lock and is fired unawares (seed 9100011564). But any earlier lock counts, even of another destination, or one since lifted. So an ordinary saved take could be shown late. Since tightened to a lock of that destination, with no `override`. One that was lifted still counts. |
+| judge: a saved take whose destination was locked from its sending to its frame does not count as stopped by a cancel | **Looser.** The old check was wrong, since such a take ends `cancelled` by itself (seed 9200132456). But it also covers a salvo fired with `override`, which does not yield. The search draws none. Since tightened to leave those out. |
+| judge: an unscheduled saved route that says `unchanged` beside a lock may be accepted at a node that is cut off | **Looser.** The reason holds, since no take is made (seed 9200036947). A cut is still caught if the lock was surely on, but not if it was only on its way. Since tightened: a take that is said to have cut is not excused. |
 | judge: a saved take that passed a later lock may cut, if an unlock was sent before its frame | **Looser**, in that case alone, and the reason holds. With the yield taken out of the product, it accused within 230 seeds. |
 | theme `recovery` looks a missed cue up 30 ms before the disks are lost | The reason holds: without it, seed 1000000052 fails as `unasked`, with the fix or without. With it, the seed passes either way, so it **shows no fix**. The judge does not object if a later lookup gives an earlier frame. Only `LostReschedule` does. |
-| `noise-on-a-long-link` and the expected failure `late-pair-on-a-long-link` swapped seeds | **Looser.** Seed 2 had to lose no frame, and now loses 57, with no limit. Seed 3 is stricter. It hides no decline: of seeds 1 to 24, 0.6.0 mutes in 9 (269 frames) and this code in 5 (205). But seeds 9 and 13 mute as `clock_unconfirmed`, which the expected failure does not cover. So did seed 8 in 0.6.0. |
+| `noise-on-a-long-link` and the expected failure `late-pair-on-a-long-link` swapped seeds | **Looser.** Seed 2 had to lose no frame, and now loses 57, which has since been pinned. Seed 3 is stricter. It hides no decline: of seeds 1 to 24, 0.6.0 mutes in 9 (269 frames) and this code in 5 (205). But seeds 9 and 13 mute as `clock_unconfirmed`, which the expected failure does not cover. So did seed 8 in 0.6.0. |
 | a saved salvo that passed a lock by a take which then misses | The tests are stricter, but **the promise is weaker** than 0.6.0's: it goes ahead without that route. The changelog says so. |
 | three expected failures of full links became tests of the alarm | **Not as strict.** They asked for no overload, and failed. They now assert the overload, the alarm and its routes, which is all that the manual promises. |
 | the search hides its long links' delay in eight seeds of ten | Harder for planning. **Looser for sound:** a clock mute is excused where a route's proof crosses an unstated link. The theme `clocks` is as strict. About one seed in 1,500 expects a take that is rightly refused. |

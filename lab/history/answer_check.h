@@ -47,7 +47,8 @@ class AnswerCheck {
   const Plant& plant_;
   std::map<std::string, Salvo> salvos_;
   std::vector<Answer> lists_;
-  TrueTime first_lock_ = TrueTime::max();  // a lock cancels takes too
+  TrueTime first_lock_ = TrueTime::max();          // a lock cancels takes too
+  std::map<std::string, TrueTime> first_lock_of_;  // by destination
 };
 
 }  // namespace fabric::lab

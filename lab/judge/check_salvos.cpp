@@ -95,7 +95,7 @@ void check_cut_off(Hearing& hearing, const Take& take) {
   const Salvo& salvo = *take.salvo;
   const Destination& destination = hearing.plant.destinations[*take.destination];
   // An unscheduled route that passes a lock is never sent to its node, so it is no activation.
-  if (salvo.saved && !salvo.asked_frame && take.unchanged &&
+  if (salvo.saved && !salvo.asked_frame && take.unchanged && !take.said_cut &&
       hearing.ledger.holds.lock(*take.destination).may_be_on({salvo.due, salvo.acknowledged}))
     return;
   if (!hearing.faults.lacks_quorum(destination.node, {salvo.due - kRejectWithin, salvo.acknowledged})) return;

@@ -105,7 +105,9 @@ void check_whole(Hearing& hearing, const Salvo& salvo) {
   for (const Take& take : salvo.takes) {
     if (take.state != Take::State::cancelled || !take.destination) continue;
     // One that passed a lock which outlasted its frame ends by itself, whatever becomes of a cancel.
-    if (salvo.saved && hearing.ledger.holds.lock(*take.destination).surely_on({salvo.due, due})) continue;
+    if (salvo.saved && !salvo.overrides &&
+        hearing.ledger.holds.lock(*take.destination).surely_on({salvo.due, due}))
+      continue;
     const TrueTime stop = first_stop(hearing, take);
     if (!salvo.saved || stop == salvo.cancel_sent || !may_restate(hearing, take, stop))
       sent = std::min(sent, stop);
