@@ -93,7 +93,7 @@ class Box(ThreadingHTTPServer):
         super().__init__((address, 0), BoxHandler)
         self.url = f"http://{address}:{self.server_port}"
         self.requests: list[tuple[str, Any]] = []
-        self.times: list[float] = []  # of its answers
+        self.times: list[float] = []  # of its answers, by the monotonic clock
         self.refusals: list[int] = []
         self.delay_of_patch = 0.0
         self.status_of_get = 200
@@ -112,7 +112,7 @@ class BoxHandler(BaseHTTPRequestHandler):
 
     def answer(self, status: int, text: str) -> None:
         self.server.authorizations.update(self.headers.get_all("Authorization", []))
-        self.server.times.append(time.time())
+        self.server.times.append(time.monotonic())
         self.send_response(status)
         if status == 307:
             self.send_header("Location", text)

@@ -17,14 +17,14 @@ from typing import Any
 import devices
 from devices import QUERY, REGISTRATION, Json, call
 from registry_end_to_end import WithBox
-from running_plant import claim_ports, wait_until
+from running_plant import RunningPlant, claim_ports, wait_until
 
 HOUR = 3600
 
 
 def due_of(salvo: Json) -> float:
-    """By `time.time()`."""
-    return float(salvo["time_ns"] / 1e9 - 37)
+    """By `time.monotonic()`, since the host's date may be stepped."""
+    return float(salvo["time_ns"] / 1e9 - RunningPlant.time_anchor)
 
 
 class Takes(WithBox):
@@ -535,9 +535,9 @@ class NewLeader(Takes):
             self.box.refusals = [500] * 10_000
             salvo = self.take("mic", frame=self.frame_in(3), require="all")
             due = due_of(salvo)
-            time.sleep(max(0, due - 0.59 - time.time()))
+            time.sleep(max(0, due - 0.59 - time.monotonic()))
             self.kill_leader()
-            killed = time.time()
+            killed = time.monotonic()
             stopped = self.is_stopped(salvo)
             # A second call shows that the new leader had been refused while there was time, and went on.
             calls = [each for each in self.box.times if due - 0.48 < each < due - 0.15]
