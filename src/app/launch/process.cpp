@@ -129,13 +129,13 @@ nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::s
   return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
 }
 
-nmos_node::DelayFile delay_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path file = dir / "delays" / node;
-  nmos_node::DelayFile kept{.write = writer_of(dir, file)};
+nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* folder, const std::string& node) {
+  const std::filesystem::path file = dir / folder / node;
+  nmos_node::NodeFile kept{.write = writer_of(dir, file)};
   try {
     if (std::filesystem::exists(file)) kept.text = read_text_file(file);
   } catch (const std::exception& error) {
-    spdlog::error("cannot read the copy of the audio delays: {}", error.what());
+    spdlog::error("cannot read {}: {}", file.string(), error.what());
   }
   return kept;
 }
@@ -301,8 +301,10 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                   .staged_file = staged_file(options.plant.dir, options.name),
                   .round_trips = round_trip_disk(options.plant.dir, options.name, loop)});
   running = &role;
-  if (auto* node = dynamic_cast<NodeRole*>(role.machine.get()))
-    node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));
+  if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
+    node->panel().keep_delays_in(node_file(options.plant.dir, "delays", options.name));
+    node->panel().keep_admissions_in(node_file(options.plant.dir, "senders", options.name));
+  }
 
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};

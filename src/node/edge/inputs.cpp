@@ -133,6 +133,15 @@ void Inputs::set_stream(FlowId flow, StreamTag stream) {
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
 
+Admissions Inputs::admissions(FlowId flow) const {
+  const auto& check = flows_.at(flow).stream->sender_check;
+  return check ? check->admissions() : Admissions();
+}
+
+void Inputs::recall(FlowId flow, Admissions admissions) {
+  if (auto& check = flows_.at(flow).stream->sender_check) check->recall(std::move(admissions));
+}
+
 Inputs::Strangers Inputs::strangers() const {
   Strangers all;
   for (const auto& [flow, foreign] : flows_) {

@@ -36,12 +36,14 @@ class Inputs {
   void pair(FlowId flow, FlowId leader, bool shielded, bool leader_too = false);
   std::map<FlowId, FlowId> leaders() const;  // as last given here, or to the process before
 
-  // Senders that wait for a look-up: see SenderCheck. The second is true once for each that is new.
+  // Senders that wait for a look-up: see SenderCheck. The second is true once for each piece of news.
   using Strangers = std::vector<std::pair<FlowId, Identity>>;
   Strangers strangers() const;
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
   void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
+  Admissions admissions(FlowId flow) const;
+  void recall(FlowId flow, Admissions admissions);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);

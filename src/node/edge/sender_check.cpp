@@ -29,6 +29,7 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
       (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
     return false;
   note_verdict(sender, PortVerdict::own);
+  has_news_ = true;
   return true;
 }
 
@@ -50,16 +51,23 @@ void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
 }
 
 void SenderCheck::start_again() {
-  for (const Identity& sender : std::exchange(known_, {})) {
-    std::erase_if(former_, [&](const auto& each) { return each.first == sender; });
-    keep(former_, {sender, stream_});
-  }
+  former_ = admissions();
+  known_.clear();
   strangers_.clear();
 }
 
+Admissions SenderCheck::admissions() const {
+  Admissions all = former_;
+  for (const Identity& sender : known_) {
+    std::erase_if(all, [&](const Admission& each) { return each.sender == sender; });
+    keep(all, {sender, stream_});
+  }
+  return all;
+}
+
 bool SenderCheck::is_anothers(const Identity& sender) const {
-  return std::ranges::any_of(former_, [&](const auto& each) {
-    return each.first == sender && is_other_stream(stream_, each.second);
+  return std::ranges::any_of(former_, [&](const Admission& each) {
+    return each.sender == sender && is_other_stream(stream_, each.stream);
   });
 }
 

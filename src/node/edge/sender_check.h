@@ -13,12 +13,22 @@ enum class PortVerdict : std::uint8_t {
   contested,
 };
 
+// A sender that has played, and the stream that it was last taken for.
+struct Admission {
+  Identity sender;
+  StreamTag stream = kUntagged;
+
+  bool operator==(const Admission&) const = default;
+};
+using Admissions = std::vector<Admission>;  // oldest first
+
 // A sender that it does not know waits for the verdict of a look-up in the registry.
 class SenderCheck {
  public:
   bool admits(PlantTime now, const Identity& sender);
 
-  // Those that have not been admitted, and whether there is a new one since the last call.
+  // Those that have not been admitted, and whether one is new, or has waited out its look-up, since the last
+  // call.
   std::vector<Identity> strangers() const;
   bool take_news() { return std::exchange(has_news_, false); }
 
@@ -29,6 +39,10 @@ class SenderCheck {
   // a restore can bring back an earlier device on the same port, and empties the registry that would tell.
   void start_again();
   void set_stream(StreamTag stream) { stream_ = stream; }
+
+  // So that the same holds in the node's next run.
+  Admissions admissions() const;
+  void recall(Admissions admissions) { former_ = std::move(admissions); }
 
   // For a hand-over. A node that forgot them would take the next stranger for the first to be heard.
   const std::vector<Identity>& known() const { return known_; }
@@ -46,7 +60,7 @@ class SenderCheck {
   StreamTag stream_ = kUntagged;
   std::vector<Identity> known_;  // oldest first, as below
   std::vector<Stranger> strangers_;
-  std::vector<std::pair<Identity, StreamTag>> former_;  // each with the stream that it was admitted for
+  Admissions former_;
   bool has_news_ = false;
 };
 

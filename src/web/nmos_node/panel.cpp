@@ -66,7 +66,7 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
   if (on_sender_added && std::ranges::any_of(node_->flows, adopts)) on_sender_added();
 }
 
-void Panel::keep_delays_in(DelayFile file) {
+void Panel::keep_delays_in(NodeFile file) {
   delay_copy_.emplace(io_, std::move(file));
   stand_ins_ = delay_copy_->read();
   for (const auto& [key, value] : stand_ins_) changed_settings_.insert(key);
@@ -84,6 +84,14 @@ void Panel::copy_delays() {
     if (use != uses_.end() && use->second.first == Use::delay) delays.push_back(value);
   }
   if (delay_copy_) delay_copy_->keep(delays);
+}
+
+void Panel::copy_admissions() {
+  if (!admission_copy_) return;
+  for (const auto& [flow, spare] : spares_) {
+    if (edge::Admissions admissions = edges_.inputs().admissions(flow); !admissions.empty())
+      admission_copy_->keep(input_key(*plant_, flow), std::move(admissions));
+  }
 }
 
 void Panel::on_takes(DestinationId destination) {
@@ -137,6 +145,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use != Use::input && use != Use::colour) continue;
     if (const SettingPtr sender = setting(sender_key(*plant_, flow))) set_sender(flow, *sender, now);
     if (use != Use::input) continue;
+    if (admission_copy_ && !spares_.contains(flow)) edges_.inputs().recall(flow, admission_copy_->of(key));
     spares_[flow].begins =
         values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
     spares_[flow].stored.tag = tag_of(found);
@@ -312,6 +321,7 @@ void Panel::subscribe(std::function<void(Update)> publish) {
 }
 
 void Panel::publish(PlantTime now) {
+  copy_admissions();
   if (std::exchange(publish_due_, false)) source_port_ = io_.edge_port(edges_.sending_socket());
   Update update{now, source_port_, current_};
   for (const DestinationId id : std::exchange(changed_destinations_, {})) {

@@ -8,6 +8,7 @@
 #include "node/core/capture.h"
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
+#include "web/nmos_node/admission_copy.h"
 #include "web/nmos_node/delay_copy.h"
 #include "web/nmos_node/pairing.h"
 
@@ -73,7 +74,9 @@ class Panel final : private AgentWatcher {
 
   void take_edition(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
 
-  void keep_delays_in(DelayFile file);  // before the first poll
+  // Both before the first poll.
+  void keep_delays_in(NodeFile file);
+  void keep_admissions_in(NodeFile file) { admission_copy_.emplace(io_, std::move(file)); }
 
   void poll(LocalTime now);
   void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }
@@ -114,6 +117,7 @@ class Panel final : private AgentWatcher {
   bool is_wanted(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();
+  void copy_admissions();
   void publish(PlantTime now);
 
   const Plant* plant_;
@@ -130,6 +134,7 @@ class Panel final : private AgentWatcher {
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
   std::map<FlowId, Spare> spares_;
+  std::optional<AdmissionCopy> admission_copy_;
   SettingsByKey followed_;                         // senders' settings, as last applied
   std::map<std::string, LateStarts> late_starts_;  // by the keys of those
   Leaders leaders_;

@@ -37,5 +37,23 @@ TEST(SenderCheck, KeepsOutOneThatWasRefusedUntilItsOwnSenderAloneHasThePort) {
   EXPECT_TRUE(check.admits(kStart + 1h, kRestarted));
 }
 
+TEST(SenderCheck, RecallsWhichDeviceASenderLastPlayedAs) {
+  constexpr StreamTag kEarlier = 10;
+  constexpr StreamTag kLater = 20;
+  SenderCheck before = knowing_its_own();
+  before.set_stream(kEarlier);
+  before.start_again();
+  before.set_stream(kLater);
+  EXPECT_FALSE(before.admits(kStart, kOwn));
+  before.note_verdict(kOwn, PortVerdict::own);
+  for (const StreamTag stream : {kEarlier, kLater}) {
+    SenderCheck check;
+    check.recall(before.admissions());
+    check.set_stream(stream);
+    EXPECT_FALSE(check.admits(kStart, kOwn));
+    EXPECT_EQ(check.admits(kStart + kLongestLookUp, kOwn), stream == kLater);
+  }
+}
+
 }  // namespace
 }  // namespace fabric::edge

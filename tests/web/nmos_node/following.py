@@ -3,6 +3,7 @@ import itertools
 import threading
 import time
 import unittest
+from typing import Any
 
 from keeping import Keeping
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
@@ -114,6 +115,9 @@ class RestoredDevice(WithBox, Keeping):
         """A restore has already dropped every registration."""
         request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
 
+    def bring_back(self, backup: Any) -> None:
+        self.restore(backup)
+
     def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
@@ -128,11 +132,31 @@ class RestoredDevice(WithBox, Keeping):
         self.wait_for("guest1", "B")
         with tone(0x22, leg):
             self.take("far", "guest1")
-            self.restore(backup)
+            self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
         with tone(0x11, leg):
             self.hear(0x11)
+
+
+class RestoredAndRestarted(RestoredDevice):
+    """The node's new run has never had the later device."""
+
+    def bring_back(self, backup: Any) -> None:
+        file = self.plant.dir / "senders/out"
+        wait_until(lambda: file.exists() and file.read_text().count("\n") == 2, "the node has its copy")
+        self.restore(backup)
+        self.wait_for("guest1", "A")
+        self.replace_node()
+
+    def replace_node(self) -> None:
+        self.restart("out")
+
+
+class RestoredAndHandedOver(RestoredAndRestarted):
+    def replace_node(self) -> None:
+        restart = ("restart", "out", "--dir", str(self.plant.dir))
+        wait_until(lambda: self.plant.fabric(*restart).returncode == 0, "it has handed over")
 
 
 if __name__ == "__main__":
