@@ -44,3 +44,13 @@ run was suspended now and then for benchmarks: for about 13 minutes of the first
 
 All three failures were real plants that were suspended as they ran, and each passed on two cores when left alone. The sum is 104 minutes, or 80 without the suspensions,
 and 92 of CPU. So two cores that do nothing else should take about an hour. That is still an estimate: we have had no such cores.
+
+## Side by side, on 32 cores
+
+The stages ran in turn, and took 27 minutes. Tests that wait for real time used a few cores each, and the builds and the linter left cores idle as they ended.
+
+- Style comes first, since it takes under half a minute and needs no build.
+- Both builds, clang-tidy and the simulated tests then run side by side. clang-tidy has a build folder of its own, so that two Ninjas never share one.
+- Tests that wait for real time come last, alone. We did not overlap them with builds on other CPUs, though that would save most: a build's writeback stalls the replicas' syncs, and one unsteady test costs a whole run.
+- A test counts as real-time unless it is labelled `simulated`, so a new one is safe by default.
+- No check was dropped. Sampling the kept seeds under the sanitizers was considered, and is not needed: all the simulations there take about 2,500 CPU seconds.

@@ -229,16 +229,27 @@ class LateSender(PlantTest):
     def edited(cls, plant: str) -> str:
         return "allow_faults = true\n" + plant
 
+    def attempt(self, sender: str, body: Any) -> Any:
+        """Nothing if it got no verdict. With such disks, a busy host can outlast a request's life."""
+        status, reply = request("PATCH", sender + "/staged", body)
+        self.assertIn(status, (200, 503, 504), reply)
+        return reply if status == 200 else None
+
+    def start(self, sender: str) -> Any:
+        wait_until(lambda: self.attempt(sender, {"master_enable": False, "activation": NOW}), "it is off")
+        with listener() as red, listener() as blue:
+            active = self.attempt(sender, sending_to(red, blue, NOW))
+            if active:
+                self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
+        return active
+
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)
-        for _ in range(3):  # so that it cannot pass by luck
-            with listener() as red, listener() as blue:
-                active = self.patch(sender, sending_to(red, blue, NOW))
-                self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
-                self.patch(sender, {"master_enable": False, "activation": NOW})
-        with listener() as red, listener() as blue:
-            active = self.patch(sender, sending_to(red, blue, NOW))
+        tries = (self.start(sender) for _ in range(10))
+        starts = list(itertools.islice(filter(None, tries), 4))  # so that it cannot pass by luck
+        self.assertEqual(len(starts), 4)
+        active = starts[-1]
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
         self.restart("in")
         self.assertEqual(self.get(sender + "/active")["activation"], active["activation"])
