@@ -766,3 +766,16 @@ Verdicts are by reading, unless they give a run.
 | `Stored.*` and `Unsound.*` follow today's rules, and old entries moved to `OldLog` | As strict. The void entry is replayed, but its id is not resent. |
 | `Pacing.*` also bounds TROFF | Stricter. |
 | the independent check keeps its own steady time; `console.HeldUp` follows new words; `Supervising` starts with `--new-plant`; plants state a capacity; `TwoCables`, `Calls`, renamed fields and shared helpers | No assertion changed. |
+
+## Twenty-third reading
+
+These were only read. Nothing was built or run.
+
+| Change | Verdict |
+|---|---|
+| judge and check of answers: three excuses for a take that yields to a lock | Stricter: each excuse only gained conditions, so no new fault can pass. The check of answers still counts a destination's lock after its unlock. |
+| `late-pair-on-a-long-link` expects exactly 57 muted frames | Stricter. Any number passed before. |
+| `nmos_node.LateSender` repeats a start or stop that got 504 | **Not as strict.** One 504 failed it, and now six starts of ten may get one. A fault that sometimes loses or delays a verdict could pass. So could a wrong start time after a 504, which is never checked, though those are the latest starts. It does check four starts' packets, where it checked three. To mend it, follow each 504 to its outcome, and check that start too. |
+| third-party takes are timed by the monotonic clock and the plant's anchor | As strict on takes: every bound is the same, and the device's times moved to that clock too. These tests would now miss a wrong anchor. The independent check takes its own. |
+| `MissedChange` waits for `serving`, and the refused lock must name the awaited host | Stricter on the cause, since any failure passed before. **Looser in one point:** the exit code is no longer checked, so a refusal that exits with 0 would pass here. Assert both. |
+| the launch tests' small plant states 10 Gbit/s for its links | As strict: no assertion changed, and its streams are far below that. These tests no longer start a plant with no stated capacity, so a fault that needs one would pass them. |
