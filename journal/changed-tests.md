@@ -779,3 +779,5 @@ These were only read. Nothing was built or run.
 | third-party takes are timed by the monotonic clock and the plant's anchor | As strict on takes: every bound is the same, and the device's times moved to that clock too. These tests would now miss a wrong anchor. The independent check takes its own. |
 | `MissedChange` waits for `serving`, and the refused lock must name the awaited host | Stricter on the cause, since any failure passed before. **Looser in one point:** the exit code is no longer checked, so a refusal that exits with 0 would pass here. Assert both. |
 | the launch tests' small plant states 10 Gbit/s for its links | As strict: no assertion changed, and its streams are far below that. These tests no longer start a plant with no stated capacity, so a fault that needs one would pass them. |
+
+Since then the exit code is checked again, and `LateSender` allows one start of five to have no verdict.

@@ -221,6 +221,7 @@ class MissedChange(Hosts):
         """It has a leader, but founds no second plant."""
         wait_until(lambda: self.get("/api/v1/admin/log").get("serving"), "it has a quorum")
         refused = self.fabric("lock", "mon1", "--reason", "it has a quorum", "--timeout", "2")
+        self.assertNotEqual(refused.returncode, 0)
         self.assertIn('has yet to hear from the host "main"', refused.stdout + refused.stderr)
         self.assertIsNone(self.get("/api/v1/admin/plant/lineage")["confirmed_ns"])
 

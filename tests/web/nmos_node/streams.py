@@ -246,7 +246,7 @@ class LateSender(PlantTest):
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)
-        tries = (self.start(sender) for _ in range(10))
+        tries = (self.start(sender) for _ in range(5))
         starts = list(itertools.islice(filter(None, tries), 4))  # so that it cannot pass by luck
         self.assertEqual(len(starts), 4)
         active = starts[-1]
