@@ -781,3 +781,5 @@ These were only read. Nothing was built or run.
 | the launch tests' small plant states 10 Gbit/s for its links | As strict: no assertion changed, and its streams are far below that. These tests no longer start a plant with no stated capacity, so a fault that needs one would pass them. |
 
 Since then the exit code is checked again, and `LateSender` allows one start of five to have no verdict.
+
+`nmos_node.FreshPreview` is **not as strict**: two of its three checked takes may now be left out of the preview if they were given a new frame, and that is read only after the take lands, so a fault that omits a take before it misses, or after it cuts on its new frame, could pass. A preview that always omits the take, or omits one never given a new frame, still fails; the one failure's cause is unproved and it may recur, since `wanted_routes` also leaves out a take reported only as accepted.
