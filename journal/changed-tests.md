@@ -783,3 +783,4 @@ These were only read. Nothing was built or run.
 Since then the exit code is checked again, and `LateSender` allows one start of five to have no verdict.
 
 `nmos_node.FreshPreview` is **not as strict**: two of its three checked takes may now be left out of the preview if they were given a new frame, and that is read only after the take lands, so a fault that omits a take before it misses, or after it cuts on its new frame, could pass. A preview that always omits the take, or omits one never given a new frame, still fails; the one failure's cause is unproved and it may recur, since `wanted_routes` also leaves out a take reported only as accepted.
+A node reports a take as `accepted` only once it has been given a new frame, so that case is `renamed` too.

@@ -247,7 +247,7 @@ class LateSender(PlantTest):
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)
         tries = (self.start(sender) for _ in range(5))
-        starts = list(itertools.islice(filter(None, tries), 4))  # so that it cannot pass by luck
+        starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
         self.assertEqual(len(starts), 4)
         active = starts[-1]
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
