@@ -1,6 +1,7 @@
 #include "node/core/lone_planes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "clock/stamp.h"
 #include "plant/cheapest.h"
@@ -11,22 +12,23 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
   if (edited) ranking_.reset();
-  if (std::exchange(version_, paths.version()) != paths.version() || edited) {
-    known_.clear();
+  if (std::exchange(version_, paths.version()) != paths.version() || edited) known_.clear();
+  if (std::exchange(control_version_, paths.control_version()) != paths.control_version() || edited)
     bounds_.clear();
-  }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
     const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
-    const auto mutes = [&](Plane plane) { return would_mute(plant, paths, route, plane); };
-    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, mutes)};
+    known = {{route.begin(), route.end()}, late.red != late.blue};
   }
-  return known.one_left;
+  const auto mutes = [&](Plane plane) {
+    return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane);
+  };
+  return known.one_is_late || std::ranges::any_of(kPlanes, mutes);
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
-                            Plane plane) {
-  return has_clocks_too_wide(plant, route,
+                            Nanos tolerance, Plane plane) {
+  return has_clocks_too_wide(plant, route, tolerance,
                              [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
 }
 
