@@ -13,23 +13,12 @@ A lost cancel stopped it only at the nodes that still held the cancel, so one th
 A saved salvo's take that only the node held yields, as it would have if the lock had met it.
 
 **What went wrong.** The first fix passed its tests, and failed 13 of 700 seeds of a search that drew such salvos beside late locks. In six, a blank route was taken for
-a third party's, which cannot be stopped in its last 2 s. The other seven needed the next fix.
+a third party's, which cannot be stopped in its last 2 s. The other seven are the limit below, so the search keeps no such draw.
 
-**The node stays away until the frame.** Nobody knew that the salvo named the locked destination, so every route cut, and only that one was put back.
+**Still open.** If the locked destination's node stays away until the frame, nobody knows that the salvo names it. Every route cuts, and only the locked one is put back.
+A cure needs every node to hold the whole list of a salvo's destinations, which every push would then carry.
 
-| Option | Cost | |
-|---|---|---|
-| A lock at an unadopted node stops every lost salvo that has a blank route | Stops salvos that never named it | not built |
-| Every node holds the whole salvo, with its flows | About 10 bytes a route, to each node | not built |
-| Every node holds the list of its destinations | 2 bytes a route on Larkspur, and only for a scheduled all-or-nothing salvo, so a live take pays nothing | chosen |
-
-A lock puts a take that sets nothing in the lost one's place, and stops it by the usual rules. So the node finds an ordinary withdrawal on its return.
-A lock that comes before any node has told of the salvo is judged by its own time, and not by that of the adoption.
-
-A saved salvo's route is left off the list if it named what played when the salvo was accepted. If a later take there was lost too, nothing within reach shows that. The
-salvo then goes ahead without that route, as it does [after an override](../yielding-to-locks.md). To stop it would be to stop every such salvo that should pass.
-
-**Tests.** `LostWholeCue`, `UnheardWholeCue`, `LostSavedSalvo`, and the `Adopted` cases `ALostCancelOfAWholeCue...`, `ALostSavedSalvoYields...` and `ALockStopsALostWholeCue...`.
+**Tests.** `LostWholeCue`, and the `Adopted` cases `ALostCancelOfAWholeCue...`, `ALostSavedSalvoYields...` and `KnownIssueALockSplits...`.
 
 ## A rescheduled take keeps its first frame
 
@@ -41,27 +30,14 @@ knows the frame, and the reason says so. Either way the take stays `unconfirmed`
 **The search** had stopped drawing misses before the disks are lost, which hid this. It draws them again. One of its failures was no fault of the product: the judge had
 not looked the salvo up between its last new frame and the loss of its record. The theme now does.
 
-**Rescheduled, then cancelled.** Two of 30,000 fresh seeds lost both entries, and the record went back to an earlier frame. A node now keeps the last frames of its latest
-1,024 rescheduled takes, however they ended. Keeping them on the timeline would outlast a node's restart, but every push would carry them. So if the node has restarted too,
-the reason still says that the frame is in doubt.
+**Still open.** Two of 30,000 fresh seeds rescheduled a take, cancelled it, and lost both entries. Its record went back to an earlier frame, with no sign of doubt. The
+reason now says so. The frame itself is gone, since a node forgets a withdrawal once the log has confirmed it, so the judge still reports `withdrawn_renamed`.
 
 **Two other seeds of that search were the lab's.**
 
 - In 5100008065 a cue missed at 3.4 s, when there was no quorum to give it a new frame. A later cue cut to the same source at 6.3 s, before the recovery, and the record
   rightly says `replaced`. The judge's last fault ends as the empty replicas start, so it allows 2 s. The drill passes if the later cue comes at 5.2 s, or after the recovery.
 - In 5100016036 the operator's replica was killed 9 ms into an `apply`, and a red router 4 ms later. The change was made, but the operator is cabled to the red plane
-  alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue. So does 54000017218, where the replica was already down.
+  alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue.
 
-The judge now allows for that wait, and the operator asks again.
-
-**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/found`.
-
-## Two more, from 13,000 fresh seeds
-
-- **A cancel undid a take that had cut seconds before** (7700097088, 7700630095). The leader waited for an unadopted node's word, but took it for silent between its adoption and its
-  first report of the new epoch. It now waits for that report. In the second seed, the cancel was logged just behind the adoption, so the leader had found no
-  salvo to call it late for. Such a cancel now waits for the adoption.
-- **A salvo's record changed its frame** (7700205668). A leader logged it and died, and the resend was committed for the next frame. The first leader's disk was the one recovered.
-  The record now takes its frame from a node's heading, while any node still holds one of its takes.
-
-Four more seeds left a route `single`, such as 7700541585. That is not traced. In 7700023732 the judge had not seen a take's last frame before the record was lost.
+**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/known`.

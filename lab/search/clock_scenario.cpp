@@ -54,8 +54,6 @@ event = [
 ]
 )";
 
-constexpr std::uint64_t kFirstMaskedSeed = 30'000'000'000;
-
 class ClockAuthor {
  public:
   explicit ClockAuthor(std::uint64_t seed) : seed_(seed), dice_(seed, 4) {}
@@ -63,14 +61,9 @@ class ClockAuthor {
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::uint64_t story = Dice(seed_, 6).below(10);
-    const bool masked = story == 4 && seed_ >= kFirstMaskedSeed;
-    hides_blip_ = story < 3 || masked;
-    const std::string plant = write_plant(masked);
-    if (hides_blip_) {
-      masked ? add_masked_blip() : add_hidden_blip();
-    } else {
-      story == 3 ? add_site_restart() : add_mixed_faults();
-    }
+    hides_blip_ = story < 3;
+    const std::string plant = write_plant();
+    hides_blip_ ? add_hidden_blip() : story == 3 ? add_site_restart() : add_mixed_faults();
     const int seconds = 14 + longest_us_ / 30'000;
     return {name, plant,
             fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
@@ -86,7 +79,7 @@ class ClockAuthor {
     return static_cast<int>(low * std::pow(high / low, dice_.fraction()));
   }
 
-  std::string write_plant(bool masked) {
+  std::string write_plant() {
     const std::string_view rate = dice_.pick(Names{"25", "50", "29.97", "59.94"});
     const int east = dice_.chance(0.3) ? between(50'000, 297'000) : between(200, 12'000);
     const int west = between(200, 12'000);
@@ -96,8 +89,6 @@ class ClockAuthor {
     int offset = longest_us_ / 1000 + (dice_.chance(0.5) ? between(12, 30) : between(30, 80));
     // With time to fetch again what a cut has lost.
     if (hides_blip_) offset += (west + blue) / 1000 + between(10, 300);
-    // And for the testimony of late messages, as docs/guarantees.md assumes.
-    if (masked) offset += 32;
     return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
                        fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
                        fmt::arg("jitter", jitter), fmt::arg("more", hides_blip_ ? kInVenue : ""));
@@ -145,35 +136,6 @@ class ClockAuthor {
       if (choice == 4) cover(fmt::format(R"(kind = "link_impair", {}, delay_us = {})", link, delay));
       if (paused) cover(fmt::format(R"(kind = "pause", target = "{}")", ends[0]));
     }
-  }
-
-  // Some clocks step and come back, while one of their two links to the rest is longer by just the step. So
-  // one way stays on time. The other link is cut, or grows too, or is sound.
-  void add_masked_blip() {
-    const std::string_view plane = dice_.pick(Names{"red", "blue"});
-    const std::string_view other = plane == "red" ? "blue" : "red";
-    const int routers = between(0, 2);  // that step with the source
-    const int size = magnitude(22, 4000);
-    const bool forward = dice_.chance(0.5);
-    const int from_us = between(2'500'000, 3'500'000);
-    const int length_us = magnitude(24'000, 200'000);
-    const int margin_us = dice_.chance(0.5) ? 1000 : 20'000;
-    const std::string growth =
-        fmt::format(R"(kind = "link_impair", delay_us = {}, one_way = {})", size, dice_.chance(0.3));
-    std::vector<std::string> clocks{"west1"};
-    const auto cover = [&](std::string_view event, std::string_view in, bool router_steps) {
-      std::array ends{std::string("west1"), fmt::format("west-{}", in)};
-      if (router_steps) ends = {clocks.emplace_back(ends[1]), fmt::format("core-{}", in)};
-      if (event.empty()) return;
-      if (!forward) std::swap(ends[0], ends[1]);
-      const int before = between(0, margin_us);
-      add_at(from_us - before, fmt::format(R"({}, target = "{}", peer = "{}", duration_us = {})", event,
-                                           ends[0], ends[1], before + length_us + between(0, margin_us)));
-    };
-    cover(growth, plane, routers > 0);
-    cover(dice_.chance(0.6) ? R"(kind = "link_cut")" : dice_.pick(Names{growth, ""}), other, routers > 1);
-    add_at(from_us, fmt::format(R"(kind = "clock_step", target = ["{}"], amount_us = {}, duration_us = {})",
-                                fmt::join(clocks, "\", \""), forward ? size : -size, length_us));
   }
 
   // Links grow one way, and then everything around them starts again, with no neighbour left to remember.

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "lab/drawn/link_kind.h"
-#include "lab/search/mapped_sound.h"
 #include "lab/search/themes.h"
 
 namespace fabric::lab {
@@ -252,9 +251,7 @@ class Author : Pen {
 
 Scenario make_scenario(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
-  if (theme.author != nullptr) return theme.author(seed);
-  const bool has_room = theme.capacity == Theme{}.capacity && theme.name != "narrow-link";
-  return maps_sound(seed) ? with_mapped_sound(Author(seed).write(), seed, has_room) : Author(seed).write();
+  return theme.author != nullptr ? theme.author(seed) : Author(seed).write();
 }
 
 }  // namespace fabric::lab

@@ -4,11 +4,8 @@
 #include "lab/search/cue_themes.h"
 #include "lab/search/edition_themes.h"
 #include "lab/search/log_themes.h"
-#include "lab/search/offset_themes.h"
 #include "lab/search/phrases.h"
 #include "lab/search/repair_scenario.h"
-#include "lab/search/spare_scenario.h"
-#include "lab/search/weather_themes.h"
 
 namespace fabric::lab {
 namespace {
@@ -284,11 +281,6 @@ constexpr Theme kThemes[] = {
     {.name = "recovery", .write = write_recovery, .alone = true},
     {.name = "absent-and-lossy", .author = make_repair_scenario},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
-    {"host-stalls", write_host_stalls},
-    {"burst-loss", write_burst_loss},
-    {"narrow-link", write_narrow_link},
-    {.name = "offset-changes", .write = write_offset_changes, .alone = true, .keeps_editions = true},
-    {.name = "passing-router", .author = make_spare_scenario},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -299,13 +291,10 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-  const std::size_t choices = seed < 500'000'000      ? 13
-                              : seed < 1'000'000'000  ? 20
-                              : seed < 2'000'000'000  ? 23
-                              : seed < 10'000'000'000 ? 24
-                              : seed < 20'000'000'000 ? 27
-                              : seed < 80'000'000'000 ? 28
-                                                      : std::size(kThemes) - 2;
+  const std::size_t choices = seed < 500'000'000     ? 13
+                              : seed < 1'000'000'000 ? 20
+                              : seed < 2'000'000'000 ? 23
+                                                     : std::size(kThemes) - 2;
   Dice dice(seed, 4);
   return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }

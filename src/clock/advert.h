@@ -42,7 +42,6 @@ struct Timescale {
   Slew slew;
   Estimate<BaseTime> base;
   double doubt = 0;            // more error, because two parents disagree here or on the way
-  double error_of_length = 0;  // of all the links on the way: see LinkFilter
   std::uint16_t detours = 0;   // nodes and replicas on the way
   std::uint16_t grown_ms = 0;  // by how much the links on the way are longer than the plant file says
 
@@ -81,14 +80,6 @@ inline constexpr Grade kBareOscillator = 4;  // it never had the time: worse tha
 inline constexpr Grade kSetBack = 64;
 inline constexpr Grade kUngraded = 128;
 
-// What a clock holds against one parent's time, because another parent's has disagreed with it.
-struct Objection {
-  static constexpr std::uint8_t kSeveral = kMaxPorts;
-
-  double doubt = 0;
-  std::uint8_t witness = kSeveral;  // that clock's port to the other parent
-};
-
 struct Advert {
   bool has_time = false;    // the timescale and leader are set
   Grade grade = kUngraded;  // without that: the best that is known of,
@@ -98,9 +89,8 @@ struct Advert {
 
   // For this link alone: what the sender holds against the receiver's time, and what the receiver last held
   // against the sender's. So a doubt outlasts a restart of the one that has it.
-  Objection objection;
-  Objection returned_objection;
-  double own_length = kUnknown;  // see LinkFilter
+  double doubt = 0;
+  double returned_doubt = 0;
 };
 
 }  // namespace fabric::clock

@@ -132,9 +132,6 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     note_slip(now, port, *waver);
     witness_.allow_no_excuse(port);
   }
-  // It may have been excused for looking like a reroute at first.
-  if (const auto run = neighbour.take_late_run(); run && judges_lateness(neighbour) && locked())
-    witness_.on_slip(now, port, plant_time(run->from), run->lateness, false);
 }
 
 // The rest waits for the next update.
@@ -170,8 +167,7 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     witness_.allow_no_excuse(port);
   if (verdict == discarded && judges_lateness(neighbour)) {
     note_lateness(now, port);
-    if (neighbour.step_detector().alike(link) && !neighbour.step_detector().runs_late(link))
-      witness_.excuse(port, link, false);
+    if (neighbour.step_detector().alike(link)) witness_.excuse(port, link, false);
   }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
@@ -342,17 +338,11 @@ void Clock::turn_dial(LocalTime now) {
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
   founded_ = PlantTime{timescale.tenure.founded.time_since_epoch()};
-  const Estimate<PlantTime> aim = safe_aim(now);
-  const double noise = aim.error - timescale.error_of_length;
-  if (slewed_clock_.turn_to(aim, asker_.duty() == Duty::source ? std::optional(noise) : std::nullopt)) {
+  if (slewed_clock_.turn_to(safe_aim(now))) {
     ++pass_;
     custody_.renumber();
   }
   recent_bounds_.add(now, follower_.trusted() ? to_double(bound(now)) : kUnknown);
-}
-
-Course Clock::course(LocalTime now) const {
-  return {follower_.aim(now).value.time_since_epoch() - now.time_since_epoch(), follower_.trusted()};
 }
 
 Estimate<PlantTime> Clock::safe_aim(LocalTime now) {
@@ -380,7 +370,7 @@ void Clock::announce(LocalTime now) {
   announced_at_ = now;
   if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)
-    neighbours_[port].announce(announced_, follower_.disputes().objection_to(port), urgent);
+    neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
 }
 
 Grade Clock::grade(LocalTime now) const {
@@ -417,16 +407,14 @@ bool Clock::may_be_far_ahead() const {
 LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap(now) - Leaps::kLeast, 0ns); }
 
 // A link shows a step at only one of its ends, which may be the far one.
-PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end, Nanos to_show) const {
+PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
   const Nanos way = std::max(partitions_.way_from(a), partitions_.way_from(b));
-  const Nanos showing = to_show + std::min(way, assumed_.longest_link);
+  const Nanos showing = assumed_.showing_after_frame() + std::min(way, assumed_.longest_link);
   return end + way + (beside_[a] && beside_[b] ? std::max(showing, showing_around_) : showing);
 }
 
-// A path that grows by just a step lets its first frame be confirmed. The other plane would not have.
-bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool doubly) const {
-  const Nanos showing = doubly || gates_nothing() ? assumed_.showing_after_frame() : kUsualShowing;
-  return plant_time(latest_) < told_by(a, b, end, showing) ||
+bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {
+  return plant_time(latest_) < told_by(a, b, end) ||
          partitions_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
 }
 

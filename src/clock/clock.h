@@ -51,10 +51,8 @@ class Clock {
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
-  // The port's latest. Each is given out once.
-  std::optional<clock::Exchange> take_exchange(PortId port) { return neighbours_[port].take_exchange(); }
-  std::optional<clock::SyncArrival> take_sync(PortId port) { return neighbours_[port].take_sync(); }
-  clock::Course course(LocalTime now) const;  // once it is locked
+  // Of the port's latest exchange, queues included. Each is given out once.
+  std::optional<clock::Exchange> take_round_trip(PortId port) { return neighbours_[port].take_round_trip(); }
 
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);
@@ -123,13 +121,9 @@ class Clock {
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
-  // slipped. Unless it is `doubly` confirmed, there must be time for that of late messages too.
-  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool doubly) const;
-
-  // Until when it is too soon for any.
-  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const {
-    return told_by(a, b, end, assumed_.showing_after_frame());
-  }
+  // slipped.
+  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const;
+  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const;  // until when it is too soon
 
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
   // shows the earliest time that it may be, and its outputs go this much ahead. If not, it shows the latest.
@@ -176,7 +170,6 @@ class Clock {
   bool judges_lateness(const clock::Neighbour& neighbour) const;
   void note_lateness(LocalTime now, PortId port);
   void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
-  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end, Nanos to_show) const;
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().tenure.of_hosts(); }
   bool keeps_beat(LocalTime now) const;

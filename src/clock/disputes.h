@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "clock/advert.h"
+#include "plant/plant.h"
 
 namespace fabric::clock {
 
@@ -21,17 +21,14 @@ class Disputes {
   };
   void compare(LocalTime now, const Comparison& comparison);
 
-  // The neighbour has kept this for a process that restarted. Any other parent may clear it.
-  void inherit(PortId port, Objection objection);
+  // The neighbour has kept this for a process that restarted, and has forgotten who the witness was.
+  void inherit(PortId port, double doubt);
 
   // The link has been taken out of the plant, and its confirmation with it.
   void forget(PortId port);
 
   // What the bound must grow by, to cover the other too, while the time is taken from there.
-  double doubt_of(PortId port) const;
-
-  // Of the lasting disputes, for that neighbour to keep.
-  Objection objection_to(PortId port) const;
+  double doubt_of(PortId port, bool only_lasting = false) const;
 
  private:
   struct Dispute {
@@ -40,10 +37,6 @@ class Disputes {
     double apart = 0;
     double doubt = 0;
     bool lasting = false;
-    PortId witness = Objection::kSeveral;  // of one that is inherited
-
-    bool concerns(PortId port) const { return ports.first == port || ports.second == port; }
-    PortId witness_against(PortId port) const;
   };
 
   std::vector<Dispute> disputes_;

@@ -9,6 +9,13 @@
 namespace fabric::clock {
 namespace {
 
+// Unless the file says otherwise, all of a real link's round trip may be one way. What is injected is even.
+Nanos possible_asymmetry(const Link& link) {
+  const Nanos real =
+      link.a_to_b.steady - link.injected.a_to_b.delay + link.b_to_a.steady - link.injected.b_to_a.delay;
+  return link.asymmetry_stated ? link.max_asymmetry : std::max(real, link.max_asymmetry);
+}
+
 // The hosts' clocks, or else the root.
 std::vector<ProcessId> origins_of_time(const Plant& plant) {
   std::vector<ProcessId> origins = present(plant.processes);
@@ -28,7 +35,7 @@ Nanos lean_for(Nanos unsure) { return std::max(std::min(2 * (unsure - kGuess), u
 Paths paths_with_expected_leans(const Plant& plant) {
   const auto step = [&](ProcessId, const Port& port, Nanos so_far) -> std::optional<Nanos> {
     const Link& link = plant.links[port.link];
-    return link.removed ? std::nullopt : std::optional(so_far + link.max_asymmetry / 2);
+    return link.removed ? std::nullopt : std::optional(so_far + possible_asymmetry(link) / 2);
   };
   std::vector<std::optional<Nanos>> bounds(plant.processes.size());
   for (const ProcessId origin : origins_of_time(plant)) {

@@ -4,13 +4,17 @@
 #include <utility>
 
 #include "base/io/io.h"
-#include "clock/exchange.h"
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
 #include "clock/ranking.h"
 #include "clock/step_detector.h"
 
 namespace fabric::clock {
+
+struct Exchange {
+  Nanos round_trip;
+  Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
+};
 
 // A link that has agreed on nothing for this long is measured afresh.
 inline constexpr Nanos kLinkTimeout = 1s;
@@ -50,7 +54,7 @@ class Neighbour {
   void send_sync(LocalTime now, Haste haste = Haste::none);
 
   // Unless it is `urgent`, it goes with the next Sync.
-  void announce(Advert advert, Objection objection, bool urgent);
+  void announce(Advert advert, double doubt, bool urgent);
   bool holds_advert() const { return next_sync_.advert.has_value(); }
 
   void recall(const FirstTrip& own) { link_.recall(own); }
@@ -103,15 +107,13 @@ class Neighbour {
   const StepDetector& step_detector() const { return step_detector_; }
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
-  Objection returned_objection() const { return advert_.returned_objection; }
-  std::optional<Exchange> take_exchange() { return std::exchange(exchange_, std::nullopt); }
-  std::optional<SyncArrival> take_sync() { return std::exchange(sync_, std::nullopt); }
+  double returned_doubt() const { return advert_.returned_doubt; }
+  std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
 
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
 
   std::optional<Nanos> take_waver() { return step_detector_.take_waver(); }
-  std::optional<StepDetector::LateRun> take_late_run() { return step_detector_.take_late_run(); }
 
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
@@ -198,9 +200,7 @@ class Neighbour {
   Recent arrivals_{8};
   Crossing out_;
   int out_uses_left_ = 0;
-  std::optional<Exchange> exchange_;
-  std::optional<SyncArrival> sync_;
-  Nanos held_{0};  // the correction in its latest Sync
+  std::optional<Exchange> round_trip_;
   std::optional<Nanos> early_;
   Nanos latest_trip_{0};
   bool unanswered_ = false;  // a Sync that should have reached it has not
@@ -217,7 +217,7 @@ class Neighbour {
   bool followed_loss_ = false;
   LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip
   Advert advert_;
-  Objection kept_objection_;  // from its last advert with the time
+  double kept_doubt_ = 0;  // from its last advert with the time
   LocalTime advert_arrived_;
 };
 

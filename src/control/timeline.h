@@ -60,9 +60,8 @@ struct Take {
 struct Withdrawal {
   SalvoKey key = 0;
   PlantTime due;
-  Revision entry = 0;     // that withdrew it
-  Flows flows;            // which its node may still fetch
-  FrameNumber new_frame;  // its last, if it had been rescheduled
+  Revision entry = 0;  // that withdrew it
+  Flows flows;         // which its node may still fetch
 };
 
 // A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.
@@ -163,12 +162,12 @@ inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   return flows;
 }
 
-inline PlantTime due_at(const Destination& destination, FrameNumber frame) {
-  return destination.times().due(frame);
+constexpr PlantTime due_at(const Destination& destination, FrameNumber frame) {
+  return frame_due(frame, destination.rate, destination.link_offset);
 }
 
-inline FrameNumber first_due(const Destination& destination, PlantTime time) {
-  return destination.times().first_due(time);
+constexpr FrameNumber first_due(const Destination& destination, PlantTime time) {
+  return first_frame_due(time, destination.rate, destination.link_offset);
 }
 
 }  // namespace fabric

@@ -36,7 +36,6 @@ export class Preset {
   readonly cue = new Cue();
   selected = new Set<Destination>();
   readonly heldBack = new Set<string>(); // levels that a breakaway leaves as they are
-  channels = ""; // of the next source's sound, such as "3-4"
   routes = new Map<string, Route>();
   verdict?: Verdict; // on these routes
   editing?: Named; // the named salvo that they came from
@@ -57,11 +56,6 @@ export class Preset {
     changed();
   }
 
-  chooseChannels(channels: string): void {
-    this.channels = channels.trim();
-    changed();
-  }
-
   /** Presets the source on the chosen levels of the selected destinations. False if there are none. */
   assign(source: string | null): boolean {
     const reached = [...this.selected].filter((destination) => this.levelsOn(destination).length > 0);
@@ -73,13 +67,10 @@ export class Preset {
         ...before,
         destination: name,
         ...onLevels({ destination: name, source }, chosen, levels),
-        ...this.withChannels(source, chosen),
       });
     }
-    if (reached.length === 0) return false;
-    this.channels = ""; // or they would be taken, unnoticed, from every source after this one
-    this.fitToLevels();
-    return true;
+    if (reached.length > 0) this.fitToLevels();
+    return reached.length > 0;
   }
 
   remove(destination: string): void {
@@ -118,12 +109,6 @@ export class Preset {
   follow(plant: Plant): void {
     this.selected = new Set([...this.selected].flatMap(({ name }) => destinationNamed(plant, name) ?? []));
     this.verdict = undefined;
-  }
-
-  private withChannels(source: string | null, levels: string[]): Record<string, string> {
-    if (source === null || this.channels === "") return {};
-    const sound = levels.filter((level) => level.startsWith("audio"));
-    return Object.fromEntries(sound.map((level) => [level, `${source}@${this.channels}`]));
   }
 
   private levelsOn({ levels }: Destination): string[] {

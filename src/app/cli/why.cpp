@@ -17,10 +17,6 @@ void print_explanation(const json::value& why) {
     text += fmt::format("\n  {}{}{}\n  What to do: {}\n", level, level.empty() ? "" : ": ",
                         text_of(finding, "cause"), text_of(finding, "remedy"));
   }
-  if (const std::string needed = text_of(why, "link_offset_needed_ms"); !needed.empty()) {
-    text += fmt::format("\nIts link offset is {} ms, and its route needs {} ms ({}).\n",
-                        text_of(why, "link_offset_ms"), needed, text_of(why, "link_offset_reason"));
-  }
   if (!why.at("events").as_array().empty()) text += "\nAround that time:\n";
   for (const json::value& event : why.at("events").as_array())
     text += fmt::format("  {}  {}\n", clock_time(text_of(event, "time")), text_of(event, "text"));

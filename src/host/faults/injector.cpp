@@ -39,13 +39,6 @@ FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t s
 
 void FaultInjector::take_edition(const Plant& plant) {
   plant_ = &plant;
-  // A removed link carries media and time until it has emptied. If its delay ended with the edition, which
-  // its two ends do not take together, it would be lopsided by all of that.
-  const std::size_t known = links_.size();
-  links_.resize(plant.links.size());
-  for (LinkId id = 0; id < links_.size(); ++id) {
-    if (id >= known || !plant.links[id].removed) links_[id] = plant.links[id];
-  }
   inlets_.resize(plant.processes[self_].ports.size());
   busy_until_.resize(inlets_.size());
   last_control_.resize(plant.processes.size());
@@ -76,7 +69,7 @@ void FaultInjector::refresh(TrueTime now) {
                 [&](const Held& held) { return held.fault.end <= now && !acted_out(held.fault.kind); });
   hops_.clear();
   ways_.clear();
-  for (const Link& link : links_) {
+  for (const Link& link : plant_->links) {
     for (const Impairment& impairment : {link.injected.a_to_b, link.injected.b_to_a})
       ways_.emplace_back(Way{impairment}).impairment.delay += link.injected.hidden_delay;
   }
@@ -97,23 +90,13 @@ void FaultInjector::refresh(TrueTime now) {
   for (PortId port = 0; port < inlets_.size(); ++port) {
     const Port& end = plant_->processes[self_].ports[port];
     inlets_[port].way = ways_[way_from(end.peer, end.link)];
-    inlets_[port].ptp_aware = links_[end.link].ptp_aware;
-    inlets_[port].spared =
-        inlets_[port].way.impairment == Impairment{} && std::ranges::none_of(faults_, [&](const Held& held) {
-          return held.fault.kind <= FaultKind::partition && !held.fault.control_only &&
-                 held.fault.covers(end.peer, self_);
-        });
+    inlets_[port].ptp_aware = plant_->links[end.link].ptp_aware;
   }
-}
-
-bool FaultInjector::spares(PortId port, TrueTime now) {
-  if (now >= ways_until_) refresh(now);
-  return inlets_[port].spared;
 }
 
 // Both lanes share one queue.
 TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, double bytes) {
-  const Link& link = links_[plant_->processes[self_].ports[port].link];
+  const Link& link = plant_->links[plant_->processes[self_].ports[port].link];
   const Nanos sending{scale_ceil(std::llround(bytes * 8), kNanosPerSecond, link.capacity)};
   return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }
@@ -124,11 +107,11 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
 }
 
 Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams,
-                            std::size_t bytes, TrueTime* own_last) {
+                            std::size_t bytes) {
   if (sent >= ways_until_) refresh(sent);
   Inlet& inlet = inlets_[port];
   const auto& [impairment, cut, queue] = inlet.way;
-  TrueTime& last = own_last != nullptr ? *own_last : inlet.last[static_cast<std::size_t>(traffic)];
+  TrueTime& last = inlet.last[static_cast<std::size_t>(traffic)];
   if (cut) return {.at = std::max(last, sent)};
 
   const bool waits = queue && traffic != Traffic::clock;

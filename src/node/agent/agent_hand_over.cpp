@@ -110,16 +110,13 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
     output.set_mark(static_cast<std::uint32_t>(line.mark));
     output.set_marked_level(line.marked_level);
     output.set_alignment(static_cast<std::uint32_t>(line.alignment));
-    output.set_within_us(line.within_us);
     output.set_has_played(line.has_played);
-    output.set_frames_lost(reported_[slot].frames_lost);
   }
   encode(era_, *out.mutable_era());
   out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
   out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
   out.set_asked_epoch(asked_epoch_);
   headings_.write(crosspoints_, settings_, *out.mutable_salvos());
-  new_frames_.write(*out.mutable_new_frames());
   out.set_settings_after(settings_after);
   for (const auto& [key, setting] : settings_) {
     out.set_settings_sum(out.settings_sum() + setting->revision());
@@ -158,7 +155,6 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
   for (const pb::Setting& setting : old.settings()) keep(setting, setting.term());
   asked_epoch_ = std::max(asked_epoch_, old.asked_epoch());
   headings_.note(old.salvos());
-  new_frames_.note(old.new_frames());
   report_number_ = old.report_number();
   blemishes_.inherit(old);
   lost_frames_.inherit(old);
@@ -170,10 +166,8 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     line.mark = static_cast<Mark>(output.mark());
     line.marked_level = output.marked_level();
     line.alignment = static_cast<Alignment>(output.alignment());
-    line.within_us = output.within_us();
     line.has_played = output.has_played();
-    reported_[slot].frames_lost = output.frames_lost();  // what this process marked off air was no loss
-    reported_[slot].changed = report_number_ + 1;        // the replicas hold the old process's observations
+    reported_[slot].changed = report_number_ + 1;  // the replicas hold the old process's observations
     refresh(slot);
   }
 }

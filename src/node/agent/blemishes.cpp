@@ -11,7 +11,7 @@ constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
 Flows route_of(const OutputFrame& frame) {
   Flows route;
-  for (const OutputLevel& each : frame.levels) route.push_back(with_channels(each.flow, each.channels));
+  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
   return route;
 }
 

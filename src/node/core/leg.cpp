@@ -59,17 +59,13 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, DropRecord* drops) {
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
   std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
     if (feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
-      if (drops != nullptr)
-        drops->note({gap->first.value, gap->end.value, feed.packing().packet_start(gap->end - 1),
-                     length_of(feed.packing(), gap->first, gap->end - 1)});
       interrupted_ = true;
-      last_lost_ = gap->first;
       start_again(gap->end);
     } else if (length_of(feed.packing(), gap->first, gap->end) > kSilence) {
       start_again(gap->end);
@@ -78,18 +74,6 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, DropRecord
   gaps_.erase(gaps_.begin(), gap);
   std::erase_if(backfilled_, [&](const Range& range) { return range.end <= useful_from; });
   return lost;
-}
-
-bool Leg::lacks(const Feed& feed, PacketNumber end) const {
-  return std::ranges::any_of(gaps_, [&](const Range& gap) {
-    return gap.first < end && feed.next_present(gap.first, gap.end) < std::min(gap.end, end);
-  });
-}
-
-Nanos Leg::longest_open_gap(const Packing& packing) const {
-  Nanos longest{0};
-  for (const Range& gap : gaps_) longest = std::max(longest, length_of(packing, gap.first, gap.end - 1));
-  return longest;
 }
 
 Nanos Leg::whole_for(const Packing& packing, PacketNumber latest) const {

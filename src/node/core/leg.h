@@ -1,7 +1,6 @@
 // One plane's copy of one flow: what it has failed to bring. Merging hides that until the other plane fails.
 #pragma once
 
-#include "node/core/drop_record.h"
 #include "node/core/feed.h"
 
 namespace fabric {
@@ -26,14 +25,8 @@ class Leg {
   void note_backfill(PacketNumber latest, Range run);
 
   // Judges the gaps that are past use. Returns how many packets were lost.
-  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, DropRecord* drops = nullptr);
+  std::uint64_t settle(const Feed& feed, PacketNumber useful_from);
   bool unsettled() const { return !gaps_.empty() || !backfilled_.empty(); }
-  PacketNumber last_lost() const { return last_lost_; }  // the first of the latest gap that was a loss
-
-  // Whether it has yet to bring a packet before `end` that the feed has had some other way.
-  bool lacks(const Feed& feed, PacketNumber end) const;
-
-  Nanos longest_open_gap(const Packing& packing) const;  // from its first packet to its last
 
   // How much media it has brought with nothing missing. Time in which it brought nothing proves nothing.
   Nanos whole_for(const Packing& packing, PacketNumber latest) const;
@@ -51,7 +44,6 @@ class Leg {
   std::vector<Range> gaps_;        // in order
   std::vector<Range> backfilled_;  // ahead of live packets, so the jump that skips them is yet to come
   PacketNumber whole_from_;
-  PacketNumber last_lost_;
   bool interrupted_ = false;
 };
 

@@ -1,7 +1,6 @@
 #include "node/core/lone_planes.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "clock/stamp.h"
 #include "plant/cheapest.h"
@@ -12,23 +11,22 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
   if (edited) ranking_.reset();
-  if (std::exchange(version_, paths.version()) != paths.version() || edited) known_.clear();
-  if (std::exchange(control_version_, paths.control_version()) != paths.control_version() || edited)
+  if (std::exchange(version_, paths.version()) != paths.version() || edited) {
+    known_.clear();
     bounds_.clear();
+  }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
     const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
-    known = {{route.begin(), route.end()}, late.red != late.blue};
+    const auto mutes = [&](Plane plane) { return would_mute(plant, paths, route, plane); };
+    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, mutes)};
   }
-  const auto mutes = [&](Plane plane) {
-    return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane);
-  };
-  return known.one_is_late || std::ranges::any_of(kPlanes, mutes);
+  return known.one_left;
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
-                            Nanos tolerance, Plane plane) {
-  return has_clocks_too_wide(plant, route, tolerance,
+                            Plane plane) {
+  return has_clocks_too_wide(plant, route,
                              [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
 }
 

@@ -18,18 +18,16 @@ class LonePlanes {
  private:
   struct Known {
     Route route;
-    bool one_is_late = false;
+    bool one_left = false;
   };
 
-  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Nanos tolerance,
-                  Plane plane);
+  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Plane plane);
   Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane);
 
   std::unordered_map<DestinationId, Known> known_;
   std::map<std::pair<ProcessId, Plane>, Nanos> bounds_;
   std::optional<clock::Ranking> ranking_;
   std::uint32_t edition_ = 0;
-  std::uint64_t control_version_ = 0;
   std::uint64_t version_ = 0;  // of the paths
 };
 

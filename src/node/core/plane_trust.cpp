@@ -19,9 +19,6 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   if (packets == 0) return;
   lost_[static_cast<int>(plane)] += packets;
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
-  // What is lost as a flow moves was not lost by its new path.
-  if (!watch.links.empty() && watch.leg.last_lost() >= watch.moved_by)
-    spells_[{plane, watch.links}].note(now);
   if (is_within(kOneOutage, watch.lost_at, now)) return;
   if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
 }
@@ -31,11 +28,6 @@ bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
   if (found == lossy_at_.end()) return false;
   found->second = std::min(found->second, now);  // or a clock that has gone back would meet the loss again
   return now - found->second < kDoubt;
-}
-
-std::size_t PlaneTrust::loss_spells(PlantTime now, Plane plane, const Watch& watch) {
-  const auto found = spells_.find({plane, watch.links});
-  return found == spells_.end() ? 0 : found->second.count(now);
 }
 
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
@@ -61,12 +53,6 @@ void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
     lossy.set_plane(static_cast<std::uint32_t>(way.second));
     lossy.set_at(epoch_ns(time));
   }
-  for (const auto& [path, spells] : spells_) {
-    pb::LossSpellsHandOver& written = *out.add_loss_spells();
-    written.set_plane(static_cast<std::uint32_t>(path.first));
-    for (const LinkId link : path.second) written.add_links(link);
-    spells.write_hand_over(written);
-  }
   for (const auto& [link, standing] : links_) {
     if (standing.suspect) out.add_suspect_links(link);
   }
@@ -77,9 +63,6 @@ void PlaneTrust::inherit(const pb::HandOverState& old) {
     PlantTime& time = lossy_at_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
     time = std::max(time, PlantTime{Nanos{lossy.at()}});
   }
-  for (const pb::LossSpellsHandOver& path : old.loss_spells())
-    spells_[{static_cast<Plane>(path.plane()), Links(path.links().begin(), path.links().end())}].inherit(
-        path);
   for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }
 

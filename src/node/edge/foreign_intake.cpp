@@ -78,22 +78,18 @@ ForeignStream::Event ForeignStream::take_own(Piece piece, std::size_t leg) {
   if (!stray && fit == StepBridge::Fit::fits) return follow(piece, leg);
   if (const auto event = stray ? take_stray(*stray, piece, leg) : std::nullopt) return *event;
   ++counts_.stray;
-  // The next picture may be beginning after one that its sender did not mark.
-  const bool opens_picture =
-      flow_.format.compressed() && piece.place.along == 0 && piece.jump == 0 && !piece.ends_field;
-  if (stray || fit != StepBridge::Fit::belied || opens_picture) steps_.hold(piece);
+  if (stray || fit != StepBridge::Fit::belied) steps_.hold(piece);
   return Event::none;
 }
 
-// A step that can be neither followed nor bridged starts the stream afresh. So does one before the stream has
-// played: it has no lip sync to keep, and its first packets, which a stall may have held up, set no cadence.
+// A step that can be neither followed nor bridged starts the stream afresh.
 std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray, const Arrival& confirming,
                                                               std::size_t leg) {
   if (stray.second_field) return std::nullopt;
   Event event = Event::stepped;
   if (!steps_.is_step(stray)) {
     event = follow(stray, leg);
-  } else if (!unplayed(stray.time) && steps_.bridge(stray)) {
+  } else if (steps_.bridge(stray)) {
     note_step(stray.time);
   } else {
     const bool announced = last_heard_ && last_heard_->arrived > last_arrival_;

@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "node/edge/times.h"
-
 namespace fabric::edge {
 namespace {
 
-// A move that comes this soon after the streams were placed is part of placing them, and no drift.
-constexpr Nanos kSettling = 4 * kDriftWindow;
+// Long enough that a sender's stall and catching up do not look like drift.
+constexpr Nanos kWindow = 500ms;
 
 }  // namespace
 
@@ -37,14 +35,11 @@ const ForeignStream& ForeignSource::placed_by(PlantTime now, const ForeignStream
 
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
-  const bool was_silent = !stream.active(arrived);
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-  const bool is_back = was_silent && stream.active(arrived);
-  const bool is_due = std::exchange(has_newcomer_, false) || is_back || event != ForeignStream::Event::none;
-  if (is_due) placed_at_ = arrived;
+  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none;
   if (is_due) align(arrived, started ? &stream : nullptr);
-  if (abs(arrived - window_began_) < kDriftWindow) return is_due;
+  if (abs(arrived - window_began_) < kWindow) return is_due;
   window_began_ = arrived;
   if (started) return true;
   for (const Member& each : members_) each.stream->close_window(arrived);
@@ -72,11 +67,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
   }
   for (Member& member : members_) {
     auto& [stream, sync, placed, shielded, leader_too, given_up, apart] = member;
-    if (stream == leader || !stream->active(now)) {
-      // A leader's start has no relation to a silent stream's place, so they are placed when it is back.
-      if (started != nullptr && started == leader) placed = false;
-      continue;
-    }
+    if (stream == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
     const bool newcomer = !std::exchange(placed, true);
@@ -92,12 +83,10 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
         abs(target - stream->origin()) < frame_period(flow.format.rate))
       continue;
     // What the buffers hold from before a step was in step where it lay.
-    const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kDriftWindow;
+    const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kWindow;
     if (abs(target - stream->origin()) > 2us &&
-        stream->move_to(now, target, stepped ? flow.input_buffer : 0ns)) {
-      stream->count_slip();
-      placed_at_ = now;
-    }
+        stream->move_to(now, target, stepped ? flow.input_buffer : 0ns))
+      ++counts_.slips;
   }
 }
 
@@ -138,22 +127,9 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
   if (latest <= margin && latest >= -margin - frame) return;
   const std::int64_t frames =
       latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
-  // While content is in time, one frame is repeated at each look, so that motion never runs backward.
-  const bool seamless =
-      abs(now - placed_at_) > kSettling && (frames <= 1 || latest < leader.flow().input_buffer);
-  const Nanos move = frame_start(FrameNumber{seamless ? std::min<std::int64_t>(frames, 1) : frames}, rate)
-                         .time_since_epoch();
-  Nanos lag = Nanos::max();
-  for (const ForeignStream* stream : streams) lag = std::min(lag, stream->flow().lag);
-  const PlantTime from = frame_start(frame_at(now - lag, rate) + 1, rate);
-  for (ForeignStream* stream : streams) {
-    if (seamless) {
-      stream->slip(now, move, from);
-    } else {
-      stream->move_to(now, stream->origin() + move);
-    }
-  }
-  if (!streams.empty()) streams.front()->count_slip();
+  const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
+  for (ForeignStream* stream : streams) stream->move_to(now, stream->origin() + move);
+  ++counts_.slips;
 }
 
 }  // namespace fabric::edge

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/media/input.h"
-#include "node/edge/coded_buffer.h"
+#include "node/edge/buffers.h"
 #include "node/edge/legs.h"
 #include "node/edge/placement.h"
 #include "node/edge/reported_clock.h"
@@ -34,17 +34,18 @@ class ForeignStream final : public Input {
   Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes, EdgePeer from);
   void on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
 
-  std::size_t picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
+  bool picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override {
+    return data(frame, {}, out) > 0;
+  }
   bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
-  bool lends_pictures() const override { return !flow_.format.compressed(); }
+  bool lends_pictures() const override { return true; }
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
   Cohort cohort(PlantTime captured) const override { return placement_.cohort_at(captured); }
   std::optional<PlantTime> placed(PlantTime captured) const override { return placement_.start_at(captured); }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
-  void count_slip() { ++counts_.slips; }
 
   std::optional<SenderCheck> sender_check;  // for a source that takes a registered sender
 
@@ -65,7 +66,6 @@ class ForeignStream final : public Input {
 
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
-  void slip(PlantTime now, Nanos by, PlantTime from);  // see Placement
 
   void wait_as_long_as(const Flow& leader);  // for sound: as that flow's input buffer
 
@@ -91,6 +91,7 @@ class ForeignStream final : public Input {
   bool on_trial() const { return steps_.on_trial(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
+  const Legs& legs() const { return legs_; }
   void note_filtered(PlantTime now, std::uint32_t host);  // a packet from a sender that no leg states
 
   // For a hand-over. The second returns whether it had the old process's place already.
@@ -109,10 +110,7 @@ class ForeignStream final : public Input {
   bool is_admitted(PlantTime now, const Identity& sender);
   void forget_content();
   void note_step(PlantTime now);
-  void note_move(PlantTime now, bool playing);
   void take_report();
-  void note_refused_frame(std::int64_t index);
-  CodedBuffer& coded() const { return static_cast<CodedBuffer&>(*buffer_); }  // of a compressed picture
 
   std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
   std::int64_t place_of(std::int64_t ticks) const;

@@ -7,12 +7,17 @@
 #include <utility>
 
 #include "node/edge/cohorts.h"
-#include "node/edge/times.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
 
 namespace fabric::edge {
 namespace {
+
+// Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
+constexpr Nanos kLongestUnread = 15ms;
+
+constexpr Nanos kPortRetry = 1s;
+constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
   Binding binding;
@@ -41,7 +46,7 @@ void widen(Hosts& filter, const Hosts& other) {
 
 }  // namespace
 
-Inputs::Inputs(const Plant& plant, ProcessId self, Io& io) : io_(io) {
+Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
   for (const FlowId id : plant.processes[self].flows)
     plant.edition.number() == 0 ? add(plant, id) : add_or_await(plant, id);
 }
@@ -89,8 +94,8 @@ void Inputs::add(const Plant& plant, FlowId id) {
   const auto [found, added] = flows_.try_emplace(id);
   Foreign& foreign = found->second;
   if (added) {
-    foreign.source = &sources_[plant.flow_sources[id]];
-    foreign.stream = std::make_unique<ForeignStream>(flow, counts_[id]);
+    foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
+    foreign.stream = std::make_unique<ForeignStream>(flow, counts_);
     foreign.source->add(*foreign.stream);
   }
   std::optional<SenderCheck>& check = foreign.stream->sender_check;
@@ -116,20 +121,6 @@ InputTrouble Inputs::trouble(PlantTime now, FlowId flow) const {
   return found == flows_.end() ? InputTrouble{} : found->second.stream->trouble(now);
 }
 
-void Inputs::count(const CounterSink& sink) const {
-  auto totals = input_counts({});
-  for (const auto& [flow, counts] : counts_) {
-    for (std::size_t at = 0; const auto& [name, count] : input_counts(counts)) totals[at++].second += count;
-  }
-  for (const auto& [name, total] : totals) sink("edge_" + std::string(name), total);
-}
-
-void Inputs::count_flows(const EachCounterSink& sink) const {
-  for (const auto& [flow, foreign] : flows_) {
-    for (const auto& [name, count] : input_counts(counts_.at(flow))) sink(name, flow, count);
-  }
-}
-
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
@@ -138,8 +129,8 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   open(foreign, foreign.stream->flow(), binding);
 }
 
-void Inputs::set_stream(FlowId flow, StreamTag stream, bool doubted) {
-  if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream, doubted);
+void Inputs::set_stream(FlowId flow, StreamTag stream) {
+  if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
 
 Admissions Inputs::admissions(FlowId flow) const {
@@ -170,7 +161,7 @@ void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   foreign.pairing = {leader, shielded, leader_too};
   if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
   foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
-  ForeignSource& next = pairings_[leader];
+  ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
   if (foreign.source != &next) {
     std::exchange(foreign.source, &next)->remove(*foreign.stream);
     next.add(*foreign.stream, flow == leader);
@@ -216,9 +207,7 @@ void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
     foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false, address.senders}));
   if (legs.size() == 2 && legs[0].port == legs[1].port) foreign.sockets.pop_back();
   for (const EdgeSocket socket : foreign.sockets) {
-    // A sender may send a frame at once. Up to this size, the socket holds a few until the node next wakes.
-    constexpr std::size_t kLargestLeftWaiting = 500'000;
-    if (flow.format.max_frame_bytes() > kLargestLeftWaiting) io_.expect_big_edge(socket);
+    if (flow.format.big()) io_.expect_big_edge(socket);
   }
   for (std::uint8_t leg = 0; LegAddress address : legs) {
     try {

@@ -25,9 +25,9 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     return false;
   }
   const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
-  const bool is_likely =
-      may_be_first(sender) || (std::ranges::any_of(known_, is_same_host) && !is_anothers(sender));
-  if (stranger->refused || !is_likely || abs(now - stranger->since) < kLongestLookUp) return false;
+  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp ||
+      (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
+    return false;
   note_verdict(sender, PortVerdict::own);
   has_news_ = true;
   return true;
@@ -43,7 +43,8 @@ void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
   if (stranger == strangers_.end()) return;
   stranger->refused = true;
-  if (verdict == PortVerdict::contested || (verdict == PortVerdict::unclaimed && !may_be_first(sender)))
+  if (verdict == PortVerdict::contested ||
+      (verdict == PortVerdict::unclaimed && (!known_.empty() || is_anothers(sender))))
     return;
   strangers_.erase(stranger);
   keep(known_, sender);
@@ -68,11 +69,6 @@ bool SenderCheck::is_anothers(const Identity& sender) const {
   return std::ranges::any_of(former_, [&](const Admission& each) {
     return each.sender == sender && is_other_stream(stream_, each.stream);
   });
-}
-
-bool SenderCheck::may_be_first(const Identity& sender) const {
-  if (!known_.empty()) return false;
-  return doubted_ ? std::ranges::count(former_, Admission{sender, stream_}) != 0 : !is_anothers(sender);
 }
 
 void SenderCheck::inherit(const std::vector<Identity>& known) {

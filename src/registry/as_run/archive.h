@@ -6,7 +6,7 @@
 #include "registry/as_run/items.h"
 #include "registry/state/history.h"
 
-namespace fabric::registry {
+namespace fabric::pb {
 class Catalog;
 }
 
@@ -22,9 +22,9 @@ void encode_spans(const Spans& spans, StoredSpans& stored);
 
 // What has yet to be written. Takes stay in their records until then, which costs a take next to nothing.
 struct Batch {
-  std::shared_ptr<const registry::Catalog> catalog;  // of the records' ids
+  std::shared_ptr<const pb::Catalog> catalog;  // of the records' ids
   std::vector<std::shared_ptr<const registry::Record>> salvos;
-  WaitingItems events;
+  Items events;
   std::int64_t earliest = kForever;  // of the salvos that have just ended
 };
 using Batches = std::vector<std::shared_ptr<const Batch>>;

@@ -3,7 +3,6 @@
 #include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
-#include <cassert>
 
 #include "plant/text.h"
 #include "registry/evidence/status.h"
@@ -76,26 +75,6 @@ std::string source_name(std::string_view source, std::span<const std::string> it
 // A third party's takes are filed under the name that was asked for, in whatever case.
 Term destination_term(std::string_view name) { return term_of(0, fold_name(name)); }
 Term user_term(std::string_view user) { return term_of(1, user); }
-
-void WaitingItems::add(Items items) {
-  if (items.empty()) return;
-  pb::AsRunItems part;
-  for (Item& item : items) part.mutable_items()->Add(std::move(item));
-  parts_.push_back(part.SerializeAsString());
-  size_ += items.size();
-}
-
-Items WaitingItems::items() const {
-  Items all;
-  all.reserve(size_);
-  for (const std::string& bytes : parts_) {
-    pb::AsRunItems part;
-    part.ParseFromString(bytes);
-    std::ranges::move(*part.mutable_items(), std::back_inserter(all));
-  }
-  assert(all.size() == size_);
-  return all;
-}
 
 Block pack(Second second, const pb::AsRunItems& items) {
   Block block{second};

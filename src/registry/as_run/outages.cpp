@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
-#include "plant/channel_map.h"
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
@@ -35,13 +34,12 @@ void Outages::add_line(Item& item, DestinationId destination, std::size_t level,
   if (!is_flow(active[level])) return;
   const SourceId source = plant_.flow_sources[active[level]];
   const auto flows = plant_.source_levels.flows(source);
-  const auto flow = std::ranges::find(flows, whole_flow(active[level]));
+  const auto flow = std::ranges::find(flows, active[level]);
   // A node may tell of a flow that a change to the plant has since removed.
   const std::string name = flow == flows.end()
                                ? kNotKnown
                                : source_name(plant_.sources[source].name, plant_.source_levels.names(source),
-                                             flow - flows.begin(), line.level()) +
-                                     channels_suffix(active[level]);
+                                             flow - flows.begin(), line.level());
   if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kNotKnown : name);
   if (item.kind() != Item::REMOVED) line.set_to(name);
 }
@@ -145,7 +143,7 @@ void Outages::note_run(PlantTime now, const pb::Blemish& run) {
   latest->second.reported = now;
 }
 
-void Outages::end_run(const Outage& ended) {
+void Outages::end_run(const Run& ended) {
   const pb::Blemish& run = ended.frames;
   if (run.open()) return;
   *add(Item::CLEAR, run.destination(), FrameNumber{run.last_frame() + 1},

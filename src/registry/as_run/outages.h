@@ -28,7 +28,7 @@ class Outages {
     PlantTime through;
     bool unheard = false;
   };
-  struct Outage {
+  struct Run {
     pb::Blemish frames;
     PlantTime reported;
     Item::Line line;  // named when it began, since a change to the plant may remove its source
@@ -43,14 +43,14 @@ class Outages {
   void note_account(PlantTime now, ProcessId node, const pb::Report& report);
   void note_silence(ProcessId node, PlantTime from, const char* reason);
   void note_run(PlantTime now, const pb::Blemish& run);
-  void end_run(const Outage& run);
+  void end_run(const Run& run);
 
   const Plant& plant_;
   const registry::Evidence& evidence_;
   const registry::State& state_;
   Items& out_;
   std::vector<Account> nodes_;
-  std::map<DestinationId, Outage> runs_;  // the latest of each, until it is sure to have ended
+  std::map<DestinationId, Run> runs_;  // the latest of each, until it is sure to have ended
 };
 
 }  // namespace fabric::as_run

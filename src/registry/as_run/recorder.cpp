@@ -22,7 +22,7 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       evidence_(evidence),
       options_(std::move(options)),
       filler_(plant, self, channel, scribe_, [this](const pb::AsRunLedger& ledger) { stored_ = ledger; }),
-      outages_(plant, evidence, state, events_) {}
+      outages_(plant, evidence, state, gathered_.events) {}
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
@@ -67,9 +67,8 @@ void Recorder::import_history() {
 }
 
 void Recorder::seal() {
-  gathered_.events.add(std::exchange(events_, {}));
   weight_ += gathered_.events.size();
-  if (!gathered_.salvos.empty() || gathered_.events.size() > 0)
+  if (!gathered_.salvos.empty() || !gathered_.events.empty())
     waiting_.push_back(std::make_shared<const Batch>(std::move(gathered_)));
   gathered_ = {state_.shared_catalog()};
 }
@@ -80,7 +79,6 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
 
 void Recorder::poll(PlantTime now, bool informed, Era era) {
   scribe_.poll();
-  gathered_.events.add(std::exchange(events_, {}));
   if (steady() < next_survey_) return;
   next_survey_ = steady() + kSurveyPeriod;
   if (informed) {
@@ -141,19 +139,14 @@ void Recorder::doubt_lost_salvos(PlantTime now) {
   });
 }
 
-// Returns whether the scribe's job succeeded.
-bool Recorder::end_job(const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-  busy_ = false;
-  note_error(error);
-  if (ledger) stored_ = ledger;
-  return ledger.has_value();
-}
-
 void Recorder::load() {
   busy_ = true;
   scribe_.run([](const Archive& archive) { return archive.load(); },
               [this](const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-                if (!end_job(ledger, error)) return;
+                busy_ = false;
+                note_error(error);
+                if (!ledger) return;
+                stored_ = ledger;
                 open_.insert(ledger->open().begin(), ledger->open().end());
                 may_have_lost_salvos_ = true;
               });
@@ -179,7 +172,10 @@ void Recorder::write(PlantTime now) {
 }
 
 void Recorder::on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-  if (!end_job(ledger, error)) return;
+  busy_ = false;
+  note_error(error);
+  if (!ledger) return;
+  stored_ = ledger;
   writing_ = {};
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(in_hand_.batches));
   weight_ -= in_hand_.weight;

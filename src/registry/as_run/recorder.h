@@ -46,7 +46,6 @@ class Recorder {
   void load();
   void write(PlantTime now);
   void on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
-  bool end_job(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
   void note_error(const std::string& error);
   void drop_waiting();
   Spans covered() const;
@@ -57,7 +56,6 @@ class Recorder {
   Scribe scribe_{options_};
   GapFiller filler_;
   Batch gathered_;
-  Items events_;  // of this turn
   Outages outages_;
 
   std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times

@@ -1,10 +1,8 @@
 #include "registry/as_run/takes.h"
 
 #include "control/codec.h"
-#include "plant/channel_map.h"
 #include "registry/state/as_run.h"
 #include "registry/state/heading.h"
-#include "registry/state/translation.h"
 
 namespace fabric::as_run {
 
@@ -18,10 +16,10 @@ bool is_open(const registry::Record& salvo) {
 
 bool is_take(const SalvoResult& salvo, const RouteResult& route) {
   return !is_edit(salvo.verb) && !registry::is_blank(route) &&
-         !is_one_of(route.state, {TakeState::rejected, TakeState::kept});
+         !is_one_of(route.state, {TakeState::rejected, TakeState::kept}) && !registry::is_blank(route);
 }
 
-TakeNames::TakeNames(std::shared_ptr<const registry::Catalog> catalog) : catalog_(std::move(catalog)) {
+TakeNames::TakeNames(std::shared_ptr<const pb::Catalog> catalog) : catalog_(std::move(catalog)) {
   for (const pb::Catalog::Shape& shape : catalog_->shapes()) {
     std::vector<std::string>& names = levels_.emplace_back();
     for (const pb::Catalog::Level& level : shape.levels()) names.push_back(level.name());
@@ -52,17 +50,15 @@ PlantTime TakeNames::due(const SalvoResult& salvo, const RouteResult& route, Fra
   if (route.aired_at != PlantTime{}) return route.aired_at;
   const pb::Catalog::Shape* shape = shape_of(route);
   if (shape == nullptr) return salvo.time;
-  return registry::due_in(*shape, frame);
+  return frame_due(frame, {shape->rate_num(), shape->rate_den()}, Nanos{shape->link_offset()});
 }
 
 std::string TakeNames::played(const SalvoResult& salvo, FlowId flow, std::string_view level) const {
-  const std::string channels = channels_suffix(flow);
-  flow = whole_flow(flow);
   if (flow == kNoFlow) return {};
   if (is_former(flow)) return std::string(former_name(salvo, flow));
   if (flow >= origins_.size() || origins_[flow].source < 0) return kNotKnown;
   const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, level) + channels;
+  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, level);
 }
 
 void TakeNames::name(const SalvoResult& salvo, const RouteResult& route, const LevelChange& change,

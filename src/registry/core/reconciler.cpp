@@ -29,7 +29,6 @@ SteadyTime Reconciler::poll() {
     repair();
     adopt();
   }
-  withdrawer_.step_locks();
   stranded_.look_for_stranded();
   const SteadyTime next = settler_.poll();
   return is_waiting() ? std::min(next, context_.steady() + NodeReports::kProbeRepeat) : next;

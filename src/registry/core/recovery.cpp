@@ -37,21 +37,17 @@ std::uint64_t lineage_to_begin(const Context& context, const Restored* restored)
 struct Salvage {
   State state;
   Sittings sittings;
-  StoredLamps lamps;
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
 Salvage salvage(Context& context, const Restored* restored) {
-  Salvage salvaged{.state = State(), .sittings = context.sittings, .lamps = context.stored_lamps};
+  Salvage salvaged{.state = State(), .sittings = context.sittings};
   State& state = salvaged.state;
   Migration migration;
   migration.restore(pieces_of(context.migration.snapshot(context.state)), state);
   for (const auto& bytes : context.log->unapplied()) {
     const Migration::Replayed applied = migration.apply(*bytes, state);
-    if (applied.entry.has_lamps())
-      salvaged.lamps.apply(applied.entry.lamps());
-    else if (!applied.entry.has_annex())
-      salvaged.sittings.apply(applied.entry, applied.revision);
+    if (!applied.entry.has_annex()) salvaged.sittings.apply(applied.entry, applied.revision);
   }
   migration.end(state);
   pb::Unadopted::Log end;
@@ -61,6 +57,7 @@ Salvage salvage(Context& context, const Restored* restored) {
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry(context);
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
+    entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }
@@ -197,18 +194,6 @@ void replace_settings(const Context& context, State& state, const Restored& rest
   state.set_settings(std::move(settings), now);
 }
 
-// What is lost or undone may have given an input's port to a later device, which nothing here would show.
-void doubt_inputs(State& state, PlantTime now) {
-  Settings settings = state.settings();
-  for (const SettingPtr& stored : state.settings().all()) {
-    if (!is_input(*stored)) continue;
-    pb::Setting input = *stored;
-    for (pb::Setting::Value& value : *input.mutable_values()) value.set_doubted(true);
-    settings.put(std::move(input));
-  }
-  state.set_settings(std::move(settings), now);
-}
-
 // A restore cancels a take that has missed, where a recovery gives it a new frame.
 Salvaged wanted_routes(const Context& context, const State& state, bool restoring) {
   Salvaged held{.settings = state.settings().all()};
@@ -239,7 +224,7 @@ Salvaged held_routes(Context& context, const Restored* restored) {
                      !nodes_are_estranged(context);
   if (sound && context.state.unadopted().empty())
     return wanted_routes(context, context.state, restored != nullptr);
-  auto [state, sittings, lamps] = salvage(context, restored);
+  auto [state, sittings] = salvage(context, restored);
   const Timelines own = state.freeze_timelines();
   const Revision last = state.revision();
   for (const auto& [node, of] : context.gleanings.all()) {
@@ -261,16 +246,14 @@ Salvaged held_routes(Context& context, const Restored* restored) {
 }
 
 void start_epoch(Context& context, const Restored* restored) {
-  auto [state, sittings, lamps] = salvage(context, restored);
+  auto [state, sittings] = salvage(context, restored);
   if (restored != nullptr) {
     cancel_relayed(context, state);
     if (restored->library) state.restore_library(*restored->library);
-    state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored);
     restore_routes(context, state, *restored);
     if (restored->locks) restore_locks(state, *restored);
   }
-  doubt_inputs(state, context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
@@ -278,7 +261,6 @@ void start_epoch(Context& context, const Restored* restored) {
   for (const auto& [process, of] : context.gleanings.all()) at_least = std::max(at_least, of.asked_epoch + 1);
   std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
-  std::ranges::move(lamps.pieces(), std::back_inserter(pieces));
   pieces.push_back(sittings.piece());
   context.log->start_epoch(context.now, at_least, std::move(pieces));
 }

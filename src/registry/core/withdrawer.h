@@ -19,7 +19,6 @@ class Withdrawer {
         settler_(settler) {}
 
   void close_takes();
-  void step_locks();  // one step at a time, so that requests get their turn between
   void confirm_cancels(const std::function<void()>& look_again);
   bool is_waiting() const { return !closings_.empty(); }
   void forget() {
@@ -45,7 +44,6 @@ class Withdrawer {
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
   SteadyTime next_probe_;
   std::set<DestinationId> confirming_;
-  bool stepping_ = false;
   std::size_t confirmations_ = 0;  // for those
 };
 

@@ -3,24 +3,16 @@
 #include <fmt/format.h>
 
 #include "control/timing.h"
-#include "plant/channel_map.h"
 
 namespace fabric::diagnosis {
 namespace {
 
-// What the destination plays now, and after each take that is waiting. A level that a restart has left with
-// a flow that it cannot play is silent, and the others play on.
-std::vector<Route> routes_of(const Plant& plant, DestinationId id, const Timeline& timeline) {
+// What the destination plays now, and after each take that is waiting.
+std::vector<Route> routes_of(const Timeline& timeline) {
   std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
   for (const Take& take : timeline.takes) {
     routes.push_back(routes.back());
     overlay(routes.back(), take.flows);
-  }
-  for (Route& route : routes) {
-    for (std::size_t level = 0; level < route.size(); ++level) {
-      if (is_flow(route[level]) && !can_play(plant, route[level], plant.destinations[id].levels[level]))
-        route[level] = kNoFlow;
-    }
   }
   std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
   return routes;
@@ -83,7 +75,7 @@ Apart apart(const StatusSnapshot& status) {
 
 Remainder::Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off,
                      std::span<const std::int64_t> links_up, const Apart& apart, std::size_t first_newcomer)
-    : plant_(plant), paths_(plant), off_(std::move(off)) {
+    : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
@@ -104,10 +96,9 @@ std::string Remainder::admit(DestinationId destination, const Route& route) {
     return fmt::format(R"(its source "{}" comes from "{}")", plant_.source_of(flow).name,
                        name(plant_.flows[flow].node));
   }
-  if (!admission_) admission_.emplace(plant_, paths_);
-  std::string refusal = admission_->check(destination, route).refusal;
+  std::string refusal = admission_.check(destination, route).refusal;
   for (FlowId flow : route) {
-    if (refusal.empty()) admission_->reserve(destination, flow, Use::playing);
+    if (refusal.empty()) admission_.reserve(destination, flow, Use::playing);
   }
   return refusal;
 }
@@ -157,8 +148,7 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 }
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended,
-                  const Concerns& concerns) {
+                  const Remainder& after, const Admit& admit, const Admit& admit_mended) {
   const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
   const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
@@ -168,10 +158,9 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
   for (DestinationId id = 0; id < timelines.size(); ++id) {
-    if (concerns && !concerns(id, *timelines[id])) continue;
     bool loses = false;
     bool weakens = false;
-    for (const Route& route : routes_of(plant, id, *timelines[id])) {
+    for (const Route& route : routes_of(*timelines[id])) {
       const bool plays = before.admit(id, route).empty();
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
@@ -196,11 +185,10 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
-  harm.judge_later = [&plant, &timelines, empty, admit, if_mended, concerns](DestinationId id,
-                                                                             const Timeline& timeline) {
-    if (concerns && !concerns(id, timeline)) return std::string();
-    const std::vector<Route> judged = routes_of(plant, id, *timelines[id]);
-    for (const Route& route : routes_of(plant, id, timeline)) {
+  harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
+                                                                   const Timeline& timeline) {
+    const std::vector<Route> judged = routes_of(*timelines[id]);
+    for (const Route& route : routes_of(timeline)) {
       if (std::ranges::count(judged, route) != 0) continue;
       const auto cause = empty->admit(id, route).empty() ? admit(id, route) : if_mended(id, route);
       if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);

@@ -53,14 +53,13 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
   std::ranges::sort(unprotected_);
 }
 
-Protection StatusSnapshot::protection_of(const Destination& spec, const Observation& seen) const {
+Protection StatusSnapshot::protection_of(const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
-    return has_clocks_too_wide(
-        plant_, {seen.active.data(), seen.active.size()}, spec.tolerance, [&](ProcessId node) {
-          return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
-                                                : 0ns;
-        });
+    return has_clocks_too_wide(plant_, {seen.active.data(), seen.active.size()}, [&](ProcessId node) {
+      return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
+                                            : 0ns;
+    });
   };
   if (seen.protection != Protection::both) return seen.protection;
   return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)
@@ -106,7 +105,6 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   };
 
   DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
-  if (contents_.numbers) status.number = contents_.numbers->destinations.number_of(destination);
   if (!wanted.flows.empty()) status.lock = contents_.timelines[destination]->lock.get();
   if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
     status.alarm = contents_.timelines[destination]->node_behind
@@ -126,9 +124,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     if (std::ranges::binary_search(link.destinations, destination)) status.overbooked = link.alarm;
   }
   status.alignment = seen.alignment;
-  status.within_us = seen.within_us;
-  status.protection = protection_of(spec, seen);
-  status.loss_spells = seen.loss_spells;
+  status.protection = protection_of(seen);
   status.lost_frames = seen.losses.frames;
   if (said.era != contents_.era || said.revision < wanted.entry || seen.active != wanted.flows ||
       may_have_come_due(destination)) {

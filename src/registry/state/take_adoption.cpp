@@ -5,7 +5,6 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/as_run.h"
-#include "registry/state/heading.h"
 #include "registry/state/locks.h"
 #include "registry/state/take_changes.h"
 
@@ -40,15 +39,14 @@ void insert_by_place(Timeline& timeline, Take take) {
 // One destination's.
 class TakeChanges::Adoption {
  public:
-  // For each salvo, when each of its takes that adoption has ended was stopped, at the latest.
-  using Stopped = std::map<SalvoKey, std::set<std::pair<PlantTime, DestinationId>>>;
+  using Stopped = std::map<SalvoKey, DestinationId>;  // one of each salvo's takes that adoption has stopped
 
-  Adoption(TakeChanges& changes, const pb::Unadopted& node, const pb::AdoptEntry& entry,
-           const pb::Timeline& held, Stopped& stopped)
+  Adoption(TakeChanges& changes, const pb::Unadopted& node, Revision recovered, const pb::Timeline& held,
+           Stopped& stopped)
       : changes_(changes),
         stopped_(stopped),
         node_(node),
-        entry_(entry),
+        recovered_(recovered),
         now_(changes.leader_started_),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
@@ -74,14 +72,11 @@ class TakeChanges::Adoption {
 
  private:
   PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
-  PlantTime locked_at() const { return decode_time(own_.lock->since()); }
 
   // The node's come first, as it expects. If it holds no trace of a take whose frame has passed, lost entries
   // have ended that, and nobody can say how.
   void merge_withdrawals() {
     for (const Withdrawal& each : own_.withdrawn) {
-      if (const Take* take = take_of(held_, each.key); take != nullptr && keeps_all(each.flows))
-        fill_in(*take);
       if (held_.find_withdrawn(each.key) != nullptr) continue;
       if (take_of(held_, each.key) != nullptr || each.due > now_) {
         next_.withdrawn.push_back(each);
@@ -90,14 +85,6 @@ class TakeChanges::Adoption {
       }
     }
     for (Withdrawal& each : next_.withdrawn) each.entry = changes_.revision_;
-  }
-
-  // What was withdrawn only stood in for this take.
-  void fill_in(const Take& take) {
-    RouteResult* route = changes_.drafts_.take(take.key, id_, take.route);
-    if (route == nullptr) return;
-    route->levels = foresee(held_, take);
-    changes_.drop_settings_if_void(*changes_.drafts_.record(take.key));
   }
 
   // Lost entries' numbers have been given out again, so each take gets that of its salvo's record.
@@ -133,8 +120,8 @@ class TakeChanges::Adoption {
   bool yields(const Take& held, const Record& salvo) const {
     if (held.yields && (own_.lock || due(held) <= now_)) return true;
     if (const Take* own = take_of(own_, held.key)) return own->yields;
-    return own_.lock && salvo.result.verb == Verb::fire && !held.immediate && due(held) > locked_at() &&
-           changes_nothing(wanted_at(held_, changes_.schedule_.first_due(id_, locked_at()) - 1), held.flows);
+    return own_.lock && salvo.result.verb == Verb::fire && !held.immediate && due(held) > now_ &&
+           changes_nothing(wanted_at(held_, changes_.schedule_.first_due(id_, now_)), held.flows);
   }
 
   // A take that has cut and left the node's timeline is in its base, or is still being put back.
@@ -147,48 +134,39 @@ class TakeChanges::Adoption {
     for (const Take& take : own.takes) {
       if (take_of(held_, take.key) != nullptr) continue;
       RouteResult* route = changes_.drafts_.take(take.key, id_);
-      const bool is_open = route != nullptr && is_pending(route->state);
-      const bool has_frame = is_open && recall_frame(take, *route);
-      if (is_open && held_.find_withdrawn(take.key) != nullptr) {
+      if (held_.find_withdrawn(take.key) != nullptr && route != nullptr && is_pending(route->state)) {
         advance(Holder::log, route->state, TakeState::withdrawn);
         route->reason = kStoppedByLostEntry;
+        doubt_frame(*route);
         route->levels = foresee(own, take);
-        stopped_[take.key].emplace(now_, id_);
-      } else if (take.entry > entry_.recovered()) {
+        stopped_.emplace(take.key, id_);
+      } else if (take.entry > recovered_) {
         insert_by_place(next_, take);
-      } else if (is_open) {
+      } else if (route != nullptr && is_pending(route->state)) {
         end_as_lost_entries_did(take, *route);
-        if (!has_frame) doubt_frame(*route);
       }
     }
   }
 
-  // Lost entries may have rescheduled a take before they ended it. A node that has restarted since still has
-  // the frame of one that cut, while any level is its. Returns whether the frame is known.
-  bool recall_frame(const Take& take, RouteResult& route) const {
-    std::optional<FrameNumber> last;
-    for (const pb::NewFrame& each : entry_.new_frames()) {
-      if (each.key() == take.key && each.destination() == id_) last = decode_frame(each.frame());
-    }
-    for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
-      if (held_.level_cuts[level].salvo == take.key)
-        last = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
-    }
-    const FrameNumber first =
-        changes_.schedule_.first_due(id_, changes_.drafts_.record(take.key)->result.time);
-    route.frame = last.value_or(route.rescheduled ? route.frame : first);
-    route.rescheduled = route.rescheduled || route.frame != first;
-    return last.has_value();
-  }
-
+  // They may have rescheduled it first. The node's timeline has its last frame, while any level is still its.
   void end_as_lost_entries_did(const Take& take, RouteResult& route) {
     changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
-    if (route.state != TakeState::cancelled) return;
-    route.reason = "it was stopped by an entry that was lost in a forced recovery";
-    stopped_[take.key].emplace(now_, id_);
+    if (route.state == TakeState::cancelled) {
+      route.reason = "it was stopped by an entry that was lost in a forced recovery";
+      doubt_frame(route);
+      stopped_.emplace(take.key, id_);
+      return;
+    }
+    for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
+      if (held_.level_cuts[level].salvo != take.key) continue;
+      route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
+      route.rescheduled = route.rescheduled || route.frame != take.place;
+      return;
+    }
+    doubt_frame(route);
   }
 
-  // Only a take whose frame has come can have missed it.
+  // Only a take whose frame has come can have missed it. A node forgets the frame of one that has ended.
   void doubt_frame(RouteResult& route) const {
     if (changes_.schedule_.due(id_, route.frame) <= now_)
       route.reason += ", and it may have been given a later frame";
@@ -201,8 +179,9 @@ class TakeChanges::Adoption {
     if (!cancel.empty()) {
       changes_.stop_take(id_, held.key, cancel, false);
     } else if (relocked_ && own_.lock && !held.repair && !take.yields && take_of(own_, held.key) == nullptr) {
-      changes_.stop_take(id_, held.key, describe(*own_.lock), held.immediate || due(held) <= locked_at());
-      stopped_[held.key].emplace(locked_at(), id_);
+      changes_.stop_take(id_, held.key, describe(*own_.lock),
+                         held.immediate || due(held) <= decode_time(own_.lock->since()));
+      stopped_.emplace(held.key, id_);
     } else if (held.closing) {
       changes_.stop_take(id_, held.key, kStoppedByLostEntry, true);
     }
@@ -225,7 +204,7 @@ class TakeChanges::Adoption {
   TakeChanges& changes_;
   Stopped& stopped_;
   const pb::Unadopted& node_;
-  const pb::AdoptEntry& entry_;
+  const Revision recovered_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;
@@ -234,26 +213,17 @@ class TakeChanges::Adoption {
   Timeline next_;
 };
 
-Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node,
-                           const LostTakes& locked_out, PlantTime now) {
+Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now) {
   leader_started_ = now;  // nobody here has heard of any cut before now
   Adoption::Stopped stopped;
-  for (const pb::Timeline& held : entry.timelines()) Adoption(*this, node, entry, held, stopped).apply();
-  // These locks came before any node had told of the salvos.
-  for (const pb::Unadopted::LostTake& lost : locked_out) {
-    if (!stand_in_for(lost)) continue;
-    const auto lock = schedule_[lost.destination()].lock;
-    stop_take(lost.destination(), lost.key(), describe(*lock), false);
-    stopped[lost.key()].emplace(decode_time(lock->since()), lost.destination());
-  }
+  for (const pb::Timeline& held : entry.timelines())
+    Adoption(*this, node, entry.recovered(), held, stopped).apply();
   // What stops one take of an all-or-nothing salvo before its frame stops them all, at every node.
-  for (const auto& [key, takes] : stopped) {
-    const auto [when, id] = *takes.begin();
+  for (const auto& [key, id] : stopped) {
     Record& record = *drafts_.record(key);
     const RouteResult* first = drafts_.take(key, id);
-    if (!record.result.require_all || record.result.time <= when || !record.cancelled_by.empty() ||
-        has_known_route_aired(record.result) || first == nullptr || !is_called_off(first->state) ||
-        schedule_.due(id, first->frame) <= when)
+    if (!record.result.require_all || record.result.time <= now || !record.cancelled_by.empty() ||
+        first == nullptr || !is_called_off(first->state) || schedule_.due(id, first->frame) <= now)
       continue;
     record.cancelled_by = fmt::format("all routes were required, and that of \"{}\" was stopped: {}",
                                       schedule_.name_of(*first), first->reason);
@@ -261,29 +231,6 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
     drop_settings_if_void(record);
   }
   return commit();
-}
-
-// Puts a take that sets nothing in its place, for a lock to stop as it would any other. Its node then learns
-// of that as it is adopted. Returns false if this has been done already, or the lock came after its frame.
-bool TakeChanges::stand_in_for(const pb::Unadopted::LostTake& lost) {
-  Record* record = drafts_.record(lost.key());
-  if (record == nullptr || lost.route() >= record->result.routes.size() ||
-      !is_blank(record->result.routes[lost.route()]))
-    return false;
-  const DestinationId id = lost.destination();
-  if (record->result.time <= decode_time(schedule_[id].lock->since())) return false;
-  const FrameNumber frame = schedule_.first_due(id, record->result.time);
-  record->result.routes[drafts_.add_take(*record, id, lost.route())].frame = frame;
-  schedule_.edit(id, [&](Timeline& timeline) {
-    insert_by_place(timeline, {.key = record->key,
-                               .entry = record->entry,
-                               .place = frame,
-                               .frame = frame,
-                               .named_by = revision_,
-                               .flows = Flows(timeline.base.size(), kKeepFlow),
-                               .route = lost.route()});
-  });
-  return true;
 }
 
 void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {

@@ -9,19 +9,6 @@
 namespace fabric::registry {
 
 using Changed = std::vector<DestinationId>;  // those whose timelines did
-using LostTakes = std::vector<pb::Unadopted::LostTake>;
-
-// A lock's own entry meets every salvo that is due this soon after it. See state_locks.cpp.
-inline constexpr Nanos kMetAtOnce = 60s;
-
-// The most for one step, or for one entry that confirms withdrawals. Either is about 5 ms of work.
-inline constexpr std::uint32_t kRoutesInALockStep = 4096;
-inline constexpr std::size_t kSalvosInALockStep = 1024;
-
-struct LockStep {
-  Changed changed;
-  bool is_last = false;
-};
 
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
@@ -35,19 +22,15 @@ class TakeChanges {
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
 
   // In take_adoption.cpp. The salvos are on record already.
-  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, const LostTakes& locked_out,
-                PlantTime now);
+  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
   void restore(SalvoKey key, std::span<const RouteRequest> routes);
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
 
-  // In take_locks.cpp. The first two are given the destinations whose locks the entry has just changed.
-  LockStep stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,
-                    const LostTakes& locked_out);
+  // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked);
   Changed release(Changed unlocked, PlantTime since);
-  LockStep stop_more_for(const pb::UnfinishedLock& lock, SalvoResult& result,
-                         std::size_t most_routes);  // 0: all
 
  private:
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
@@ -62,7 +45,6 @@ class TakeChanges {
   void end_yielding(DestinationId destination, const Flows& played);
   Changed commit();
 
-  bool stand_in_for(const pb::Unadopted::LostTake& lost);
   void cancel_for(const Record& restore, DestinationId destination, bool is_left);
   void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);
   void stop_take(DestinationId destination, SalvoKey key, const std::string& cause, bool near);
@@ -101,7 +83,6 @@ class TakeChanges {
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;  // made when it is first needed
   PlantTime leader_started_;                            // from a cancel or lock
-  std::optional<SalvoKey> up_to_date_lock_;             // whose step this is
   bool has_gaps_ = false;
 };
 

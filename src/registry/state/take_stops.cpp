@@ -110,8 +110,8 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
     advance(Holder::log, route.state, TakeState::withdrawn);
     route.reason = cause;
     route.levels = foresee(timeline, *take);
-    timeline.withdrawn.push_back({record.key, schedule_.due(route.destination, take->place), revision_,
-                                  take->flows, take->reschedules > 0 ? take->frame : FrameNumber{}});
+    timeline.withdrawn.push_back(
+        {record.key, schedule_.due(route.destination, take->place), revision_, take->flows});
     take->entry = kGap;
     std::ranges::fill(take->flows, kKeepFlow);
     has_gaps_ = true;
@@ -129,7 +129,7 @@ void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause
 
 // Of a take that has failed. They would push out those that its receivers still play.
 void TakeChanges::drop_activations(const Record& record, DestinationId destination) {
-  const Catalog& catalog = *schedule_.catalog();
+  const pb::Catalog& catalog = *schedule_.catalog();
   const auto& item = catalog.destinations(static_cast<int>(destination));
   if (std::cmp_greater_equal(item.node(), catalog.processes_size())) return;
   const SettingsByKey& held = settings_.of(catalog.processes(static_cast<int>(item.node()))).by_key;

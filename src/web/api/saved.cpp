@@ -4,7 +4,6 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/input_stream.h"
-#include "routing/requests.h"
 #include "web/api/backup_json.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
@@ -54,7 +53,7 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
                   const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
-  const auto release = front.service.hold_save(std::get<ask::Save>(request.intent).name);
+  const SaveOrder::Task release = front.saves->hold(std::get<ask::Save>(request.intent).name);
   auto save = [front, request = std::move(request), destinations = std::move(destinations), reply,
                release](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     JsonText json;
@@ -97,7 +96,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
 
 void erase(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string name = name_in(call);
-  SalvoRequest request{.id = checked_id(call.find("id").value_or(routing::fresh_id("api"))),
+  SalvoRequest request{.id = checked_id(call.find("id").value_or("")),
                        .intent = ask::Erase{name},
                        .fingerprint = digest("delete " + name)};
   read_sender(call.request, request);

@@ -5,7 +5,6 @@
 
 #include "base/io/io.h"
 #include "base/io/web.h"
-#include "web/editions/drafts.h"
 
 namespace boost::asio {
 class io_context;
@@ -20,13 +19,12 @@ struct Hooks {
   std::function<void()> tidy;               // off it too, once the edition before is let go
   std::function<void()> on_removed;         // this process is no longer in the plant
   std::function<PlantTime()> last_restart;  // as for Registry::learn_restarts
-  PlantTime last_change = {};  // when the latest edition that this host knew of at its start was made
 
   // For a replica, off its thread: why the processes of `next` could not run, or nothing.
   std::function<std::string(const Plant& running, const Plant& next)> vet;
 };
 
-// All but `latest` and `drafts` run on the machine's thread.
+// All but `latest` run on the machine's thread.
 class Editions {
  public:
   // What a role does with an edition. `prepare` is for slow work, and may throw. `take_up` may not.
@@ -49,7 +47,6 @@ class Editions {
   void once_kept(bool next, std::function<void()> done);
 
   std::shared_ptr<const Plant> latest() const;
-  Drafts& drafts() { return drafts_; }
 
  private:
   struct Built {
@@ -57,7 +54,7 @@ class Editions {
     std::string failure;
   };
 
-  Built build(const std::string& record);
+  Built build(const std::string& record) const;
   void take_up(LocalTime now, Built built);
   void keep(const Plant& plant) const;
   void clear_away(std::shared_ptr<const Plant> before);
@@ -66,7 +63,6 @@ class Editions {
   Io& io_;
   Hooks hooks_;
   Steps steps_;
-  Drafts drafts_;
   mutable std::mutex mutex_;  // for others to read the next
   std::shared_ptr<const Plant> latest_;
   bool busy_ = false;  // for good, once this process is removed

@@ -5,7 +5,6 @@
 #include <boost/json.hpp>
 
 #include "plant/units.h"
-#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -13,6 +12,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
+constexpr Nanos kBetweenRounds = 1s;
+constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -73,8 +74,7 @@ void SenderWatch::ask() {
     if (!result.response || result.response->status != 200) {
       current_ = (current_ + 1) % replicas_.size();
       // A sender that waits for a verdict gets it from the next replica, if that answers.
-      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? timing::kBetweenLookUps
-                                                                       : timing::kBetweenSenderRounds);
+      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? kBetweenLookUps : kBetweenRounds);
     }
     if (read_page(*result.response)) return ask();
     if (!first_versions_) {
@@ -83,7 +83,7 @@ void SenderWatch::ask() {
     }
     on_round_(senders_);
     scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-    rest(std::exchange(hurried_, false) ? timing::kBetweenLookUps : timing::kBetweenSenderRounds);
+    rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
   });
 }
 
@@ -109,9 +109,9 @@ bool SenderWatch::read_page(const web::Response& page) {
 void SenderWatch::look_up() {
   if (!resting_) return scan_now();
   if (std::exchange(scan_next_, true) &&
-      timer_.expiry() - std::chrono::steady_clock::now() <= timing::kBetweenLookUps)
+      timer_.expiry() - std::chrono::steady_clock::now() <= kBetweenLookUps)
     return;
-  rest(timing::kBetweenLookUps);
+  rest(kBetweenLookUps);
 }
 
 void SenderWatch::start_scan() {

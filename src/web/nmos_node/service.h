@@ -52,6 +52,7 @@ class Service {
   void recall_staged();
   void keep_staged(std::function<void()> done);  // a disk that stalls holds `done` up for 2 s at most
 
+  std::string new_salvo_id() const;
   void submit(Order order, SalvoCallback done);
   void cancel(SalvoRequest request, SalvoCallback done);
 

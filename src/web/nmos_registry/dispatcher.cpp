@@ -2,10 +2,13 @@
 
 #include "control/timing.h"
 #include "web/nmos_registry/third_parties.h"
-#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
+
+constexpr Nanos kLook = 20ms;
+constexpr Nanos kLastAnswer = 1s;        // after its instant
+constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
 constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
@@ -16,6 +19,10 @@ constexpr Nanos kLastRefusal = 500ms;
 constexpr Nanos kLastWord =
     400ms;  // before its frame: until then, a take is kept in case its successor is stopped
 constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
+
+// Together they are shorter than an election and a successor's delivery of a newer take.
+constexpr Nanos kHeardQuorum = 200ms;
+constexpr Nanos kAllowed = 100ms;
 
 // Devices that hang may use up the shared calls, but never another's own.
 constexpr std::size_t kOwnCalls = 8;
@@ -49,16 +56,16 @@ std::string undelivered(const stored::Order& order, const std::string& reason, b
 SteadyTime Dispatcher::poll() {
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
   if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
-  next_look_ = context_.steady() + timing::kDispatchLook;
+  next_look_ = context_.steady() + kLook;
   const bool leads = context_.log->leading() && context_.in_service();
   std::erase_if(attempts_, [&](const auto& each) {
     return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
   });
   if (awaiting.empty() || !leads) return SteadyTime::max();
-  if (!context_.log->has_quorum(context_.now, timing::kHeardQuorum + context_.transit.longest_round_trip()))
+  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
-  caller_->allow_for(timing::kCallsAllowed);
+  caller_->allow_for(kAllowed);
   stops_.reset();
   for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
   return next_look_;
@@ -70,7 +77,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   const PlantTime now = context_.time();
   const PlantTime held = time_of(routing.delivered());
   const bool overtaken = time_of(order) < held;
-  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + timing::kDispatchLook)) return;
+  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + kLook)) return;
   Attempt& attempt = attempts_[receiver.id()];
   if (attempt.busy && attempt.halt && order.withdrawn() && order.salvo() == attempt.salvo)
     *attempt.halt = true;
@@ -91,7 +98,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
   if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
-  if (now > time_of(order) + timing::kLastAnswer)
+  if (now > time_of(order) + kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
@@ -154,8 +161,7 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   ++calls_to_[servers];
   attempt.busy = true;
   attempt.called = context_.steady();
-  const Nanos patience =
-      std::max(time_of(order) + timing::kLastAnswer - context_.time(), timing::kLeastPatience);
+  const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
   const stored::Order& last = receiver.routing().delivered();
   const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
   const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
@@ -183,7 +189,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   const bool is_final = called.refused && is_too_late_to_repeat(order, context_.steady() - attempt.called) &&
                         stops_all(order, {});
   if (!context_.log->leading() ||
-      (called.worth_repeating && !is_final && context_.time() < time_of(order) + timing::kLastAnswer))
+      (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
     return;
   conclude(order, attempt, called.failure + (attempt.may_have_it ? kMayHaveCut : ""));
 }
@@ -214,7 +220,7 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
 bool Dispatcher::is_too_late_to_repeat(const stored::Order& order, Nanos took) const {
   const auto salvo = context_.state.history().record(order.salvo());
   const Nanos notice = salvo ? time_of(order) - salvo->result.asked : 0ns;
-  const Nanos next_answer = timing::kDispatchLook + took + took / 4;  // no device is equally quick each time
+  const Nanos next_answer = kLook + took + took / 4;  // no device is equally quick each time
   return time_of(order) - context_.time() <=
          std::max(std::min(kLastRefusal, notice / 2), next_answer + time_to_stop());
 }

@@ -4,10 +4,12 @@
 #include "control/timing.h"
 #include "registry/planning/spare_streams.h"
 #include "web/nmos_registry/receiver_rows.h"
-#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
+
+constexpr Nanos kRound = 100ms;  // of gossip and collection
+constexpr Nanos kDeaf = 1s;      // longer than an election
 
 void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
   for (const std::string& bytes : salvo.orders()) {
@@ -68,7 +70,7 @@ void Registrar::on_machine(std::function<void()> task) {
   });
 }
 
-// A trespass is refused without an entry in the log, once this replica knows that it is current.
+// A trespass is kept out of the log, where a replica of 0.2.0 would apply it.
 void Registrar::change(stored::Change change, OnVerdict done) {
   on_machine([this, change = std::move(change), done = std::move(done)]() mutable {
     if (!ledger_.trespasses(change)) return outbox_.submit(std::move(change), std::move(done));
@@ -132,7 +134,8 @@ void Registrar::consult(QueryService::Work work, OnVerdict refuse) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
       if (nodes_.is_behind()) return refuse({503, "a silent node has yet to be dropped; ask again shortly"});
-      if (!query_service_) query_service_ = std::make_unique<QueryService>(context_.io.random());
+      if (!query_service_)
+        query_service_ = std::make_unique<QueryService>(names_->resources(), context_.io.random());
       brief_library();
       if (briefed_ == 0 || !query_service_->consult(work))
         refuse({503, "too many queries are waiting; ask again shortly"});
@@ -187,7 +190,7 @@ void Registrar::apply(const registry::Applied& applied) {
     ledger_.withdraw_orders(entry.amend().key());
     dispatcher_.look_again();
   }
-  if (entry.salvo().has_intent() || (!entry.has_annex() && context_.state.has_stepped_lock()))
+  if (entry.salvo().has_intent())
     ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock
   if (entry.has_catalog()) {
     ledger_.forget_description();
@@ -249,7 +252,7 @@ void Registrar::on_message(std::string_view message) {
 SteadyTime Registrar::poll() {
   const bool described = ledger_.head().described() != 0;
   if (context_.steady() >= next_round_) {
-    next_round_ = context_.steady() + timing::kRegistrarRound;
+    next_round_ = context_.steady() + kRound;
     watch_quorum();
     nodes_.watch_leader();
     if (query_service_ && !(described_ && described) && context_.in_service() &&
@@ -268,10 +271,10 @@ SteadyTime Registrar::poll() {
 // Subscribers are sent away by a replica that may be behind, so that they find one that is not.
 void Registrar::watch_quorum() {
   const SteadyTime now = context_.steady();
-  if (now - last_quorum_ > timing::kRegistrarDeaf) leases_.note_deafness(now);
+  if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
   if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
     last_quorum_ = now;
-  } else if (query_service_ && now - last_quorum_ > timing::kRegistrarDeaf) {
+  } else if (query_service_ && now - last_quorum_ > kDeaf) {
     query_service_->consult([](QueryService& service) { service.subscriptions().hang_up(); });
   }
 }

@@ -191,18 +191,19 @@ INSTANTIATE_TEST_SUITE_P(Ingest, Restart,
 
 class Drift : public Ingest, public testing::WithParamInterface<std::tuple<double, bool>> {};
 
-TEST_P(Drift, RepeatsOrDropsOneFrameForEachSlipAndKeepsLipSync) {
+TEST_P(Drift, CostsOneMarkedFrameForEachSlipAndNeverLipSync) {
   const auto [ppm, reports] = GetParam();
   schedule({.length = 120s, .ppm = ppm, .reports = reports});
   const std::vector<Pulled> frames = play();
   std::uint64_t slips = 0;
   for (std::size_t i = 1; i < frames.size(); ++i) {
-    ASSERT_GE(frames[i].picture, 0) << i;
-    ASSERT_EQ(frames[i].sample, 1920 * frames[i].picture);
-    const std::int64_t step = frames[i].picture - frames[i - 1].picture;
-    if (step == 1) continue;
-    ASSERT_EQ(step, ppm > 0 ? 2 : 0) << i;
-    ++slips;
+    const bool slipped = frames[i].picture < 0;
+    if (slipped) {
+      ASSERT_EQ(frames[i++].sample, -1);
+      ++slips;
+    }
+    ASSERT_EQ(frames.at(i).sample, 1920 * frames[i].picture);
+    ASSERT_EQ(frames[i].picture - frames[i - (slipped ? 2 : 1)].picture, slipped && ppm > 0 ? 3 : 1) << i;
   }
   EXPECT_GE(slips, 9);  // 480 ms of drift, less what the input buffer absorbs
   EXPECT_EQ(count("edge_stream_slips"), slips);

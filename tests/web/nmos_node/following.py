@@ -122,7 +122,6 @@ class RestoredDevice(WithBox, Keeping):
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
-        registration = request("GET", f"{self.plant.url}/x-nmos/query/v1.3/senders/{first}")[1]
         with tone(0x11, leg):
             self.take("speaker", "guest1")
             backup = self.backup()
@@ -136,13 +135,6 @@ class RestoredDevice(WithBox, Keeping):
             self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
-        with tone(0x22, leg):  # from a new port
-            heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
-        self.assertNotIn({0x22}, map(set, heard))
-        self.node, self.owner = self.add_device(self.box)
-        again = {"type": "sender", "data": registration | {"device_id": self.owner}}
-        status, _ = request("POST", f"{self.plant.url}/x-nmos/registration/v1.3/resource", again)
-        self.assertEqual(status, 201)
         with tone(0x11, leg):
             self.hear(0x11)
 
@@ -158,12 +150,6 @@ class RestoredAndRestarted(RestoredDevice):
         self.replace_node()
 
     def replace_node(self) -> None:
-        self.restart("out")
-
-
-class RestoredAndForgotten(RestoredAndRestarted):
-    def replace_node(self) -> None:
-        (self.plant.dir / "senders/out").unlink()
         self.restart("out")
 
 

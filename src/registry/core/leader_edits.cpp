@@ -1,0 +1,128 @@
+// Entries that name no frame: locks, saved salvos, drains and changes to the plant.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/switching.h"
+#include "control/timing.h"
+#include "registry/core/leader.h"
+
+namespace fabric::registry {
+namespace {
+
+// A receiver that is registered, or one that has gone and left its lock.
+std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const std::string& name) {
+  if (auto target = context.annex != nullptr ? context.annex->find_target(name) : std::nullopt) return target;
+  for (const auto& [id, lock] : *context.state.third_party_locks()) {
+    if (id != name && lock->name() != name) continue;
+    pb::ThirdPartyTarget target;
+    target.set_id(id);
+    return target;
+  }
+  return std::nullopt;
+}
+
+// The verdict on a saved salvo is reached as the lock is applied, and depends on how the takes before it
+// went.
+void note_heard(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
+  for (const DestinationId id : locked) {
+    if (id == kNoDestination) continue;  // no saved salvo has a third party
+    const auto& takes = context.state.timeline(id).takes;
+    for (std::size_t i = 0; i + 1 < takes.size(); ++i) {
+      const TakeState said = context.evidence.takes().of(context.plant, context.era(), id, takes[i]).state;
+      if (said == TakeState::accepted) continue;
+      pb::TakeReport& heard = *lock.add_heard();
+      heard.set_destination(id);
+      heard.set_key(takes[i].key);
+      heard.set_state(static_cast<std::uint32_t>(said));
+    }
+  }
+}
+
+}  // namespace
+
+void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
+  const SalvoRequest& request = *forwarded.request;
+  Plan plan{.result = blank_result(request, forwarded.asked.value_or(context_.time()))};
+  pb::Entry entry;
+  pb::SalvoEntry& salvo = *entry.mutable_salvo();
+  std::vector<DestinationId> destinations;
+  for (const RouteRequest& route : request.routes) {
+    if (route.refusal.empty() && route.destination < context_.plant.destinations.size() &&
+        !context_.plant.destinations[route.destination].removed) {
+      plan.result.routes.push_back({.destination = route.destination});
+      destinations.push_back(route.destination);
+    } else if (auto target = find_target(context_, route.name)) {
+      // A take that is on its way is not yet among those that wait for the receiver.
+      if (std::ranges::any_of(proposed_, [](const auto& each) { return !each.second->orders.empty(); }))
+        return line_.add(forwarded, request, context_.steady());
+      target->set_route(plan.result.routes.size());
+      *salvo.add_third_parties() = std::move(*target);
+      plan.result.routes.push_back({.name = route.name});
+      destinations.push_back(kNoDestination);
+    } else {
+      plan.result.routes.push_back(
+          {.name = route.name, .state = TakeState::rejected, .reason = route.refusal});
+    }
+  }
+  // A mistyped name must not leave an operator believing that all the rest is locked.
+  const auto unknown = std::ranges::find(plan.result.routes, TakeState::rejected, &RouteResult::state);
+  if (unknown != plan.result.routes.end()) {
+    plan.result.outcome = Outcome::rejected;
+    plan.result.refusal = Refusal::invalid;
+    plan.result.reason = unknown->reason;
+    plan.result.routes.clear();
+    salvo.clear_third_parties();
+  }
+  encode(plan.result, *salvo.mutable_result());
+  encode(request.intent, *salvo.mutable_intent());
+  salvo.mutable_intent()->set_override_locks(request.override_locks);
+  salvo.mutable_intent()->mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
+  salvo.set_content(content_digest(context_.plant, request));
+  salvo.set_call(forwarded.call);
+  salvo.set_force(request.force);
+  salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
+  // A lock may cancel a whole salvo, which can concern any node.
+  salvo.set_binds_from(
+      epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
+  entry.set_reach_by(salvo.binds_from());
+  if (verb_of(request.intent) == Verb::lock) {
+    note_heard(context_, destinations, salvo);
+    salvo.set_leader_started(epoch_ns(context_.started()));
+  } else if (verb_of(request.intent) == Verb::unlock) {
+    std::vector<DestinationId> own = destinations;  // it concerns no other node
+    std::erase(own, kNoDestination);
+    if (!own.empty()) salvo.set_binds_from(epoch_ns(frames_.earliest(own)));
+  }
+
+  under_way_.note_locking(destinations, 1);
+  proposed_[key] = std::make_shared<const Plan>(std::move(plan));
+  const auto finish = [this, key, destinations, holds = holding_] {
+    proposed_.erase(key);
+    under_way_.note_locking(destinations, -1);
+    next_try_ = {};
+    hold_is_over_ = hold_is_over_ || holds;
+    if (!holds) advance_change();
+  };
+  if (!propose(entry, finish)) finish();
+}
+
+// A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
+bool Leader::awaits_earlier(const SalvoRequest& request) const {
+  const Verb verb = verb_of(request.intent);
+  // A scheduled take is checked against the undos on its timelines, so it waits for any that is on its way.
+  const auto is_named = [&](const RouteResult& route) {
+    return std::ranges::count(request.routes, route.destination, &RouteRequest::destination) != 0;
+  };
+  const auto undoes_there = [&](const auto& each) {
+    return each.second->result.verb == Verb::undo &&
+           std::ranges::any_of(each.second->result.routes, is_named);
+  };
+  if (request.frame && std::ranges::any_of(proposed_, undoes_there)) return true;
+  if (verb != Verb::fire && verb != Verb::undo) return false;
+  return std::ranges::any_of(proposed_, [&](const auto& each) {
+    const SalvoResult& earlier = each.second->result;
+    return verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
+                              : is_edit(earlier.verb) && earlier.subject == subject_of(request.intent);
+  });
+}
+
+}  // namespace fabric::registry
