@@ -19,7 +19,7 @@ class Migration {
   Migration();
   ~Migration();
 
-  static bool is_old(std::uint32_t format) { return format < kStoredFormat; }
+  static bool is_old(std::uint32_t format) { return format < kFirstLiveFormat; }
 
   // Of any format. Throws FormatError.
   void restore(std::span<const std::string> pieces, State& state);

@@ -10,7 +10,7 @@
 namespace fabric::registry {
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
-  if (entry.format() != kStoredFormat) throw FormatError();
+  if (!is_live_format(entry.format())) throw FormatError();
   history_.forget_touched();
   if (entry.has_annex()) return {};
   ++revision_;

@@ -12,9 +12,17 @@
 namespace fabric::registry {
 
 // Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
-// so raise it in any release that changes either. Earlier ones are for registry/migration. A replica stops at
-// a later one, since it would otherwise come to differ from the others unseen.
-inline constexpr std::uint32_t kStoredFormat = 3;
+// so raise it in any release that changes either. A replica stops at a later one, since it would otherwise
+// come to differ from the others unseen.
+inline constexpr std::uint32_t kStoredFormat = 4;
+
+// Formats since this one have only added fields, and an entry without them applies as it always did. So a new
+// rule must hang on a new field. Earlier formats are for registry/migration.
+inline constexpr std::uint32_t kFirstLiveFormat = 3;
+
+constexpr bool is_live_format(std::uint32_t format) {
+  return kFirstLiveFormat <= format && format <= kStoredFormat;
+}
 
 // The processes that are out of service for maintenance.
 struct Drains {

@@ -182,7 +182,7 @@ void State::restore(std::span<const std::string> pieces) {
     pb::Piece piece;
     if (!piece.ParseFromString(bytes)) throw FormatError();
     if (&bytes == pieces.data()) {
-      if (piece.format() != kStoredFormat) throw FormatError();
+      if (!is_live_format(piece.format())) throw FormatError();
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
       state.naming_ = piece.naming();

@@ -56,9 +56,9 @@ class OldLog : public testing::Test {
     });
   }
 
-  void apply_new() {
+  void apply_new(std::uint32_t format = kStoredFormat) {
     pb::Entry entry;
-    entry.set_format(kStoredFormat);
+    entry.set_format(format);
     entry.mutable_settle();
     migration.apply(entry.SerializeAsString(), state);
   }
@@ -181,6 +181,23 @@ TEST_F(OldLog, SnapshotsStayOldUntilANewEntryHasApplied) {
 
   migration.restore(midway, state);
   EXPECT_EQ(finish(), straight);
+}
+
+TEST_F(OldLog, Format3NeedsNoConversionAndItsSnapshotsOpen) {
+  salvo("first", 0, 1, 4);
+  apply_new(3);
+  std::vector<std::string> pieces = snapshot();
+  apply_new();
+  const auto straight = snapshot();
+
+  pb::Piece head;
+  ASSERT_TRUE(head.ParseFromString(pieces.front()));
+  head.set_format(3);
+  pieces.front() = head.SerializeAsString();
+  migration.restore(pieces, state);
+  apply_new();
+  EXPECT_EQ(snapshot(), straight);
+  EXPECT_EQ(fate("first"), TakeState::accepted);
 }
 
 // Logs of 0.3.0 hold entries that nothing checked.
