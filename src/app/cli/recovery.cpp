@@ -110,15 +110,25 @@ struct NewEpoch {
     declare_options(app, client);
   }
 
+  json::value ask(const Surveyed& replica, const std::string& target, const std::string& body) const try {
+    json::value plan = Replicas(replica.client).ask_once("POST", target, body);
+    if (text_of(plan, "outcome") == "unknown")
+      throw Failure(Exit::unknown, "the new epoch is not on disk yet");
+    return plan;
+  } catch (const Failure& failure) {
+    if (failure.exit != Exit::unknown || !confirm) throw;
+    throw Failure(Exit::unknown,
+                  fmt::format("{}\nThe outcome is unknown. It may yet take effect, but not if the other "
+                              "replicas carry on first. `fabric recover` shows each one's epoch",
+                              failure.what()));
+  }
+
   Exit run_as(const std::string& verb, const std::string& body, bool override_locks) const {
     const Surveyed replica = choose_replica(client);
     std::string query = confirm ? "?confirm=" + text_of(replica.log, "epoch") : "";
     if (override_locks) query += confirm ? "&override=true" : "?override=true";
-    const json::value plan = Replicas(replica.client).ask_once("POST", "/api/v1/admin/" + verb + query, body);
-    const std::string outcome = text_of(plan, "outcome");
+    const json::value plan = ask(replica, "/api/v1/admin/" + verb + query, body);
     client.json ? print_json(plan) : print_plan(plan);
-    if (outcome == "unknown")
-      throw Failure(Exit::unknown, "the new epoch is not on disk yet; see `fabric status`");
     if (client.json) return Exit::ok;
     const std::string name = printable(text_of(plan.at("log"), "name"));
     if (plan.as_object().contains("salvo"))

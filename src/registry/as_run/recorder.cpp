@@ -50,9 +50,10 @@ void Recorder::gather(const std::shared_ptr<const registry::Record>& salvo) {
     gathered_.earliest = std::min(gathered_.earliest, epoch_ns(salvo->result.time));
 }
 
-void Recorder::on_state_replaced() {
+void Recorder::on_state_replaced(bool provisional) {
   end_watch();
-  import_history();
+  provisional_ = provisional;
+  if (!provisional) import_history();
   may_have_lost_salvos_ = true;
 }
 
@@ -79,6 +80,7 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
 
 void Recorder::poll(PlantTime now, bool informed, Era era) {
   scribe_.poll();
+  if (informed && std::exchange(provisional_, false)) import_history();
   if (steady() < next_survey_) return;
   next_survey_ = steady() + kSurveyPeriod;
   if (informed) {

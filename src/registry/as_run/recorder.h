@@ -14,8 +14,11 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
-  void on_entry();           // after the state has taken it
-  void on_state_replaced();  // by a snapshot, which may lack salvos that this replica never saw
+  void on_entry();  // after the state has taken it
+
+  // By a snapshot, which may lack salvos that this replica never saw. A `provisional` one is the first state
+  // of an epoch that may never begin, so the takes that it has cancelled may air after all.
+  void on_state_replaced(bool provisional);
   void on_message(ProcessId from, const std::string& bytes);
   Outages& outages() { return outages_; }
 
@@ -72,6 +75,7 @@ class Recorder {
   Vouching next_;
   std::optional<Watch> watch_;
   bool may_have_lost_salvos_ = false;
+  bool provisional_ = false;
   bool dropped_ = false;
 
   bool busy_ = false;

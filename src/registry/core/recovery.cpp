@@ -245,7 +245,7 @@ Salvaged held_routes(Context& context, const Restored* restored) {
   return held;
 }
 
-void start_epoch(Context& context, const Restored* restored) {
+log::Epoch start_epoch(Context& context, const Restored* restored) {
   auto [state, sittings] = salvage(context, restored);
   if (restored != nullptr) {
     cancel_relayed(context, state);
@@ -262,7 +262,7 @@ void start_epoch(Context& context, const Restored* restored) {
   std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
   pieces.push_back(sittings.piece());
-  context.log->start_epoch(context.now, at_least, std::move(pieces));
+  return context.log->start_epoch(context.now, at_least, std::move(pieces));
 }
 
 }  // namespace fabric::registry

@@ -13,6 +13,6 @@ bool nodes_are_estranged(const Context& context);
 Salvaged held_routes(Context& context, const Restored* restored);
 
 // With `restored`, every take that waits is cancelled, and one salvo puts its routes on.
-void start_epoch(Context& context, const Restored* restored);
+log::Epoch start_epoch(Context& context, const Restored* restored);
 
 }  // namespace fabric::registry

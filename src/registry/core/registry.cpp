@@ -143,16 +143,18 @@ Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
 
 void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {
   replica_->wake(now);
-  constexpr Nanos kEpochWait = 4s;
-  registry::start_epoch(replica_->context, restored);
-  await_epoch(now, now + kEpochWait, std::move(done));
+  // An epoch that is written at the last moment is announced before the answer leaves.
+  constexpr Nanos kTimeToAnnounce = 500ms;
+  const log::Epoch epoch = registry::start_epoch(replica_->context, restored);
+  await_epoch(now, now + log::kTimeToWriteEpoch + kTimeToAnnounce, epoch, std::move(done));
 }
 
 // The whole state goes to disk, which on a busy host outlasts one read's patience.
-void Registry::await_epoch(LocalTime now, LocalTime until, std::function<void(bool)> done) {
-  log().read(now, [this, now, until, done = std::move(done)](LocalTime later, bool current) {
+void Registry::await_epoch(LocalTime now, LocalTime until, log::Epoch epoch, std::function<void(bool)> done) {
+  log().read(now, [this, now, until, epoch, done = std::move(done)](LocalTime later, bool current) {
+    if (log().status().epoch != epoch) return done(false);
     const bool waited = later > now;
-    current || !waited || later >= until ? done(current) : await_epoch(later, until, done);
+    current || !waited || later >= until ? done(current) : await_epoch(later, until, epoch, done);
   });
 }
 

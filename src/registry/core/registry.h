@@ -84,7 +84,7 @@ class Registry {
   // A replica that has just started, woken or rejoined takes for down what it has not yet heard from.
   Nanos time_to_hear_all() const;
 
-  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
+  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch has begun.
   log::Log& log();
   bool nodes_are_estranged() const;
   void fetch_holdings(LocalTime now);
@@ -96,7 +96,7 @@ class Registry {
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 
  private:
-  void await_epoch(LocalTime now, LocalTime until, std::function<void(bool)> done);
+  void await_epoch(LocalTime now, LocalTime until, log::Epoch epoch, std::function<void(bool)> done);
 
   std::unique_ptr<registry::Replica> replica_;
 };

@@ -72,7 +72,7 @@ void Replica::follow_replay() {
 }
 
 void Replica::on_state_replaced() {
-  recorder->on_state_replaced();
+  recorder->on_state_replaced(context.log->may_give_up_epoch());
   context.used_off_timelines = context.state.revision();
   publish_library();
   leave_service();

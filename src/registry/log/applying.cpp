@@ -6,7 +6,7 @@
 namespace fabric::log {
 
 bool Raft::may_serve() const {
-  return !unproven_ && !restore_due_ && applied_ >= serve_at_ && local_.error().empty();
+  return !unproven_ && !new_epoch_ && !restore_due_ && applied_ >= serve_at_ && local_.error().empty();
 }
 
 bool Raft::may_lead() const {
@@ -71,7 +71,7 @@ std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
 }
 
 void Raft::snapshot_if_due() {
-  if (restore_due_ || local_.building_snapshot() || parts_.is_midway()) return;
+  if (restore_due_ || new_epoch_ || local_.building_snapshot() || parts_.is_midway()) return;
   const Index since = local_.snapshot()->index;
   const std::size_t times = now_ < paused_until_ ? 5 : 1;
   if (applied_ - since >= times * options_.snapshot_entries ||

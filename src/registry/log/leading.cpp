@@ -31,8 +31,9 @@ void Raft::lead(Mandate mandate) {
   const bool names_voters = mandate == Mandate::forced || &seats() == &roster_;
   Seats named = roster_;
   named.unearned = unearned_;
+  if (new_epoch_) named.replaced = new_epoch_->replaced;
   ready_at_ = local_.append(term(), names_voters ? encode(named) : "");
-  if (!founding_) prove_self();
+  if (!founding_ && !new_epoch_) prove_self();
   for (auto& [id, follower] : peers_) {
     static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};
   }

@@ -170,14 +170,16 @@ void LocalLog::run(LocalTime now) {
   });
 }
 
-void LocalLog::finish(LocalTime now) {
+LocalLog::Written LocalLog::finish(LocalTime now) {
   assert(job_);
   ++writes_;
   error_ = job_->error;
   if (!error_.empty()) {
     ++failed_writes_;
     retry_at_ = now + kRetryFailedWrite;
-    return;
+    if (!way_back_) return Written::as_asked_or_retried;
+    go_back(std::move(*way_back_));
+    return Written::went_back;
   }
   const auto job = std::exchange(job_, nullptr);
   if (!job->build) {
@@ -186,6 +188,38 @@ void LocalLog::finish(LocalTime now) {
   } else {
     ++job->build->staged;
   }
+  if (way_back_ && job != way_back_->job) way_back_.reset();
+  return Written::as_asked_or_retried;
+}
+
+bool LocalLog::keep_way_back() {
+  epoch_error_.clear();
+  if (way_back_) return false;
+  WayBack way{ballot_, snapshot_, {}, synced_, syncing_, dirty_from_, replaced_, set_aside_, mended_, job_};
+  for (Index index = snapshot_->index + 1; index <= last(); ++index) way.entries.push_back(at(index));
+  way_back_ = std::move(way);
+  return true;
+}
+
+// From memory, since a disk that cannot be written may not be readable either.
+void LocalLog::go_back(WayBack to) {
+  way_back_.reset();
+  epoch_error_ = error_;
+  ballot_ = to.ballot;
+  start_from(*to.snapshot);
+  for (Entry& entry : to.entries) hold(std::move(entry));
+  synced_ = to.synced;
+  syncing_ = to.syncing;
+  dirty_from_ = to.dirty_from;
+  replaced_ = to.replaced;
+  set_aside_ = to.set_aside;
+  mended_ = to.mended;
+  if (job_ == to.job) return;  // a write of the old history has failed, and is tried again
+  // The disk may well have room for entries, though not for a second history.
+  synced_ = syncing_;
+  job_.reset();
+  retry_at_.reset();
+  error_.clear();
 }
 
 void LocalLog::report(const CounterSink& sink) const {

@@ -46,10 +46,16 @@ class LocalLog {
 
   // Starts the next write, if one is wanted and none is running. Returns when to call again at the latest.
   LocalTime flush(LocalTime now);
-  void finish(LocalTime now);
+  enum class Written : std::uint8_t { as_asked_or_retried, went_back };
+  Written finish(LocalTime now);
+
+  // Before the ballot of a new epoch is set. If a write fails before that is on the disk, the log goes back
+  // to what it is now. False if it already has a way back, which it keeps.
+  bool keep_way_back();
 
   Nanos writing_for(LocalTime now) const { return job_ ? now - job_started_ : 0ns; }
   const std::string& error() const { return error_; }
+  const std::string& epoch_error() const { return epoch_error_; }  // why it last went back
   const std::string& damage() const { return damage_; }
   void mend();  // forgets the damage, on disk too
   void report(const CounterSink& sink) const;
@@ -73,6 +79,21 @@ class LocalLog {
     std::string error;
   };
 
+  // The members of the same names, as they were.
+  struct WayBack {
+    Ballot ballot;
+    std::shared_ptr<const Snapshot> snapshot;
+    std::vector<Entry> entries;  // after the snapshot
+    Index synced = 0;
+    Index syncing = 0;
+    std::optional<Index> dirty_from;
+    bool replaced = false;
+    bool set_aside = false;
+    bool mended = false;
+    std::shared_ptr<Job> job;
+  };
+
+  void go_back(WayBack to);
   std::uint64_t offset(Index index) const;
   void hold(Entry entry);
   void note_seats(Index index, std::string_view data);
@@ -106,11 +127,13 @@ class LocalLog {
   bool set_aside_ = false;           // after a copy of what it replaces
   std::shared_ptr<Build> build_;
   bool pieces_turn_ = false;
+  std::optional<WayBack> way_back_;
 
   std::shared_ptr<Job> job_;
   LocalTime job_started_;
   std::optional<LocalTime> retry_at_;
   std::string error_;
+  std::string epoch_error_;
   std::string damage_;
   bool mended_ = false;  // since the last batch was gathered
   std::uint64_t writes_ = 0;

@@ -76,6 +76,7 @@ struct Status {
   bool alone = false;              // after a forced recovery, until another replica has caught up
   std::string disk_error;          // why writes fail, while they do
   std::string damage;              // why the disk was emptied at this start, until the replica has caught up
+  std::string epoch_error;         // why the last epoch that it began could not be written, if so
 };
 
 class Log {
@@ -127,7 +128,8 @@ class Log {
 
   // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
   // set their history aside when they hear of it. It keeps its log, as for an election, or starts from
-  // `state`.
+  // `state`. If that cannot be written, the replica goes back to its log as it was. If the write takes over
+  // kTimeToWriteEpoch, or the replica stops first, the epoch begins only if no other has carried on.
   virtual Epoch start_epoch(LocalTime now, Epoch at_least,
                             std::optional<std::vector<std::string>> state = {}) = 0;
 
@@ -137,7 +139,8 @@ class Log {
   virtual bool serving() const = 0;
   virtual bool leading() const = 0;
   virtual std::optional<Replica> leader() const = 0;
-  virtual Epoch epoch() const = 0;  // (epoch, index) orders all entries ever applied
+  virtual Epoch epoch() const = 0;             // (epoch, index) orders all entries ever applied
+  virtual bool may_give_up_epoch() const = 0;  // which it has begun, and not yet used
   virtual Index applied() const = 0;
   virtual Term applied_term() const = 0;
   virtual Index synced() const = 0;
@@ -146,6 +149,9 @@ class Log {
 };
 
 inline constexpr std::size_t kMaxEntryBytes = 8U << 20U;
+
+// So that the operator has the answer before the command's own timeout of 10 s.
+inline constexpr Nanos kTimeToWriteEpoch = 6s;
 
 // Where the application keeps its lineage. Each gives 0 if there is none.
 struct LineageReader {

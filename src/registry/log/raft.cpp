@@ -49,6 +49,7 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       applied_epoch_(local_.ballot().epoch) {
   assert(!options.roster.empty() && std::ranges::is_sorted(options.roster));
   commit_ = std::max(commit_, std::min(seats().committed, local_.seats_index()));
+  recall_new_epoch();
 }
 
 Raft::Peer& Raft::peer(Replica id) {
@@ -97,8 +98,16 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     return false;
   }
   from.stranger = false;
-  if (message.epoch() > local_.ballot().epoch) join_epoch(message);
+  if (message.has_standing() && message.to_nonce() == nonce_) hear_standing(from, message);
+  from.unannounced = message.unannounced() && message.epoch() != local_.ballot().epoch;
+  if (from.unannounced) {
+    highest_epoch_ = std::max(highest_epoch_, message.epoch());
+    return false;
+  }
+  if (message.epoch() > local_.ballot().epoch) join_epoch({message.epoch(), message.term()});
   const bool same_epoch = message.epoch() == local_.ballot().epoch;
+  if (new_epoch_ && !same_epoch) return false;
+  if (new_epoch_) establish_epoch();  // that replica has joined it
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
   if (from.led && from.heard) pulse_.note_silence(now_, now_ - *from.heard);
   from.heard = now_;
@@ -154,41 +163,6 @@ bool Raft::is_kin(const pb::Message& message) {
   return true;
 }
 
-void Raft::start_empty() {
-  local_.start_over({});
-  commit_ = 0;
-  restore_due_ = true;
-  unproven_ = true;
-}
-
-// Histories of different epochs cannot be compared, so ours is set aside.
-void Raft::join_epoch(const pb::Message& message) {
-  enter_term({message.epoch(), message.term()});
-  start_empty();
-  for (auto& [id, other] : peers_) other.unproven = true;
-}
-
-Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
-  tick(now);
-  // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
-  Epoch epoch = std::max({local_.ballot().epoch + 1, highest_epoch_ + 1, at_least});
-  const Roster& roster = roster_.voters;
-  const Epoch place = std::ranges::find(roster, self_) - roster.begin();
-  while (epoch % roster.size() != place % roster.size()) ++epoch;
-  unearned_ = roster;
-  std::erase_if(unearned_,
-                [&](Replica id) { return seats().has(id) && std::ranges::count(seats().unearned, id) == 0; });
-  enter_term({epoch, term() + 1});
-  if (state) local_.start_over({local_.last() + 1, term(), std::move(*state)});
-  // The application starts over from the snapshot, which must not move ahead of it meanwhile.
-  local_.abandon_snapshot();
-  commit_ = local_.snapshot()->index;
-  restore_due_ = true;
-  for (auto& [id, other] : peers_) other.unproven = true;
-  lead(Mandate::forced);
-  return epoch;
-}
-
 pb::Message Raft::message_to(Peer& to) {
   to.greet_at = now_ + timing_.greeting;
   pb::Message message;
@@ -204,6 +178,11 @@ pb::Message Raft::message_to(Peer& to) {
   if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
   const bool prevails = to.stranger && role_ == Role::leader && has_quorum(now_, timing_.election);
   message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);
+  message.set_unannounced(new_epoch_ && !new_epoch_->announced);
+  if (to.unannounced) {
+    encode(history_end(), *message.mutable_standing()->mutable_end());
+    message.mutable_standing()->set_has_quorum(has_quorum(now_ - steps_, timing_.election));
+  }
   return message;
 }
 
@@ -254,8 +233,9 @@ void Raft::add_read(Waiters& to, LocalTime now, OnRead on_read) {
 void Raft::on_written(LocalTime now) {
   tick(now);
   pulse_.note_delay(now_, local_.writing_for(now_));
-  local_.finish(now_);
-  if (!local_.error().empty()) {
+  if (local_.finish(now_) == LocalLog::Written::went_back) {
+    resume_old_epoch();
+  } else if (!local_.error().empty()) {
     if (!alone_) step_down();
   } else if (role_ == Role::leader) {
     commit_alone();
@@ -290,8 +270,9 @@ LocalTime Raft::poll(LocalTime now) {
   LocalTime wake = now_ + timing_.absent;
   // News of an epoch makes the others give up their history, so the epoch must first be safe here.
   if (local_.error().empty() && local_.epoch_synced()) {
-    if (role_ != Role::leader) wake = poll_election();
-    if (role_ == Role::leader) wake = poll_leader();
+    wake = std::min(wake, poll_new_epoch());
+    if (!new_epoch_ && role_ != Role::leader) wake = poll_election();
+    if (!new_epoch_ && role_ == Role::leader) wake = poll_leader();
     acknowledge();
     greet_peers();
   }
@@ -325,7 +306,8 @@ Status Raft::status() const {
                 .last_term = local_.last_term(),
                 .alone = alone_ && roster_.voters.size() > 1,
                 .disk_error = local_.error(),
-                .damage = unproven_ ? local_.damage() : ""};
+                .damage = unproven_ ? local_.damage() : "",
+                .epoch_error = local_.epoch_error()};
   std::ranges::set_union(seats().voters, seats().before, std::back_inserter(status.voters));
   for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;

@@ -35,6 +35,7 @@ class Raft final : public Log {
   bool leading() const override { return told_leading_ == local_.ballot() && may_lead(); }
   std::optional<Replica> leader() const override { return leader_; }
   Epoch epoch() const override { return applied_epoch_; }
+  bool may_give_up_epoch() const override { return new_epoch_.has_value(); }
   Index applied() const override { return applied_; }
   Term applied_term() const override { return applied_term_; }
   Index synced() const override { return local_.synced(); }
@@ -76,6 +77,19 @@ class Raft final : public Log {
     LocalTime came;
   };
 
+  // A replica's word that it has done nothing that our unannounced epoch would undo.
+  struct Consent {
+    LocalTime came;
+    bool proven = false;
+  };
+
+  // One that this replica has begun, and that has yet to be used.
+  struct NewEpoch {
+    LogEnd replaced;
+    LocalTime announce_by;  // or else only with the others' consent
+    std::optional<LocalTime> announced;
+  };
+
   // Another replica, since the start that `nonce` names.
   struct Peer : Pupil {
     Replica id = 0;
@@ -88,6 +102,8 @@ class Raft final : public Log {
     bool unproven = true;
     bool damaged = false;
     bool stranger = false;
+    bool unannounced = false;  // its epoch is, so it is told our standing
+    std::optional<Consent> consent;
     std::optional<Notice> notice;
     bool will_vote = false;
     bool voted = false;
@@ -106,8 +122,6 @@ class Raft final : public Log {
   bool admit(Peer& from, const pb::Message& message);
   void dispatch(Peer& from, const pb::Message& message);
   bool is_kin(const pb::Message& message);
-  void join_epoch(const pb::Message& message);
-  void start_empty();
   Stamp next_stamp() { return stamp_ = std::max(stamp_ + 1, static_cast<Stamp>(epoch_ns(now_))); }
   pb::Message message_to(Peer& to);
   void send(const Peer& to, const pb::Message& message) { send_(to.id, message.SerializeAsString()); }
@@ -115,6 +129,17 @@ class Raft final : public Log {
   void confirm(Stamp echo, Index read_index, Index last);
   bool is_stuck() const { return local_.writing_for(now_) > timing_.stuck_disk; }
   void on_written(LocalTime now);
+
+  // epochs.cpp
+  void start_empty();
+  void join_epoch(Ballot ballot);
+  LogEnd history_end() const;
+  void recall_new_epoch();
+  void resume_old_epoch();
+  void hear_standing(Peer& from, const pb::Message& message);
+  bool nobody_carried_on();
+  LocalTime poll_new_epoch();
+  void establish_epoch();
 
   // applying.cpp
   bool may_serve() const;
@@ -187,6 +212,8 @@ class Raft final : public Log {
   mutable LineageWatch lineage_;
   bool lineage_compared_ = false;
   Epoch highest_epoch_ = 0;  // of those that it has heard of and not joined
+  std::optional<NewEpoch> new_epoch_;
+  Index commit_before_epoch_ = 0;
   Waiters waiters_;
   Waiters thorough_;  // reads alone, so that they hold up no others
   std::map<Replica, Peer> peers_;

@@ -4,6 +4,14 @@
 
 namespace fabric::log {
 
+void encode(const LogEnd& end, pb::LogEnd& out) {
+  out.set_epoch(end.epoch);
+  out.set_term(end.term);
+  out.set_index(end.index);
+}
+
+LogEnd decode(const pb::LogEnd& end) { return {end.epoch(), end.term(), end.index()}; }
+
 std::string encode(const Seats& seats) {
   pb::Seats out;
   out.set_origin(seats.origin);
@@ -11,6 +19,7 @@ std::string encode(const Seats& seats) {
   out.mutable_before()->Assign(seats.before.begin(), seats.before.end());
   out.set_committed(seats.committed);
   out.mutable_unearned()->Assign(seats.unearned.begin(), seats.unearned.end());
+  if (seats.replaced) encode(*seats.replaced, *out.mutable_replaced());
   return '\0' + out.SerializeAsString();
 }
 
@@ -23,7 +32,8 @@ std::optional<Seats> decode_seats(std::string_view data) {
                {in.voters().begin(), in.voters().end()},
                {in.before().begin(), in.before().end()},
                in.committed(),
-               {in.unearned().begin(), in.unearned().end()}};
+               {in.unearned().begin(), in.unearned().end()},
+               in.has_replaced() ? std::optional(decode(in.replaced())) : std::nullopt};
 }
 
 std::span<const std::string> state_in(const Snapshot& snapshot) {

@@ -11,6 +11,22 @@
 
 namespace fabric::log {
 
+namespace pb {
+class LogEnd;
+}
+
+// The greater of two is that of the fuller log.
+struct LogEnd {
+  Epoch epoch = 0;
+  Term term = 0;
+  Index index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+};
+
+void encode(const LogEnd& end, pb::LogEnd& out);
+LogEnd decode(const pb::LogEnd& end);
+
 struct Seats {
   std::uint64_t origin = 0;  // as in Options
   Roster voters;             // never empty
@@ -19,7 +35,8 @@ struct Seats {
   // As they were appended. A restarted replica applies this much at once, and so learns who the voters are.
   Index committed = 0;
 
-  Roster unearned;  // voters that a forced recovery seated, though they had never caught up
+  Roster unearned;                 // voters that a forced recovery seated, though they had never caught up
+  std::optional<LogEnd> replaced;  // in the first entry of an epoch: where its replica's log had ended
 
   bool changing() const { return !before.empty(); }
   bool has(Replica id) const { return std::ranges::count(voters, id) + std::ranges::count(before, id) != 0; }

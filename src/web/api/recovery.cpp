@@ -21,6 +21,10 @@ using Snapshot = std::shared_ptr<const StatusSnapshot>;
 // For the nodes to send what they hold, or to count as silent. After that the client is told to ask again.
 constexpr Nanos kTimeToFetch = timing::kContact + 2 * timing::kReportPeriod;
 
+std::string cannot_write(std::string_view error) {
+  return fmt::format("its disk cannot be written: {}. Nothing has changed", error);
+}
+
 // What a new epoch would do, and then what it did.
 struct Plan {
   std::optional<Backup> backup;
@@ -132,7 +136,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return fmt::format("\"confirm\" must be its present epoch, {}; look at the differences again",
                          plan.before.epoch);
     }
-    return plan.before.disk_error.empty() ? "" : "its disk cannot be written: " + plan.before.disk_error;
+    return plan.before.disk_error.empty() ? "" : cannot_write(plan.before.disk_error);
   }
 
   std::string lack_of_room(const Plan& plan) const {
@@ -173,8 +177,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     if (const std::string cause = lack_of_room(*plan); !cause.empty())
       return plan->reply(web::Ready{http::error_response(409, cause)});
-    registry_.start_epoch(now, restored, [answer](bool durable) {
-      answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
+    registry_.start_epoch(now, restored, [this, plan, answer](bool begun) {
+      const log::Status log = registry_.log().status();
+      if (begun || log.epoch_error.empty() || log.epoch != plan->before.epoch)
+        return answer(begun ? "accepted" : "unknown", begun ? 201 : 504);
+      plan->reply(web::Ready{http::error_response(409, cannot_write(log.epoch_error))});
     });
   }
 

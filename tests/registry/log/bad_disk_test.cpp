@@ -240,5 +240,108 @@ TEST_F(BadDisk, AnEpochThatCannotBeWrittenHarmsNobody) {
   EXPECT_EQ(cluster.log(b).epoch(), 0);
 }
 
+// The parameter says whether the replica that begins the epoch was the leader.
+struct FailedEpoch : BadDisk, testing::WithParamInterface<bool> {
+  Replica starter = GetParam() ? a : b;
+  Replica other = GetParam() ? b : a;
+
+  void carry_on() {
+    cluster.run(1s);
+    cluster.commit(cluster.log(c).leading() ? c : other, 10);
+  }
+
+  void hang_in_restore() {
+    cluster.slow_disk(starter, 2 * kTimeToWriteEpoch);
+    cluster.start_epoch(starter, {{"one\n"}});
+    cluster.run(kTimeToWriteEpoch);
+    cluster.slow_disk(starter, 0s);
+  }
+};
+
+TEST_P(FailedEpoch, DoesNotBeginWhenTheDiskIsFreed) {
+  for (Nanos since = 0ms; since < 5ms; since += 250us) {  // with and without another write under way
+    cluster.propose(cluster.await_leader());
+    cluster.run(since);
+    cluster.disk(starter).set_full(true);
+    cluster.start_epoch(starter, {{"one\n"}});
+    carry_on();
+    EXPECT_EQ(cluster.log(starter).status().epoch_error, "the disk is full");
+    cluster.disk(starter).set_full(false);
+    cluster.run(1s);
+    expect_nothing_lost();
+    ASSERT_EQ(cluster.log(starter).epoch(), 0);
+  }
+  stop_all();
+  start_all();
+  expect_nothing_lost();
+}
+
+TEST_P(FailedEpoch, DoesNotBeginWhenAHungDiskAnswers) {
+  cluster.commit(a, 10);
+  hang_in_restore();
+  carry_on();
+  cluster.run(2 * kTimeToWriteEpoch);
+  expect_nothing_lost();
+}
+
+TEST_P(FailedEpoch, NorIfItsReplicaIsThenCutOff) {
+  cluster.commit(a, 10);
+  hang_in_restore();
+  cluster.isolate(starter);
+  cluster.run(2 * kTimeToWriteEpoch);
+  EXPECT_FALSE(cluster.log(starter).serving());
+  carry_on();
+  cluster.heal();
+  cluster.run(1s);
+  expect_nothing_lost();
+}
+
+TEST_P(FailedEpoch, BeginsLateIfNobodyHasCarriedOn) {
+  cluster.commit(a, 10);
+  ASSERT_TRUE(cluster.settle());
+  cluster.stop(c);
+  hang_in_restore();
+  cluster.run(2 * kTimeToWriteEpoch);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(cluster.state(other), ElementsAre("one"));
+}
+
+// Either the others have heard of it, and wait, or what they go on to confirm stands.
+TEST_P(FailedEpoch, UndoesNothingWheneverItsReplicaCrashes) {
+  int carried_on = 0;
+  for (int step = 0; step < 200; ++step) {
+    Cluster trial(step);
+    const Replica leader = trial.await_leader();
+    const Replica crashing = GetParam() ? leader : (leader + 1) % 3;
+    trial.commit(leader, 3);
+    trial.start_epoch(crashing, {{"one\n"}});
+    const Nanos life = 250us * (step / 2);
+    trial.run(std::max<Nanos>(life - 1ms, 0ns));
+    trial.isolate(crashing);  // what it sends in its last moment never leaves its host
+    trial.run(std::min<Nanos>(life, 1ms));
+    const bool confirmed = trial.log(crashing).serving() && trial.log(crashing).epoch() != 0;
+    trial.stop(crashing);
+    trial.heal();
+    trial.run(2s);
+    if (const auto next = trial.leader(); next && trial.log(*next).epoch() == 0) {
+      ASSERT_FALSE(confirmed);
+      ++carried_on;
+      trial.commit(*next, 3);
+    } else {
+      trial.acknowledged.clear();
+    }
+    for (Replica id = 0; id < 3; ++id) {
+      if (step % 2 == 0) trial.stop(id);
+      if (!trial.up(id)) trial.start(id);
+    }
+    trial.run(1s);
+    ASSERT_TRUE(trial.settle()) << step;
+    ASSERT_THAT(trial.violations(crashing), IsEmpty()) << step;
+  }
+  EXPECT_GT(carried_on, 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FailedEpoch, testing::Bool());
+
 }  // namespace
 }  // namespace fabric::log

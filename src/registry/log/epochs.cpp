@@ -1,0 +1,122 @@
+// Beginning an epoch, joining one, and giving one up that nobody was told of in time.
+//
+// News of an epoch makes the others give up their history. They carry on until they hear of it, so it must
+// reach them while the operator still waits for the answer, or else only if they have done nothing meanwhile.
+#include "registry/log/raft.h"
+
+namespace fabric::log {
+
+void Raft::start_empty() {
+  local_.start_over({});
+  new_epoch_.reset();
+  commit_ = 0;
+  restore_due_ = true;
+  unproven_ = true;
+}
+
+// Histories of different epochs cannot be compared, so ours is set aside.
+void Raft::join_epoch(Ballot ballot) {
+  enter_term(ballot);
+  start_empty();
+  for (auto& [id, other] : peers_) other.unproven = true;
+}
+
+// An epoch that has yet to be used adds nothing to the history that it would replace.
+LogEnd Raft::history_end() const {
+  return new_epoch_ ? new_epoch_->replaced : LogEnd{local_.ballot().epoch, local_.last_term(), local_.last()};
+}
+
+Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
+  tick(now);
+  // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
+  Epoch epoch = std::max({local_.ballot().epoch + 1, highest_epoch_ + 1, at_least});
+  const Roster& roster = roster_.voters;
+  const Epoch place = std::ranges::find(roster, self_) - roster.begin();
+  while (epoch % roster.size() != place % roster.size()) ++epoch;
+  unearned_ = roster;
+  std::erase_if(unearned_,
+                [&](Replica id) { return seats().has(id) && std::ranges::count(seats().unearned, id) == 0; });
+  forget_early();
+  new_epoch_ = {.replaced = history_end(), .announce_by = now_ + kTimeToWriteEpoch};
+  if (local_.keep_way_back()) commit_before_epoch_ = commit_;
+  highest_epoch_ = epoch;
+  nonce_ += 2;  // so that what the others say of their logs is known to be said after the write
+  enter_term({epoch, term() + 1});
+  if (state) local_.start_over({local_.last() + 1, term(), std::move(*state)});
+  // The application starts over from the snapshot, which must not move ahead of it meanwhile.
+  local_.abandon_snapshot();
+  commit_ = local_.snapshot()->index;
+  restore_due_ = true;
+  for (auto& [id, other] : peers_) {
+    other.unproven = true;
+    other.consent.reset();
+  }
+  lead(Mandate::forced);
+  return epoch;
+}
+
+// After a start. An epoch gets its second entry only once it has been announced.
+void Raft::recall_new_epoch() {
+  if (local_.last() == local_.base() || local_.seats_index() != local_.last()) return;
+  if (const auto& replaced = local_.seats_at(local_.last())->replaced) new_epoch_ = {.replaced = *replaced};
+}
+
+// The epoch's write has failed, and the local log has gone back to the history that its disk still holds.
+void Raft::resume_old_epoch() {
+  new_epoch_.reset();
+  enter_term(local_.ballot());
+  may_vote_ = false;
+  quorum_stamp_ = 0;
+  commit_ = commit_before_epoch_;
+  restore_due_ = true;
+}
+
+// The others have carried on, so the epoch would undo what they have confirmed. A replica with a quorum or a
+// fuller log has all that this one had committed, so this one may catch up as if its disk were new.
+void Raft::hear_standing(Peer& from, const pb::Message& message) {
+  if (!new_epoch_ || new_epoch_->announced) return;
+  const LogEnd replaced = new_epoch_->replaced;
+  if (!message.standing().has_quorum() && decode(message.standing().end()) <= replaced) {
+    from.consent = {now_, !message.unproven()};
+    return;
+  }
+  join_epoch({replaced.epoch, replaced.term});
+  may_vote_ = false;
+  quorum_stamp_ = 0;
+}
+
+// As in an election, the word of a replica whose disk may be old counts only if all agree.
+bool Raft::nobody_carried_on() {
+  const auto consents = [&](Replica id, bool must_be_proven) {
+    if (id == self_) return true;
+    const auto& consent = peer(id).consent;
+    return consent && now_ - consent->came < timing_.absent && (consent->proven || !must_be_proven);
+  };
+  return seats().most([&](Replica id) { return consents(id, true); }) ||
+         seats().all([&](Replica id) { return consents(id, false); });
+}
+
+// Once the epoch is on the disk. Its second entry follows the announcement by a round trip, so that no crash
+// leaves that entry on the disk while the others have heard nothing.
+LocalTime Raft::poll_new_epoch() {
+  if (!new_epoch_) return LocalTime::max();
+  std::optional<LocalTime>& announced = new_epoch_->announced;
+  if (!announced) {
+    if (now_ >= new_epoch_->announce_by && !nobody_carried_on()) return LocalTime::max();
+    announced = now_;
+    for (auto& [id, other] : peers_) other.greet_at = now_;
+  }
+  const LocalTime heard_by = *announced + (roster_.voters.size() > 1 ? timing_.retry : 0ns);
+  if (now_ < heard_by) return heard_by;
+  establish_epoch();
+  return LocalTime::max();
+}
+
+void Raft::establish_epoch() {
+  new_epoch_.reset();
+  if (role_ != Role::leader) return;
+  serve_at_ = ready_at_ = local_.append(term(), {});
+  unproven_ = false;
+}
+
+}  // namespace fabric::log
