@@ -56,6 +56,20 @@ endfunction()
 set(own_network ${PROJECT_SOURCE_DIR}/tests/own_network.sh)
 set(python ${own_network} /usr/bin/python3 -B)
 
+# A plant's processes run in real time, and stall each other if they have fewer CPUs than this between them.
+set(plant_cpus 3)
+
+# Gives that many to each test that this folder has added, unless it states its own number.
+function(reserve_cpus_for_plants)
+  get_directory_property(tests TESTS)
+  foreach(test ${tests})
+    get_test_property(${test} PROCESSORS stated)
+    if(NOT stated)
+      set_tests_properties(${test} PROPERTIES PROCESSORS ${plant_cpus})
+    endif()
+  endforeach()
+endfunction()
+
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
 # One that links the simulator is labelled `simulated`: it never waits for real time, so a busy host is no matter.
 function(fabric_test name)
@@ -69,6 +83,10 @@ function(fabric_test name)
   if(fabric_sim IN_LIST ARGN)
     set(label unit-simulated)
   endif()
+  set(cpus 1)
+  if(fabric_launch IN_LIST ARGN)
+    set(cpus ${plant_cpus})
+  endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label})
+                       PROPERTIES LABELS ${label} PROCESSORS ${cpus})
 endfunction()

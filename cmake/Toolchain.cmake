@@ -26,6 +26,10 @@ if(CMAKE_UNITY_BUILD)
   add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
 endif()
 
+# Debug sections are most of each program, and archives would hold every object again.
+add_link_options(-Wl,--compress-debug-sections=zlib)
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <OBJECTS>")
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})

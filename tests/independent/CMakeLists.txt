@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 set(independent ${python} -m tests.independent)
 add_test(NAME independent.Promises COMMAND ${independent} --fabric $<TARGET_FILE:fabric> --seconds 30
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

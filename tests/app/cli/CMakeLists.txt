@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 fabric_test(cli fabric_cli)
 
 foreach(suite Api Commands Failover)

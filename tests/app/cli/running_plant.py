@@ -7,8 +7,10 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import time
+import uuid
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Callable, Optional, Sequence
@@ -54,6 +56,13 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 def true_time() -> float:
     """TAI, as the plant that started last keeps it. The host's date may have been stepped since then."""
     return time.monotonic() + RunningPlant.time_anchor
+
+
+def print_logs(folder: Path) -> None:
+    """CTest shows them only if the test has failed. Each line of a process begins with its time."""
+    logs = [log.read_text(errors="replace") for log in folder.glob("logs/*.log")]
+    lines = sorted("".join(logs).splitlines())
+    print("\nThe end of the plant's logs:", *lines[-60:], sep="\n", file=sys.stderr)
 
 
 def claim_ports(claim: socket.socket) -> int:
@@ -116,6 +125,7 @@ class RunningPlant:
         self.up.terminate()
         self.up.wait()
         self.claim.close()
+        print_logs(self.dir)
         self.folder.cleanup()
 
     def call(
@@ -156,6 +166,11 @@ class RunningPlant:
         wait_until(answered, "a salvo has a verdict")
         return replies[-1]
 
+    def take(self, destination: str, source: str, **more: Any) -> None:
+        routes = [{"destination": destination, "source": source}]
+        reply = self.post({"id": str(uuid.uuid4()), "routes": routes, **more})[1]
+        assert reply.get("outcome") == "accepted", reply
+
     def wanted(self) -> dict[str, Any]:
         return {each["name"]: each["wanted"] for each in self.get("/api/v1/destinations")}
 
@@ -170,16 +185,20 @@ class RunningPlant:
             error.add_note(self.fabric("why", name).stdout + self.fabric("history").stdout)
             raise
 
-    def slow_down_disks(self, by_ms: int, seconds: float) -> None:
-        """Of every replica, in a plant of 25 frames a second that allows faults."""
-        for name, each in self.processes.items():
+    def inject(self, **fault: Any) -> None:
+        """At every replica, from now on, in a plant of 25 frames a second that allows faults."""
+        fault["start_ns"] = self.get("/api/v1/plant")["frame"] * 40_000_000
+        for each in self.processes.values():
             if each["role"] != "registry":
                 continue
-            now = self.get("/api/v1/plant")["frame"] * 40_000_000
-            fault = dict(kind="disk_slow", target=name, amount_ms=by_ms, start_ns=now, duration_s=seconds)
             with closing(http.client.HTTPConnection(urlsplit(each["url"]).netloc, timeout=PATIENCE_S)) as to:
                 to.request("POST", "/debug/faults", json.dumps(fault))
                 assert to.getresponse().status < 300
+
+    def slow_down_disks(self, by_ms: int, seconds: float) -> None:
+        for name, each in self.processes.items():
+            if each["role"] == "registry":
+                self.inject(kind="disk_slow", target=name, amount_ms=by_ms, duration_s=seconds)
 
     def fabric(self, *arguments: str, stdin: str = "") -> "subprocess.CompletedProcess[str]":
         environment = {key: value for key, value in os.environ.items() if key != "FABRIC_URL"}

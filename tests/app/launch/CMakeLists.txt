@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 fabric_test(launch fabric_launch fabric_http fabric_runtime)
 target_compile_definitions(launch_test PRIVATE FABRIC_PROGRAM="$<TARGET_FILE:fabric>")
 add_dependencies(launch_test fabric fabric-lab)

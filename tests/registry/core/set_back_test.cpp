@@ -1,5 +1,5 @@
 // The plant's time goes back an hour, as it meets an older part that has the right date.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "control/control.pb.h"
 #include "tests/registry/core/rig.h"

@@ -1,7 +1,8 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 function(console_suites script)
   foreach(suite ${ARGN})
     add_test(NAME console.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${suite})
-    set_tests_properties(console.${suite} PROPERTIES TIMEOUT 400 PROCESSORS 2
+    set_tests_properties(console.${suite} PROPERTIES TIMEOUT 400
                          ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_registry")
   endforeach()
 endfunction()

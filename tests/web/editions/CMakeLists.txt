@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 fabric_test(editions fabric_sim fabric_roles)
 
 foreach(suite Changes Credentials)

@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL reserve_cpus_for_plants)
 fabric_test(nmos_registry fabric_nmos_registry)
 
 set(suites Api Leases Failover Receivers Owners Waiting Rules Names Spares SlowDisks NewLeader Crowd)
