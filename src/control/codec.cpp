@@ -54,6 +54,7 @@ void encode(const RouteResult& route, pb::Note& note) {
   if (!route.reason.empty()) note.set_reason(route.reason);
   note.set_rescheduled(route.rescheduled);
   note.set_locked(route.locked);
+  note.set_transient(route.transient);
   encode_levels(route.levels, *note.mutable_levels());
   encode_levels(route.cancelled, *note.mutable_cancelled());
   if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
@@ -66,6 +67,7 @@ void decode(const pb::Note& note, RouteResult& route) {
   route.reason = note.reason();
   route.rescheduled = note.rescheduled();
   route.locked = note.locked();
+  route.transient = note.transient();
   route.levels = decode_levels(note.levels());
   route.cancelled = decode_levels(note.cancelled());
   if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
@@ -118,6 +120,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   intent.set_fingerprint(request.fingerprint);
   intent.set_former_fingerprint(request.former_fingerprint);
   if (request.edition) out.set_edition(*request.edition);
+  if (request.epoch) out.set_epoch(*request.epoch);
   if (request.patience.age) out.set_life(request.patience.left().count());
   if (request.patience.until) out.set_until(epoch_ns(*request.patience.until));
   if (const Patience& patience = request.patience; patience.senders_time)
@@ -158,6 +161,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .former_fingerprint = request.intent().former_fingerprint()};
   out.forces_only_spares = request.forces_only_spares();
   if (request.has_edition()) out.edition = request.edition();
+  if (request.has_epoch()) out.epoch = request.epoch();
   if (request.has_until()) out.patience.until = decode_time(request.until());
   out.seen_locks.assign(request.intent().seen_locks().begin(), request.intent().seen_locks().end());
   if (request.intent().has_timecode()) out.timecode = std::max<std::int64_t>(request.intent().timecode(), 0);

@@ -85,6 +85,7 @@ struct SalvoRequest {
   std::uint64_t former_fingerprint = 0;  // as 0.5.0 stored it, if it took one
 
   std::optional<std::uint32_t> edition;  // of the plant by which its names were read
+  std::optional<std::uint64_t> epoch;    // of the log by which it was judged, if it must not act in another
   Patience patience;
 
   std::string refusal;  // the registry's own, of the whole request
@@ -134,6 +135,7 @@ struct RouteResult {
   FrameNumber frame;         // named for it, at the destination's own rate, unless rejected
   bool rescheduled = false;  // it missed the salvo's frame, and `frame` is the one named since
   bool locked = false;       // a lock rejected it, or was overridden
+  bool transient = false;    // what rejected it passes by itself, so it is worth asking again
   std::string reason;        // why it was rejected or failed; on an accepted route, a warning
 
   // The record has these once the take has left its timeline. Until then they are read from that.

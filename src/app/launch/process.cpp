@@ -140,6 +140,19 @@ nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* fold
   return kept;
 }
 
+// An old delay would play out of lip sync, so no copy is better than one that may have been left behind. A
+// full disk still lets it be removed, and one in a folder that takes no writes is not believed.
+nmos_node::NodeFile delay_file(const std::filesystem::path& dir, const std::string& node) {
+  const std::filesystem::path folder = dir / "delays";
+  nmos_node::NodeFile kept = node_file(dir, "delays", node);
+  if (access(folder.c_str(), W_OK) != 0) kept.text.reset();
+  kept.write = [write = kept.write, file = folder / node](const std::string& text) {
+    std::filesystem::remove(file);
+    write(text);
+  };
+  return kept;
+}
+
 // A file that cannot be read stops the process, which would otherwise write other figures over it.
 clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io) {
   const std::filesystem::path file = dir / "round-trips" / name;
@@ -302,7 +315,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                   .round_trips = round_trip_disk(options.plant.dir, options.name, loop)});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
-    node->panel().keep_delays_in(node_file(options.plant.dir, "delays", options.name));
+    node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));
     node->panel().keep_admissions_in(node_file(options.plant.dir, "senders", options.name));
   }
 

@@ -239,6 +239,9 @@ void Capture::take_big_pictures(LocalTime now, const ClockStamp& stamp) {
 }
 
 void Capture::send(Sender& sender, const Run& run) {
+  const Packing& packing = sender.cadence.packing();
+  sender.last_sent = polled_;
+  if (sound_withheld_ && packing.format().essence == Essence::audio) return;
   for (const Plane plane : kPlanes) {
     Run copy = run;
     copy.stream = streams_.of(sender.flow, plane);
@@ -246,10 +249,8 @@ void Capture::send(Sender& sender, const Run& run) {
     forwarder_.forward_live(copy);
   }
   feeds_.receive_local(sender.flow, run);
-  sender.last_sent = polled_;
   packets_sent_ += run.count;
 
-  const Packing& packing = sender.cadence.packing();
   if (sender.tap == nullptr || packing.format().essence == Essence::video) return;
   for (std::size_t i = 0; i < run.count; ++i) {
     const std::int64_t unit = (sender.next + i).value;

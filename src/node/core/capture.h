@@ -40,6 +40,9 @@ class Capture {
   bool capturing(FlowId flow) const;
   void set_present(FlowId flow, bool present);
 
+  // Sound is captured, so that its sources can be taken, but none is sent.
+  void withhold_sound(bool withheld) { sound_withheld_ = withheld; }
+
   // For a hand-over.
   void follow_dial(LocalTime now) {
     shutter_.follow_dial(clock_.plant_time(now));
@@ -122,6 +125,7 @@ class Capture {
   SendBuffers buffers_;
   std::vector<Shot> big_shots_;  // their senders wait for them
   bool any_big_ = false;
+  bool sound_withheld_ = false;
   PlantTime polled_;
   std::array<ClockStamp::Gate, 2> gates_;    // by plane, as of then
   PlantTime timed_from_ = PlantTime::max();  // nothing from before the clock had the time is sent

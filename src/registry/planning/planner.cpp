@@ -90,6 +90,9 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const PlantTime now = context_.time();
   if (!request.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
+  } else if (request.epoch && *request.epoch != context_.era().epoch) {
+    reject_all(request, plan, Refusal::invalid,
+               "the registry has been restored or recovered since it was judged");
   } else if (const auto cause = check_new_streams(context_, under_way_, request, plan); !cause.empty()) {
     reject_all(request, plan, Refusal::invalid, cause);
   } else if (const auto misfit = check_settings(context_, request); !misfit.empty()) {

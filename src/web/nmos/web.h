@@ -8,6 +8,10 @@
 
 namespace fabric::nmos {
 
+// On a page of the Query API: the epoch of the log that it shows. A restore begins another, and drops every
+// registration.
+inline constexpr const char* kEpochHeader = "fabric-epoch";
+
 web::Response json_response(const boost::json::value& body, int status = 200);
 
 // {code, error, debug}. An action may throw api::BadRequest instead.

@@ -21,7 +21,7 @@ struct PatchOutcome {
 
 // Activations for one instant become one salvo, and those of one destination fire together or not at all. A
 // patch that fails changes nothing. `done` is given one outcome for each patch, in order.
-void patch_ends(Service& service, nmos::Kind kind, const std::vector<Patch>& patches, std::string who,
-                std::function<void(const std::vector<PatchOutcome>&)> done);
+void patch_ends(Service& service, nmos::Kind kind, const std::vector<Patch>& patches, const std::string& who,
+                const std::function<void(const std::vector<PatchOutcome>&)>& done);
 
 }  // namespace fabric::nmos_node

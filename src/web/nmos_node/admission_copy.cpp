@@ -7,7 +7,7 @@
 namespace fabric::nmos_node {
 
 AdmissionCopy::AdmissionCopy(Io& io, NodeFile file) : file_(io, std::move(file), "admitted senders") {
-  std::istringstream lines(file_.text());
+  std::istringstream lines(file_.text().value_or(""));
   edge::Admission each;
   std::string key;
   while (std::getline(lines >> each.sender.ssrc >> each.sender.peer >> each.stream >> std::ws, key))

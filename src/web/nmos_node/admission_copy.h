@@ -16,6 +16,7 @@ class AdmissionCopy {
   // Both by the key of an input's setting.
   edge::Admissions of(const std::string& key) const;
   void keep(const std::string& key, edge::Admissions admissions);
+  void poll(LocalTime now) { file_.poll(now); }
 
  private:
   KeptFile file_;  // a line for each: SSRC, peer, stream tag, key

@@ -4,10 +4,11 @@ namespace fabric::nmos_node {
 
 DelayCopy::DelayCopy(Io& io, NodeFile file) : file_(io, std::move(file), "audio delays") {}
 
-SettingsByKey DelayCopy::read() const {
+std::optional<SettingsByKey> DelayCopy::read() const {
+  const std::optional<std::string>& text = file_.text();
   pb::Holdings kept;
+  if (!text || !kept.ParseFromString(*text)) return std::nullopt;
   SettingsByKey delays;
-  if (!kept.ParseFromString(file_.text())) return delays;
   for (const pb::Setting& setting : kept.settings())
     delays[setting.key()] = std::make_shared<const pb::Setting>(setting);
   return delays;

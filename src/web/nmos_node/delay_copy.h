@@ -11,8 +11,9 @@ class DelayCopy {
  public:
   DelayCopy(Io& io, NodeFile file);
 
-  SettingsByKey read() const;
+  std::optional<SettingsByKey> read() const;  // nothing if there is no copy to go by
   void keep(const std::vector<SettingPtr>& delays);
+  void poll(LocalTime now) { file_.poll(now); }
 
  private:
   KeptFile file_;

@@ -4,29 +4,53 @@
 
 namespace fabric::nmos_node {
 
+constexpr Nanos kWriteAgain = 200ms;
+
 KeptFile::KeptFile(Io& io, NodeFile file, const char* contents)
     : io_(io), file_(std::move(file)), contents_(contents), wanted_(file_.text) {}
 
-void KeptFile::keep(std::string text) {
+void KeptFile::keep(std::string text, Done done) {
   wanted_ = std::move(text);
+  if (done) waiting_.push_back(std::move(done));
   write_if_due();
 }
 
+void KeptFile::poll(LocalTime now) {
+  if (failed_at_ && abs(now - *failed_at_) >= kWriteAgain) write_if_due();
+}
+
 void KeptFile::write_if_due() {
-  if (!file_.write || wanted_ == file_.text || std::exchange(writing_, true)) return;
-  file_.text = wanted_;
+  if (writing_ || !wanted_) return;
+  if (wanted_ == file_.text) {
+    for (const Done& done : std::exchange(waiting_, {})) done("");
+    return;
+  }
+  writing_ = true;
+  const auto failure = std::make_shared<std::string>();
   io_.aside(
-      [file = file_, contents = contents_] {
+      [write = file_.write, text = *wanted_, failure] {
         try {
-          file.write(file.text);
+          write(text);
         } catch (const std::exception& error) {
-          spdlog::error("cannot keep a copy of the {}: {}", contents, error.what());
+          *failure = error.what();
         }
       },
-      [this](LocalTime) {
-        writing_ = false;
-        write_if_due();
+      [this, text = *wanted_, failure, waiting = std::exchange(waiting_, {})](LocalTime now) {
+        conclude(now, text, *failure);
+        for (const Done& done : waiting) done(*failure);
       });
+}
+
+void KeptFile::conclude(LocalTime now, std::string text, const std::string& failure) {
+  writing_ = false;
+  if (failure.empty()) {
+    if (std::exchange(failed_at_, std::nullopt)) spdlog::info("the {} are on disk again", contents_);
+    file_.text = std::move(text);
+  } else {
+    if (!std::exchange(failed_at_, now)) spdlog::error("cannot keep the {}: {}", contents_, failure);
+    file_.text.reset();  // a write can fail after it has replaced the file
+  }
+  if (failure.empty() || !waiting_.empty()) write_if_due();
 }
 
 }  // namespace fabric::nmos_node

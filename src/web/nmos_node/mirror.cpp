@@ -109,6 +109,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   source_port_ = update.source_port;
   current_ = update.current;
   locked_ = update.locked;
+  era_ = update.era;
   lent_ = update.lent;
   busy_ = update.busy;
   leaders_ = update.leaders;

@@ -41,13 +41,20 @@ struct End {
 
   std::optional<boost::json::object> staged;  // once it has been patched
   SalvoKey staged_salvo = 0;                  // which activated it, unless it was patched since
-  std::string staged_after;                   // the last activation that those values have outlasted
-  bool busy = false;                          // an activation or a cancel is on its way
+  // While they are only staged: that salvo and the last activation, as of the node's copy of them.
+  std::optional<std::pair<SalvoKey, std::string>> copied;
+  bool busy = false;  // an activation or a cancel is on its way
 
   bool is_sender() const { return kind == nmos::Kind::sender; }
-  bool is_only_staged() const { return staged && staged_salvo == 0; }
-  // Its salvo's id, which a restore keeps.
-  std::string last_activation() const { return records.empty() ? "" : records.back().connection.salvo(); }
+  // Then the log does not keep them: those of a scheduled activation stay staged if that is cancelled.
+  bool is_only_staged() const { return staged && (staged_salvo == 0 || staged_salvo != active.salvo); }
+  // Its salvo's id, which a restore keeps. One that is scheduled does not count yet.
+  std::string last_activation() const {
+    const auto last = std::find_if(records.rbegin(), records.rend(), [&](const Record& each) {
+      return !pending || each.salvo != pending->salvo;
+    });
+    return last == records.rend() ? "" : last->connection.salvo();
+  }
   bool has_record(SalvoKey salvo) const { return std::ranges::count(records, salvo, &Record::salvo) != 0; }
 };
 
@@ -70,6 +77,7 @@ class Mirror {
   const Process& node() const { return plant().processes[self_]; }
   std::string address_in(Plane plane) const { return interface_in(node(), plane).address; }
   bool current() const { return current_; }
+  Era era() const { return era_; }
   std::uint16_t source_port() const { return source_port_; }
 
   std::deque<End>& ends() { return ends_; }
@@ -81,6 +89,7 @@ class Mirror {
   // What a spare input is bound to, and what has a use for it.
   const pb::Connection& input(FlowId spare) const;
   bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
+  const std::vector<FlowId>& lent() const { return lent_; }
   bool is_lent(FlowId spare) const { return std::ranges::count(lent_, spare) != 0; }
   bool is_busy(FlowId spare) const { return std::ranges::count(busy_, spare) != 0; }
   bool plays(FlowId flow) const;
@@ -119,6 +128,7 @@ class Mirror {
   std::uint16_t source_port_ = 0;
   bool current_ = false;
   bool locked_ = false;
+  Era era_;
   std::deque<End> ends_;
   std::unordered_map<std::string, End*> by_id_;
   std::unordered_map<std::string, End*> by_key_;

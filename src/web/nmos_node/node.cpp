@@ -29,6 +29,8 @@ void start(Service& service, Task& task) {
 web::Handler serve(Surroundings surroundings, web::Handler rest) {
   const auto parts = std::make_shared<Parts>(std::move(surroundings));
   Service& service = parts->service;
+  if (const auto& write = service.surroundings().staged_file.write)
+    service.surroundings().panel.keep_staged_in({.write = write});
   if (!service.plant().nmos_registries.empty() || service.plant().dns_sd.browse)
     start(service, *(parts->registrar = std::make_unique<Registrar>(service)));
   const auto adopt = [&service, &adopter = parts->adopter] {

@@ -68,7 +68,10 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
 
 void Panel::keep_delays_in(NodeFile file) {
   delay_copy_.emplace(io_, std::move(file));
-  stand_ins_ = delay_copy_->read();
+  const std::optional<SettingsByKey> delays = delay_copy_->read();
+  capture_.withhold_sound(!delays);  // which could be out of lip sync by any delay
+  stand_ins_ = delays.value_or(SettingsByKey());
+  copy_due_ = true;  // even of no delays, so that the next run knows that there are none
   for (const auto& [key, value] : stand_ins_) changed_settings_.insert(key);
 }
 
@@ -84,6 +87,11 @@ void Panel::copy_delays() {
     if (use != uses_.end() && use->second.first == Use::delay) delays.push_back(value);
   }
   if (delay_copy_) delay_copy_->keep(delays);
+  capture_.withhold_sound(false);
+}
+
+void Panel::keep_staged(std::string text, const KeptFile::Done& done) {
+  staged_copy_ ? staged_copy_->keep(std::move(text), done) : done("");
 }
 
 void Panel::copy_admissions() {
@@ -105,7 +113,10 @@ void Panel::on_loans() {
 }
 
 void Panel::poll(LocalTime now) {
-  if (!publish_ && uses_.empty() && changed_settings_.empty()) return;
+  if (delay_copy_) delay_copy_->poll(now);
+  if (admission_copy_) admission_copy_->poll(now);
+  if (staged_copy_) staged_copy_->poll(now);
+  if (!publish_ && uses_.empty() && changed_settings_.empty() && !copy_due_) return;
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{};
   if (!stand_ins_.empty() && agent_.is_informed()) {
     for (const auto& [key, value] : std::exchange(stand_ins_, {})) changed_settings_.insert(key);
@@ -119,6 +130,7 @@ void Panel::poll(LocalTime now) {
   if (!locked_ && clock_.locked()) locked_ = publish_due_ = true;
   if (!current_ && clock_.locked() && agent_.is_informed()) current_ = publish_due_ = true;
   if (edges_.inputs().take_news_of_strangers()) publish_due_ = true;
+  if (std::exchange(era_, agent_.era()) != agent_.era()) publish_due_ = true;
   if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
     publish(time);
   changed_settings_.clear();
@@ -334,6 +346,7 @@ void Panel::publish(PlantTime now) {
       update.late_starts.insert(*late);
   }
   update.locked = locked_;
+  update.era = agent_.era();
   update.lent = agent_.lent();
   update.busy = agent_.busy();
   update.strangers = edges_.inputs().strangers();

@@ -48,6 +48,7 @@ struct Update {
   Leaders leaders;                                // likewise
   std::shared_ptr<const Plant> plant;             // as keep_alive gives it
   bool locked = false;                            // the node has the time; this stays true
+  Era era;                                        // of its settings and routes
 };
 
 // Ends the id of a salvo that is sent again, for the earliest frame, since its own was too soon.
@@ -74,9 +75,10 @@ class Panel final : private AgentWatcher {
 
   void take_edition(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
 
-  // Both before the first poll.
+  // All before the first poll.
   void keep_delays_in(NodeFile file);
   void keep_admissions_in(NodeFile file) { admission_copy_.emplace(io_, std::move(file)); }
+  void keep_staged_in(NodeFile file) { staged_copy_.emplace(io_, std::move(file), "staged values"); }
 
   void poll(LocalTime now);
   void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }
@@ -87,6 +89,7 @@ class Panel final : private AgentWatcher {
   void submit(LocalTime now, Order order, const SalvoCallback& done);
   void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
   void note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict);
+  void keep_staged(std::string text, const KeptFile::Done& done);
 
  private:
   enum class Use : std::uint8_t { sender, input, colour, delay };
@@ -135,6 +138,7 @@ class Panel final : private AgentWatcher {
   bool copy_due_ = false;
   std::map<FlowId, Spare> spares_;
   std::optional<AdmissionCopy> admission_copy_;
+  std::optional<KeptFile> staged_copy_;
   SettingsByKey followed_;                         // senders' settings, as last applied
   std::map<std::string, LateStarts> late_starts_;  // by the keys of those
   Leaders leaders_;
@@ -145,6 +149,7 @@ class Panel final : private AgentWatcher {
   bool publish_due_ = false;
   bool current_ = false;
   bool locked_ = false;
+  Era era_;
   std::uint16_t source_port_ = 0;
   std::set<std::string> changed_settings_;
   std::set<DestinationId> changed_destinations_;

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "plant/units.h"
+#include "web/nmos/web.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -49,6 +50,13 @@ RegisteredSender read_sender(const json::object& given) {
   return sender;
 }
 
+std::optional<std::uint64_t> epoch_of(const http::Result& result) {
+  if (!result.response || result.response->status != 200) return std::nullopt;
+  const auto header = result.response->headers.find(nmos::kEpochHeader);
+  if (header == result.response->headers.end()) return std::nullopt;
+  return std::strtoull(header->second.c_str(), nullptr, 10);
+}
+
 }  // namespace
 
 SenderWatch::SenderWatch(Service& service, std::function<void(const Senders&)> on_round)
@@ -71,10 +79,18 @@ void SenderWatch::ask() {
       fmt::format("/x-nmos/query/v1.3/senders?query.downgrade=v1.0&paging.limit=500&paging.since={}",
                   cursor_.empty() ? "0:0" : cursor_);
   replicas_[current_].send({"GET", target}, [this](const http::Result& result) {
-    if (!result.response || result.response->status != 200) {
+    const std::optional<std::uint64_t> epoch = epoch_of(result);
+    // Just after a restore, a replica can be behind the node or ahead of it. Its senders then say nothing of
+    // the node's inputs.
+    const Era own = service_.mirror().era();
+    if (!result.response || !epoch || (own.lineage != 0 && own.epoch != *epoch)) {
       current_ = (current_ + 1) % replicas_.size();
       // A sender that waits for a verdict gets it from the next replica, if that answers.
       return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? kBetweenLookUps : kBetweenRounds);
+    }
+    if (std::exchange(epoch_, *epoch) != *epoch && !cursor_.empty()) {
+      start_scan();
+      return ask();
     }
     if (read_page(*result.response)) return ask();
     if (!first_versions_) {

@@ -28,6 +28,7 @@ class SenderWatch {
 
   // For `on_round`. Only a scan shows which senders have gone.
   bool has_just_scanned() const { return rounds_ == 0; }
+  std::uint64_t epoch() const { return epoch_; }  // of the log that has these senders
   void scan_now() { hurried_ = true; }
   void scan_next() { scan_next_ = true; }  // after the usual rest
 
@@ -48,6 +49,7 @@ class SenderWatch {
   std::size_t current_ = 0;
   boost::asio::steady_timer timer_;
   std::string cursor_;
+  std::uint64_t epoch_ = 0;
   unsigned rounds_ = 0;  // since the last scan
   bool hurried_ = false;
   bool scan_next_ = false;

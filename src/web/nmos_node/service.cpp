@@ -9,6 +9,7 @@
 #include <random>
 
 #include "plant/networks.h"
+#include "web/api/router.h"
 #include "web/nmos/calls.h"
 #include "web/nmos_node/staged_copy.h"
 
@@ -48,7 +49,7 @@ void Service::on_update(const Update& update) {
   const edge::Inputs::Strangers known = std::exchange(strangers_, update.strangers);
   const auto is_new = [&](const auto& stranger) { return std::ranges::count(known, stranger) == 0; };
   if (stranger_listener_ && std::ranges::any_of(strangers_, is_new)) stranger_listener_();
-  if (outlast_activations(*mirror_) || (recalled_ && !update.late_starts.empty())) keep_staged([] {});
+  if (recalled_ && (outlast_activations(*mirror_) || !update.late_starts.empty())) keep_staged();
   for (const auto& task : std::exchange(early_, {})) task();
   if (mirror_->current()) {
     for (const auto& task : std::exchange(until_current_, {})) task();
@@ -72,37 +73,38 @@ void Service::await(std::function<bool()> condition, Nanos patience, std::functi
   });
 }
 
-void Service::recall_staged() try {
-  if (!std::exchange(recalled_, true) && with_.staged_file.read)
-    restore_staged(*mirror_, with_.staged_file.read());
-} catch (const std::exception& error) {
-  spdlog::error("cannot read the staged values: {}", error.what());
+// A read that fails may work the next time, so it discards nothing. Text that is damaged stays so.
+void Service::recall_staged() {
+  if (recalled_) return;
+  std::string text;
+  try {
+    if (with_.staged_file.read) text = with_.staged_file.read();
+  } catch (const std::exception& error) {
+    throw api::BadRequest(fmt::format("this node cannot read its staged values: {}", error.what()), 503);
+  }
+  recalled_ = true;
+  try {
+    restore_staged(*mirror_, text);
+  } catch (const std::exception& error) {
+    spdlog::error("the file of staged values is damaged: {}", error.what());
+  }
+  if (outlast_activations(*mirror_)) keep_staged();
 }
 
-void Service::keep_staged(std::function<void()> done) {
-  if (!with_.staged_file.write) return done();
-  await([this, number = ++stagings_] { return stagings_written_ >= number; }, 2s, std::move(done));
-  write_staged_if_due();
-}
-
-void Service::write_staged_if_due() {
-  if (stagings_written_ == stagings_ || std::exchange(writing_, true)) return;
-  const auto work = [write = with_.staged_file.write, text = write_staged(*mirror_)] {
-    try {
-      write(text);
-    } catch (const std::exception& error) {
-      spdlog::error("cannot keep the staged values: {}", error.what());
-    }
+void Service::keep_staged(std::function<void(const Keeping&)> done) {
+  constexpr Nanos kDiskPatience = 10s;
+  const auto keeping = std::make_shared<Keeping>();
+  const auto written = [this, keeping](const std::string& failure) {
+    asio::post(with_.context, [this, keeping, failure] {
+      *keeping = {true, failure};
+      wake_waiters();
+    });
   };
-  const auto written = [this, number = stagings_] {
-    stagings_written_ = number;
-    writing_ = false;
-    wake_waiters();
-    write_staged_if_due();
-  };
-  with_.io.post([this, work, written](LocalTime) {
-    with_.io.aside(work, [this, written](LocalTime) { asio::post(with_.context, written); });
-  });
+  with_.io.post(
+      [this, text = write_staged(*mirror_), written](LocalTime) { with_.panel.keep_staged(text, written); });
+  if (done)
+    await([keeping] { return keeping->ended; }, kDiskPatience,
+          [keeping, done = std::move(done)] { done(*keeping); });
 }
 
 std::string Service::new_salvo_id() const {

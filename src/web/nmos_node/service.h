@@ -48,9 +48,14 @@ class Service {
   void await(std::function<bool()> condition, Nanos patience, std::function<void()> done);
 
   // Once the mirror is current, before its first use. In a hand-over, the last run has stopped serving by
-  // then.
+  // then. Throws BadRequest.
   void recall_staged();
-  void keep_staged(std::function<void()> done);  // a disk that stalls holds `done` up for 2 s at most
+
+  struct Keeping {
+    bool ended = false;  // or else the disk has stalled
+    std::string failure;
+  };
+  void keep_staged(std::function<void(const Keeping&)> done = nullptr);
 
   std::string new_salvo_id() const;
   void submit(Order order, SalvoCallback done);
@@ -72,7 +77,6 @@ class Service {
 
   void on_update(const Update& update);
   void wake_waiters();
-  void write_staged_if_due();
   void take_edition(const Plant& edition);
   SalvoCallback back_here(SalvoCallback done);
 
@@ -86,9 +90,6 @@ class Service {
   std::function<void()> stranger_listener_;
   std::list<Waiter> waiters_;
   bool recalled_ = false;
-  std::uint64_t stagings_ = 0;
-  std::uint64_t stagings_written_ = 0;
-  bool writing_ = false;
 };
 
 // Why a call gave no reply of 200 to 299, or nothing.

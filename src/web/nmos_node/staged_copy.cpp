@@ -41,7 +41,7 @@ std::string write_staged(Mirror& mirror) {
   for (const End& end : mirror.ends()) {
     for (const auto& [salvo, time] : end.late_starts) all[late_key(end, salvo)] = epoch_ns(time);
     if (!end.removed && end.is_only_staged())
-      all[end.id] = {{"after", end.staged_after}, {"staged", *end.staged}};
+      all[end.id] = {{"after", end.last_activation()}, {"staged", *end.staged}};
   }
   return boost::json::serialize(all);
 }
@@ -49,9 +49,15 @@ std::string write_staged(Mirror& mirror) {
 bool outlast_activations(Mirror& mirror) {
   bool changed = false;
   for (End& end : mirror.ends()) {
-    if (end.busy || !end.is_only_staged() || end.staged_after == end.last_activation()) continue;
-    end.staged_after = end.last_activation();
-    changed = true;
+    if (end.busy || end.removed) continue;
+    if (end.pending && !end.staged && end.pending->connection.mode() != kImmediate) {  // of an earlier run
+      end.staged = staged_json(mirror, end);
+      end.staged->erase("activation");
+      end.staged_salvo = end.pending->salvo;
+    }
+    decltype(end.copied) now;
+    if (end.is_only_staged()) now.emplace(end.staged_salvo, end.last_activation());
+    changed = std::exchange(end.copied, now) != now || changed;
   }
   return changed;
 }
@@ -62,10 +68,10 @@ void restore_staged(Mirror& mirror, std::string_view text) {
   for (End& end : mirror.ends()) {
     restore_late_starts(mirror, end, all.as_object());
     const boost::json::value* kept = all.as_object().if_contains(end.id);
-    if (kept == nullptr || kept->at("after").as_string() != end.last_activation()) continue;
+    if (kept == nullptr || end.pending || kept->at("after").as_string() != end.last_activation()) continue;
     try {
       end.staged = apply_patch(mirror, end, as_patch(mirror, end, kept->at("staged"))).staged;
-      end.staged_after = end.last_activation();
+      end.copied.emplace(0, end.last_activation());
     } catch (const std::exception& error) {
       spdlog::warn("what was staged for {} is dropped: {}", end.key, error.what());
     }

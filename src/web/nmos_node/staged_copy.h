@@ -8,7 +8,8 @@ namespace fabric::nmos_node {
 
 std::string write_staged(Mirror& mirror);
 
-// A restore or an undo can change an end's last activation and leave its staged values. True if one has.
+// Whether the text is out of date: values have been activated, or a restore or an undo has changed an end's
+// last activation and left its staged values.
 bool outlast_activations(Mirror& mirror);
 
 // It leaves out what an activation has since replaced, and what the plant no longer takes.

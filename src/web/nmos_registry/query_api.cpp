@@ -94,8 +94,12 @@ class QueryApi {
   QueryApi(Registrar& registrar, Minor minor) : registrar_(registrar), minor_(minor) {}
 
   void list(Kind kind, const Call& call, const web::Reply& reply) const {
-    answer(reply, [query = read_query(kind, minor_, call.request.target), url = url_for(call)](
-                      QueryService& service) { return write_page(service.index().page(query), query, url); });
+    answer(reply, [query = read_query(kind, minor_, call.request.target),
+                   url = url_for(call)](QueryService& service) {
+      web::Response page = write_page(service.index().page(query), query, url);
+      page.headers[kEpochHeader] = std::to_string(service.epoch);
+      return page;
+    });
   }
 
   void show(Kind kind, const Call& call, const web::Reply& reply) const {

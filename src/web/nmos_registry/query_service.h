@@ -41,6 +41,7 @@ class QueryService {
   // For that work alone.
   const Index& index() const { return index_; }
   Subscriptions& subscriptions() { return subscriptions_; }
+  std::uint64_t epoch = 0;  // of the log that the index shows
 
  private:
   void post(std::function<void()> task);

@@ -137,7 +137,11 @@ void Registrar::consult(QueryService::Work work, OnVerdict refuse) {
       if (!query_service_)
         query_service_ = std::make_unique<QueryService>(names_->resources(), context_.io.random());
       brief_library();
-      if (briefed_ == 0 || !query_service_->consult(work))
+      const auto dated = [work, epoch = context_.era().epoch](QueryService& service) {
+        service.epoch = epoch;
+        work(service);
+      };
+      if (briefed_ == 0 || !query_service_->consult(dated))
         refuse({503, "too many queries are waiting; ask again shortly"});
     };
     registry_.confirm([this, pass_on = std::move(pass_on)](bool current) {

@@ -140,11 +140,6 @@ class Claims(Described):
     def test_a_spares_sender_states_the_colour_of_its_stream(self) -> None:
         self.assertIn("colorimetry=BT2020; ", self.text(self.sender(self.wide_spare()) + "/transportfile"))
 
-    def staged_after_a_restart(self, end: str) -> Any:
-        self.restart("out")
-        wait_until(lambda: request("GET", end + "/staged")[0] == 200, "it knows what is stored")
-        return self.get(end + "/staged")
-
     def test_a_restart_keeps_what_is_staged_until_an_activation_replaces_it(self) -> None:
         receiver = self.receiver("mon2 video")
         staged = self.patch(receiver, {"sender_id": self.to("cam2 video")["sender_id"]})

@@ -4,10 +4,11 @@ import threading
 import time
 import unittest
 from typing import Any
+from urllib.request import urlopen
 
 from keeping import Keeping
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
-from running_plant import wait_until
+from running_plant import PATIENCE_S, wait_until
 
 
 def later() -> str:
@@ -84,21 +85,17 @@ class NextDevice(WithBox):
         self.leg = ("127.0.0.1", free_port())
         self.box = self.enterContext(Device(lambda *_: (200, audio_sdp(self.leg)))).url
 
-    def force(self, destination: str, source: str) -> None:
-        routes = [{"destination": destination, "source": source}]
-        self.plant.post({"id": destination, "force": True, "routes": routes})
-
     def test_a_source_does_not_play_the_next_device_on_its_senders_port(self) -> None:
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
-        self.force("speaker", "guest1")
+        self.plant.take("speaker", "guest1", force=True)
         self.call("DELETE", f"resource/senders/{first}")
         with tone(0x11, self.leg):
             self.hear(0x11)
         second = self.add_sender(self.owner, self.box, "B", "Second")
         self.wait_for("guest2", "B")
         with tone(0x22, self.leg):
-            self.force("far", "guest2")
+            self.plant.take("far", "guest2", force=True)
             self.plant.wait_for("far", audio="guest2")
             heard = {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 1000)}
         self.assertNotIn(0x22, heard)
@@ -113,10 +110,17 @@ class NextDevice(WithBox):
 class RestoredDevice(WithBox, Keeping):
     def call(self, method: str, path: str) -> None:
         """A restore has already dropped every registration."""
-        request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
+        status, reply = request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
+        self.assertTrue(status < 300 or path.endswith(self.node), reply)
+
+    def epoch_of_senders(self) -> int:
+        with urlopen(f"{self.plant.url}/x-nmos/query/v1.3/senders", timeout=PATIENCE_S) as page:
+            return int(page.headers["Fabric-Epoch"])
 
     def bring_back(self, backup: Any) -> None:
+        before = self.epoch_of_senders()
         self.restore(backup)
+        self.assertGreater(self.epoch_of_senders(), before)
 
     def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
         leg = self.legs["/B"] = self.legs["/A"]

@@ -294,7 +294,7 @@ class PlantTest(unittest.TestCase):
         else:
             os.kill(process["pid"], signal.SIGKILL)
             wait_until(lambda: not Path(f"/proc/{process['pid']}").exists(), "it has gone")
-        again = subprocess.Popen(process["argv"], stderr=subprocess.DEVNULL)
+        again = subprocess.Popen(process["argv"])
         self.addClassCleanup(again.wait)
         self.addClassCleanup(again.terminate)
         self.children[node] = again
@@ -308,6 +308,11 @@ class PlantTest(unittest.TestCase):
             return False
 
         wait_until(answers, "it is back")
+
+    def staged_after_a_restart(self, end: str) -> Any:
+        self.restart("out")
+        wait_until(lambda: request("GET", end + "/staged")[0] == 200, "it knows what is stored")
+        return self.get(end + "/staged")
 
 
 class Registering(PlantTest):

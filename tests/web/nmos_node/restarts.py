@@ -11,7 +11,12 @@ from running_plant import PATIENCE_S, true_time, wait_until
 from streams import timestamp
 
 
-class Restarts(PlantTest):
+def delay_of(packet: bytes) -> int | None:
+    first = int.from_bytes(packet[12:18], "big")
+    return (timestamp(packet) - first) % 2**32 if first else None
+
+
+class WithFeed(PlantTest):
     feed = 0
 
     @classmethod
@@ -24,6 +29,16 @@ class Restarts(PlantTest):
     def without_registry(self) -> ContextManager[None]:
         return self.paused("reg1", "reg2", "reg3")
 
+    def wait_for_copy(self, samples: int) -> None:
+        def is_kept() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                return str(samples).encode() in (self.plant.dir / "delays/in").read_bytes()
+            return False
+
+        wait_until(is_kept, "the node has its copy")
+
+
+class Restarts(WithFeed):
     def first_answer(self, method: str, url: str, body: Any = None) -> tuple[int, Any]:
         """Asks without a pause, to meet the node as early as a controller could."""
         deadline = time.monotonic() + PATIENCE_S
@@ -47,16 +62,11 @@ class Restarts(PlantTest):
         self.assertTrue(after["master_enable"])
 
     def test_an_audio_delay_holds_without_the_registry(self) -> None:
-        def delay_of(packet: bytes) -> int | None:
-            first = int.from_bytes(packet[12:18], "big")
-            return (timestamp(packet) - first) % 2**32 if first else None
-
-        route = {"destination": "speaker", "source": "feed"}
         with counting(("127.0.0.1", self.feed)):
-            self.plant.post({"id": "feed", "force": True, "routes": [route]})
+            self.plant.take("speaker", "feed", force=True)
             self.plant.call("PUT", "/api/v1/sources/feed/audio-delay", {"delay": "12.5ms"})
             next(each for each in packets(self.outputs["audio"]) if delay_of(each) == 600)
-            wait_until((self.plant.dir / "delays/in").exists, "the node has its copy")
+            self.wait_for_copy(600)
             with self.without_registry():
                 delays = map(delay_of, packets(self.outputs["audio"]))
                 self.start_again("in")
