@@ -124,6 +124,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
 - [Unsteady tests of NMOS and the console](unsteady-web-tests.md)
+- [Making the whole check steady](steady-tests.md)
+- [The work that was set aside after 0.7.0](set-aside-work.md)
 - [Unsteady tests of hosts](unsteady-host-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
