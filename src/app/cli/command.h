@@ -12,9 +12,6 @@
 
 namespace fabric::cli {
 
-// So that an unset shell variable is never taken for "now" or "all". Only a description may be empty.
-void refuse_empty_values(CLI::App& command);
-
 class Commands {
  public:
   Commands(CLI::App& app, int& exit_code) : app_(app), exit_code_(exit_code) {}
@@ -25,7 +22,6 @@ class Commands {
     const auto command = std::make_shared<Command>();
     CLI::App& app = *app_.add_subcommand(name, summary)->footer("Examples:\n" + examples);
     command->declare(app);
-    refuse_empty_values(app);
     app.callback([command, &exit_code = exit_code_] { exit_code = static_cast<int>(command->run()); });
   }
 

@@ -62,6 +62,8 @@ struct Export {
     if (!confirmed)
       throw Failure(Exit::unreachable, "no replica has a quorum, so the current routes are not known");
     if (body.as_array().empty()) throw Failure(Exit::error, "no destination matches");
+    if (const auto name = selection.lacking_from(body.as_array()))
+      throw Failure(Exit::error, fmt::format("no destination matches \"{}\"", *name));
     for (const json::value& destination : body.as_array()) {
       if (text_of(destination, "reason") == kEstranged)
         throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), kEstranged));

@@ -178,7 +178,7 @@ Exit report_salvo(Answer answer, bool json, const std::vector<std::size_t>& rows
     print_json(answer.body);
     return exit;
   }
-  std::cout << printable(headline(answer.body)) << '\n';
+  std::cout << printable_line(headline(answer.body)) << '\n';
   print_routes(answer.body.at("routes").as_array(), rows);
   if (exit == Exit::unknown)
     std::cout << "Ask later with `fabric lookup`, or send it again with the same --id.\n";

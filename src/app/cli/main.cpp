@@ -1,6 +1,7 @@
 #include <boost/json/object.hpp>
 #include <iostream>
 
+#include "app/cli/arguments.h"
 #include "app/cli/command.h"
 #include "app/cli/print.h"
 #include "app/launch/commands.h"
@@ -36,9 +37,11 @@ int report(const CLI::App& app, const char* cause, Exit exit) {
   return static_cast<int>(exit);
 }
 
+// Empty if it is known, or an option.
 std::string unknown_command(const CLI::App& app, std::string_view given) {
   std::vector<std::string> names;
   for (const CLI::App* command : app.get_subcommands({})) names.push_back(command->get_name());
+  if (given.starts_with('-') || std::ranges::count(names, given) > 0) return {};
   return fabric::unknown_name("command", given, names) + "; `fabric --help` lists them";
 }
 
@@ -71,14 +74,15 @@ int main(int argc, char** argv) {
     return static_cast<int>(Exit::usage);
   }
   try {
-    app.parse(argc, argv);
+    run_command_line(app, {argv + 1, argv + argc});
     return exit_code;
   } catch (const CLI::ParseError& error) {
-    if (argc > 1 && argv[1][0] != '-' && app.get_subcommands().empty()) {
-      return report(app, unknown_command(app, argv[1]).c_str(), Exit::usage);
-    }
+    if (const std::string cause = unknown_command(app, argv[1]); !cause.empty())
+      return report(app, cause.c_str(), Exit::usage);
     if (app.exit(error) == 0) return 0;
-    if (wants_json(app)) print_json(boost::json::object{{"error", error.what()}});
+    // The words may have been refused before any option was read.
+    if (wants_json(app) || std::count(argv, argv + argc, std::string_view("--json")) > 0)
+      print_json(boost::json::object{{"error", error.what()}});
     return static_cast<int>(Exit::usage);
   } catch (const Failure& failure) {
     return report(app, failure.what(), failure.exit);

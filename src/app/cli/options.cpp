@@ -2,17 +2,10 @@
 
 #include <fmt/format.h>
 
-namespace fabric::cli {
+#include "app/cli/print.h"
+#include "web/api/patterns.h"
 
-void refuse_empty_values(CLI::App& command) {
-  const auto not_empty = [](const std::string& value) -> std::string {
-    return value.empty() ? "it is empty" : "";
-  };
-  for (CLI::Option* option : command.get_options()) {
-    if (option->get_items_expected_max() > 0 && !option->check_lname("description"))
-      option->transform(CLI::Validator(not_empty, ""));  // which, unlike a check, comes before the others
-  }
-}
+namespace fabric::cli {
 
 void declare_options(CLI::App& app, ClientOptions& options) {
   auto* dir = app.add_option("--dir", options.dir, "The folder given to `fabric up` (or FABRIC_DIR)")
@@ -78,6 +71,18 @@ std::string Selection::query() const {
   add("site", sites);
   add("status", statuses);
   return text;
+}
+
+std::optional<std::string> Selection::lacking_from(const boost::json::array& rows) const {
+  if (names.empty() || !sites.empty() || !statuses.empty()) return std::nullopt;
+  for (const std::string& name : api::split_patterns(fmt::to_string(fmt::join(names, ",")))) {
+    const auto has_it = [wanted = api::Patterns{name}](const boost::json::value& row) {
+      return api::matches_any(wanted, text_of(row, "name")) ||
+             api::matches_any(wanted, text_of(row, "label"));
+    };
+    if (name.find_first_of("*?[") == std::string::npos && std::ranges::none_of(rows, has_it)) return name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace fabric::cli

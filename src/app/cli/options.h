@@ -19,6 +19,9 @@ struct Selection {
   std::vector<std::string> statuses;
 
   std::string query() const;
+
+  // A name that was given in full and that none of `rows` has, unless a site or status could be the cause.
+  std::optional<std::string> lacking_from(const boost::json::array& rows) const;
 };
 
 void declare_options(CLI::App& app, Selection& selection);

@@ -44,6 +44,19 @@ bool has_outcome(const boost::json::value& body) {
   return body.is_object() && body.get_object().contains("outcome");
 }
 
+// What a replica said had gone wrong, if anything.
+std::string own_error_in(const http::Result& result) {
+  if (!result.response || !result.response->headers.contains(web::kOwnError)) return {};
+  const boost::json::value body = json_in(*result.response);
+  return body.is_object() ? text_of(body, "error") : "";
+}
+
+// It was done, but a disk did not take it. Asking again would only do it again.
+void fail_if_not_kept(const http::Result& result) {
+  if (!result.response || result.response->status != 507) return;
+  if (const std::string cause = own_error_in(result); !cause.empty()) throw Failure(Exit::unknown, cause);
+}
+
 bool says_try_again(const web::Response& response) {
   return response.status == 429 || response.status == 503;
 }
@@ -107,7 +120,9 @@ std::vector<std::string> urls_in(const std::filesystem::path& dir, bool even_if_
 std::vector<std::string> find_urls(const ClientOptions& options) {
   if (!options.urls.empty()) return options.urls;
   if (!options.dir.empty()) return urls_in(options.dir, options.even_if_starting);
-  if (const std::string list = environment("FABRIC_URL"); !list.empty()) {
+  if (const char* list = std::getenv("FABRIC_URL")) {
+    // FABRIC_DIR may name another plant than was meant.
+    if (*list == '\0') throw Failure(Exit::usage, "FABRIC_URL is empty; give it an address, or unset it");
     const auto urls = split(list, ',');
     return {urls.begin(), urls.end()};
   }
@@ -137,10 +152,13 @@ boost::json::value unless_error(boost::json::value body, int status, Exit if_abs
 }  // namespace
 
 Replicas::Replicas(const ClientOptions& options)
-    : given_(find_urls(options)), timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)) {
+    : given_(find_urls(options)),
+      timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)),
+      started_(options.started) {
   const http::Access access = find_access(options);
   for (const std::string& given : given_) {
     const std::string url = given.find("://") == std::string::npos ? "http://" + given : given;
+    http::check_address(url);
     replicas_.push_back({url, http::Client(context_, url, access), "not tried in time"});
   }
   if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
@@ -161,6 +179,7 @@ Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, mil
     if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
     problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
     if (result.response && result.response->status < 300) problem += ", but not a replica's whole answer";
+    if (const std::string cause = own_error_in(result); !cause.empty()) problem += ": " + cause;
     *awaited = std::move(result);
   };
   context_.restart();
@@ -220,7 +239,7 @@ http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeou
 
 boost::json::value Replicas::body_of(const web::Response& response) const {
   try {
-    return api::parse_json(response.body);
+    return api::parse_description(response.body);
   } catch (const std::exception&) {
     throw Failure(Exit::error, replicas_[current_].url + " is not a replica: its answer is not JSON");
   }
@@ -273,6 +292,7 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
       const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
       const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
+      fail_if_not_kept(result);
       reached |= result.sent;
       in_doubt |= may_act(result) && method != "GET";
       if (!result.response) continue;
@@ -351,12 +371,12 @@ Replicas::Reading Replicas::read(const std::string& target, Exit if_absent) {
 // late if the request had to wait, so a slow answer is checked by a second.
 Replicas::Start Replicas::start() {
   Start start{PlantTime::max()};
+  const auto deadline = Steady::now() + timeout_;
   for (int readings = 0; readings < 2;) {
     const auto [plant, confirmed, asked] = read("/api/v1/plant");
     const PlantTime time{Nanos{api::read_time_ns("time", text_of(plant, "time"))}};
     if (time == PlantTime{}) {
-      if (Steady::now() > started_ + timeout_)
-        throw Failure(Exit::unreachable, "no replica knows the time yet");
+      if (Steady::now() > deadline) throw Failure(Exit::unreachable, "no replica knows the time yet");
       std::this_thread::sleep_for(kPause);
       continue;
     }

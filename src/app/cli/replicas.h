@@ -21,6 +21,7 @@ struct ClientOptions {
   std::string authority_file;
   double timeout_s = 10;
   bool json = false;
+  std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();  // of the command
 };
 
 inline constexpr const char* kRefusedAfterSilence =
@@ -61,8 +62,8 @@ class Replicas {
   };
   Reading read(const std::string& target, Exit if_absent = Exit::error);
 
-  // The plant's time when this was made. A time that the operator gives counts from then, however long the
-  // replicas take to answer.
+  // The plant's time when the command started. A time that the operator gives counts from then, however
+  // long a file takes to read or the replicas to answer.
   struct Start {
     PlantTime time;
     Rate house_rate;
@@ -108,7 +109,7 @@ class Replicas {
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;
   std::chrono::milliseconds timeout_;
-  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point started_;
   std::optional<PlantTime> plant_started_;  // the same instant, once a replica has told the time
   bool hurried_ = false;
   bool seeking_ = false;

@@ -1,4 +1,5 @@
 #include <boost/algorithm/string/predicate.hpp>
+#include <set>
 
 #include "app/cli/files.h"
 #include "app/cli/options.h"
@@ -16,6 +17,25 @@ bool is_json(const std::string& file, std::string_view text) {
   text = api::without_byte_order_mark(text);
   return text.find_first_not_of(" \t\r\n") == text.find_first_of("{[") && !text.empty();
 }
+
+// Whether one of the plant's lists has a name. Most sheets never ask, so it is read on first use.
+struct Listed {
+  bool operator()(std::string_view name) {
+    if (!folded) {
+      const boost::json::value rows = Replicas(client).read(path).body;
+      folded.emplace();
+      for (const boost::json::value& row : rows.as_array()) {
+        folded->insert(fold_name(text_of(row, "name")));
+        if (text_of(row, "status") == "unverified") folded->insert(text_of(row, "label"));
+      }
+    }
+    return folded->contains(fold_name(name));
+  }
+
+  const ClientOptions& client;
+  std::string path;
+  std::optional<std::set<std::string>> folded;
+};
 
 struct Salvo {
   void declare(CLI::App& app) {
@@ -39,18 +59,11 @@ struct Salvo {
 
 SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client) {
   const std::string text = read_file(file);
-  std::optional<boost::json::value> listed;
-  const auto is_destination = [&](std::string_view name) {
-    if (!listed) listed = Replicas(client).read("/api/v1/destinations").body;
-    return std::ranges::any_of(listed->as_array(), [folded = fold_name(name)](const auto& row) {
-      return fold_name(text_of(row, "name")) == folded ||
-             (text_of(row, "status") == "unverified" && text_of(row, "label") == folded);
-    });
-  };
   SalvoFile given;
   try {
     if (!is_json(file, text)) {
-      sheet::Sheet sheet = sheet::read_sheet(text, is_destination);
+      sheet::Sheet sheet =
+          sheet::read_sheet(text, Listed{client, "/api/v1/destinations"}, Listed{client, "/api/v1/sources"});
       given.salvo["routes"] = std::move(sheet.routes);
       given.salvo["require"] = "all";  // a mistyped name must not put half of a sheet on air
       given.rows = std::move(sheet.rows);

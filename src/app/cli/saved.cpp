@@ -13,9 +13,9 @@ namespace json = boost::json;
 
 constexpr const char* kAll = "(all)";  // what --current is given when it names no destination
 
-// What a file holds as a request to fire, or as `saved --json` printed it. The registry checks the rest.
-constexpr std::string_view kNotSaved[] = {"id",   "frame", "timecode", "force", "dry_run", "override",
-                                          "name", "count", "revision", "who",   "time"};
+// What a file holds as a request to fire, and as `saved --json` printed it. The registry checks the rest.
+constexpr std::string_view kOfOneFiring[] = {"id", "frame", "timecode", "force", "dry_run", "override"};
+constexpr std::string_view kOfTheListing[] = {"name", "count", "revision", "who", "time"};
 
 struct Named {
   void declare_name(CLI::App& app) { app.add_option("name", name, "The saved salvo's name")->required(); }
@@ -50,7 +50,11 @@ struct Save : Named {
     if (!file.empty()) {
       given = read_salvo_file(file, options.client);
       for (const auto& [key, value] : given.salvo) {
-        if (std::ranges::count(kNotSaved, std::string_view(key)) == 0) request[key] = value;
+        if (std::ranges::count(kOfOneFiring, std::string_view(key)) > 0) {
+          std::cerr << '"' << key << "\" is not saved; give it to `fabric fire`\n";
+        } else if (std::ranges::count(kOfTheListing, std::string_view(key)) == 0) {
+          request[key] = value;
+        }
       }
     } else {
       request["current"] = destinations == Cells{kAll}

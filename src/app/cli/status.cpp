@@ -72,9 +72,12 @@ struct Status {
       print_rows(rows, listing.columns);
       print_totals(rows);
     }
-    const bool healthy = confirmed && !rows.empty() && std::ranges::all_of(rows, [&](const json::value& row) {
-                           return std::ranges::count(listing.healthy, text_of(row, "status")) > 0;
-                         });
+    const std::optional<std::string> lacking = selection.lacking_from(rows);
+    if (lacking) std::cerr << "fabric: nothing matches \"" << printable_line(*lacking) << "\"\n";
+    const bool healthy =
+        confirmed && !lacking && !rows.empty() && std::ranges::all_of(rows, [&](const json::value& row) {
+          return std::ranges::count(listing.healthy, text_of(row, "status")) > 0;
+        });
     return check && !healthy ? Exit::unhealthy : Exit::ok;
   }
 

@@ -33,6 +33,7 @@ struct Unpack {
   void declare(CLI::App& app) {
     app.add_option("file", file, "As `fabric backup` wrote it; - is standard input")->required();
     app.add_option("folder", folder, "A new or empty folder")->required();
+    app.add_flag("--json", json, "Print JSON");
   }
 
   // Nothing is written outside the folder, whatever the backup says.
@@ -53,21 +54,28 @@ struct Unpack {
     int climb = 0;
     for (const auto& each : files->as_object()) climb = std::max(climb, climb_of(std::string(each.key())));
     for (; climb > 0; --climb) home /= "plant";
+    boost::json::array to_copy;
     for (const auto& each : files->as_object()) {
       const std::filesystem::path name = std::string(each.key());
       const auto place =
           name.is_absolute() ? folder / "absolute" / name.lexically_normal().relative_path() : home / name;
       write_with_folders(place, each.value().as_string());
-      if (name.is_absolute())
-        std::cout << printable(fmt::format("Copy {} to {}, where the plant file names it.", place.string(),
-                                           name.string()))
-                  << '\n';
+      if (name.is_absolute()) to_copy.push_back({{"from", place.string()}, {"to", name.string()}});
     }
     // A plant whose file states no name is named after the file.
     const std::string plant = text_of(backup, "plant");
     const auto written =
         home / (plant.empty() || plant.find('/') != std::string::npos ? "plant.toml" : plant + ".toml");
     write_with_folders(written, toml->as_string());
+    if (json) {
+      print_json({{"plant_file", written.string()}, {"copy", to_copy}});
+      return Exit::ok;
+    }
+    for (const boost::json::value& each : to_copy) {
+      std::cout << printable_line(fmt::format("Copy {} to {}, where the plant file names it.",
+                                              text_of(each, "from"), text_of(each, "to")))
+                << '\n';
+    }
     std::cout << fmt::format("wrote {}; start the plant from it, and then restore the backup\n",
                              printable(written.string()));
     return Exit::ok;
@@ -75,6 +83,7 @@ struct Unpack {
 
   std::string file;
   std::filesystem::path folder;
+  bool json = false;
 };
 
 }  // namespace

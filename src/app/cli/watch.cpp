@@ -95,12 +95,12 @@ struct Watch {
       for (auto& [name, known] : shown) known.listed = false;
     }
     if (event == "destinations") {
-      const json::value rows = api::parse_json(data);
+      const json::value rows = api::parse_description(data);
       for (const json::value& row : rows.as_array()) show_change(row);
     }
     if (event != "tick") return true;
     last_id = next_id;
-    const bool confirmed = api::parse_json(data).at("confirmed").as_bool();
+    const bool confirmed = api::parse_description(data).at("confirmed").as_bool();
     if (confirmed) drop_unlisted();
     if (std::exchange(lost, false)) {
       for (auto& [name, known] : shown) show_change(json::value(known.row));

@@ -11,16 +11,19 @@ namespace {
 namespace json = boost::json;
 
 void print_explanation(const json::value& why) {
-  std::string text = fmt::format("{}  {}\n", clock_time(text_of(why, "time")), text_of(why, "summary"));
+  // These quote names and reasons, which must not make lines that pass for the plant's own.
+  const auto said = [](const json::value& in, std::string_view key) {
+    return printable_line(text_of(in, key));
+  };
+  std::cout << fmt::format("{}  {}\n", clock_time(text_of(why, "time")), said(why, "summary"));
   for (const json::value& finding : why.at("findings").as_array()) {
-    const std::string level = text_of(finding, "level");
-    text += fmt::format("\n  {}{}{}\n  What to do: {}\n", level, level.empty() ? "" : ": ",
-                        text_of(finding, "cause"), text_of(finding, "remedy"));
+    const std::string level = said(finding, "level");
+    std::cout << fmt::format("\n  {}{}{}\n  What to do: {}\n", level, level.empty() ? "" : ": ",
+                             said(finding, "cause"), said(finding, "remedy"));
   }
-  if (!why.at("events").as_array().empty()) text += "\nAround that time:\n";
+  if (!why.at("events").as_array().empty()) std::cout << "\nAround that time:\n";
   for (const json::value& event : why.at("events").as_array())
-    text += fmt::format("  {}  {}\n", clock_time(text_of(event, "time")), text_of(event, "text"));
-  std::cout << printable(text);
+    std::cout << fmt::format("  {}  {}\n", clock_time(text_of(event, "time")), said(event, "text"));
 }
 
 struct Why {

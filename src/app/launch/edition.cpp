@@ -171,6 +171,7 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
   if (!resumes && !options.join.empty()) {
+    http::check_address(options.join);
     const std::string record =
         ask_for_record(options.join, access_as(security::Rank::admin, credentials), kTimeToJoin);
     if (includes_file(record) || digests_in(record) == file->edition.digests) return resume(record);

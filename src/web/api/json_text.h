@@ -11,7 +11,11 @@
 
 namespace fabric::api {
 
-// Throws BadRequest, with the line and column, unless `text` is JSON of modest depth.
+// Throws BadRequest, with the line and column, unless `text` is JSON of modest depth. Where an object
+// repeats a key, the last stands. So this is only for what describes something, and asks for nothing.
+boost::json::value parse_description(std::string_view text, boost::json::storage_ptr storage = {});
+
+// The same, but a repeated key is refused too, since part of a request would be dropped.
 boost::json::value parse_json(std::string_view text, boost::json::storage_ptr storage = {});
 
 std::string_view without_byte_order_mark(std::string_view text);

@@ -174,9 +174,8 @@ void read_override(const json::value& value, SalvoRequest& request) {
 }
 
 void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
-  if (value.is_null()) return;
   if (key == "id") request.id = checked_id(Field(value, key).name());
-  if (key == "frame") request.frame = read_frame(value, names.plant().house_rate);
+  if (key == "frame" && !value.is_null()) request.frame = read_frame(value, names.plant().house_rate);
   if (key == "require") request.require_all = read_require_all(value);
   if (key == "force") request.force = Field(value, key).flag();
   if (key == "dry_run") request.dry_run = Field(value, key).flag();

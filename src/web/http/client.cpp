@@ -13,6 +13,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/url/parse.hpp>
+#include <charconv>
 #include <mutex>
 
 #include "host/security/socket.h"
@@ -34,6 +35,18 @@ constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server
 bool still_open(Socket& socket) {
   char byte = 0;
   return recv(socket.next_layer().native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+}
+
+[[noreturn]] void refuse_address(std::string_view url, const char* cause) {
+  throw std::invalid_argument("\"" + std::string(url) + "\" " + cause);
+}
+
+boost::urls::url_view parse_address(std::string_view url) {
+  const auto parsed = boost::urls::parse_uri(url);
+  if (!parsed || (parsed->scheme() != "http" && parsed->scheme() != "https") ||
+      parsed->encoded_host().empty())
+    refuse_address(url, "is not an address such as http://127.0.0.1:8080");
+  return *parsed;
 }
 
 }  // namespace
@@ -228,15 +241,19 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   bool sent_ = false;
 };
 
-Client::Client(asio::io_context& context, std::string_view url, const Access& access) {
-  const auto parsed = boost::urls::parse_uri(url);
-  if (!parsed || (parsed->scheme() != "http" && parsed->scheme() != "https") ||
-      parsed->encoded_host().empty()) {
-    throw std::invalid_argument("\"" + std::string(url) +
-                                "\" is not an address such as http://127.0.0.1:8080");
-  }
-  origin_ = std::make_shared<Origin>(context, *parsed, access);
+void check_address(std::string_view url) {
+  const boost::urls::url_view parsed = parse_address(url);
+  if (parsed.has_userinfo() || parsed.encoded_path().size() > 1 || parsed.has_query())
+    refuse_address(url, "has a path, a query or a user; an address is only a host and a port");
+  // The resolver would take a larger number for what is left of it in 16 bits.
+  const std::string_view digits = parsed.has_port() ? std::string_view(parsed.port()) : "80";
+  std::uint16_t port = 0;
+  if (std::from_chars(digits.begin(), digits.end(), port).ec != std::errc())
+    refuse_address(url, "is not an address: its port must be a number up to 65535");
 }
+
+Client::Client(asio::io_context& context, std::string_view url, const Access& access)
+    : origin_(std::make_shared<Origin>(context, parse_address(url), access)) {}
 
 void Client::send(web::Request request, std::function<void(Result)> done, std::chrono::milliseconds timeout,
                   OnBody on_body) {

@@ -43,6 +43,10 @@ inline constexpr std::chrono::milliseconds kDefaultTimeout{5'000};
 // Given the body of a long-lived reply as it comes. Returns whether to go on.
 using OnBody = std::function<bool(std::string_view)>;
 
+// For an address that a user gave. Throws std::invalid_argument if a client would drop some of it: behind a
+// proxy, that may be all that tells one plant from another.
+void check_address(std::string_view url);
+
 // Talks to one server. Requests never wait for each other: each takes an idle connection or opens one.
 // Nothing is resent. Any thread may call `send`; `done` runs once, on one of the context's threads.
 class Client {

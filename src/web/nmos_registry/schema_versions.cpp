@@ -87,7 +87,7 @@ stored::Resource read_registration(std::string_view body, Minor minor) {
   if (body.size() > kMaxResourceBytes)
     throw api::BadRequest(fmt::format("a resource may have {} bytes at most", kMaxResourceBytes), 413);
   json::monotonic_resource memory(4 * body.size());
-  const json::value parsed = api::parse_json(body, &memory);
+  const json::value parsed = api::parse_description(body, &memory);
   const Field root(parsed, "the body");
   const auto kind = kind_of_singular(root["type"].text());
   if (!kind) throw api::BadRequest("\"type\" must be node, device, source, flow, sender or receiver");

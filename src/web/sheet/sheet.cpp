@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/json/value.hpp>
-#include <span>
 
 #include "plant/level_names.h"
 #include "plant/names.h"
@@ -27,15 +26,22 @@ constexpr std::string_view kRemarkColumns[] = {"note",   "notes",   "comment", "
   throw SheetError(fmt::format("row {}: {}", row_index + 1, cause));
 }
 
-// "Audio 2" is the key audio2, "Audio 1" is audio, and "No." is no.
-std::string key_of(std::string heading) {
-  boost::to_lower(heading, std::locale::classic());
-  std::erase_if(heading, [](char c) { return c == ' ' || c == '_' || c == '-' || c == '.'; });
-  return heading == "audio1" ? "audio" : heading;
+// "Audio 2" is the key audio2, "Audio 1" is audio, and "No." is no. "Audio 1-2" is not audio12.
+std::string key_of(const std::string& heading) {
+  const auto is_digit = boost::is_digit(std::locale::classic());
+  Row parts;
+  boost::split(parts, heading, boost::is_any_of(" _-."));
+  std::string key;
+  for (const std::string& part : parts) {
+    if (!key.empty() && !part.empty() && is_digit(key.back()) && is_digit(part.front())) key += '-';
+    key += part;
+  }
+  boost::to_lower(key, std::locale::classic());
+  return key == "audio1" ? "audio" : key;
 }
 
 Row keys_of(Row headings) {
-  for (std::string& heading : headings) heading = key_of(std::move(heading));
+  for (std::string& heading : headings) heading = key_of(heading);
   return headings;
 }
 
@@ -43,7 +49,11 @@ bool names_source(std::string_view key) { return key == "source" || is_level(key
 
 bool is_header(const Row& row) {
   const Row keys = keys_of(row);
-  return std::ranges::count(keys, "destination") > 0 && std::ranges::any_of(keys, names_source);
+  // A range of levels counts, so that it is refused by name.
+  const auto is_of_sources = [](std::string_view key) {
+    return names_source(key) || (key.starts_with("audio") && key.find('-') != std::string_view::npos);
+  };
+  return std::ranges::count(keys, "destination") > 0 && std::ranges::any_of(keys, is_of_sources);
 }
 
 bool is_same_header(Row keys, Row others) {
@@ -107,8 +117,7 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
   }
 }
 
-Sheet read_table(const Table& table, std::size_t header, char separator,
-                 const IsDestination& is_destination) {
+Sheet read_table(const Table& table, std::size_t header, char separator, const IsName& is_destination) {
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
   const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
@@ -135,18 +144,48 @@ Sheet read_table(const Table& table, std::size_t header, char separator,
     sheet.routes.emplace_back(std::move(route));
     sheet.rows.push_back(index + 1);
   }
-  if (sheet.routes.empty()) fail(header, "no routes follow the header");
   return sheet;
 }
 
+std::vector<Row> rows_above(std::size_t header, std::string_view text, char separator) {
+  if (header == 0) return {};
+  std::vector<Row> rows = split_cells(text, separator).rows;
+  rows.resize(std::min(header, rows.size()));
+  return rows;
+}
+
 // Rows above the header are skipped, so they must not be a sheet with another separator.
-void check_for_earlier_sheet(std::string_view text, std::size_t header, const IsDestination& is_destination) {
+void check_for_earlier_sheet(std::string_view text, std::size_t header, const IsName& is_destination) {
   for (const char separator : kSeparators) {
-    const Table table = split_cells(text, separator);
-    const std::span above = std::span(table.rows).first(std::min(header, table.rows.size()));
+    const std::vector<Row> above = rows_above(header, text, separator);
     const auto is_route = [&](const Row& row) { return std::ranges::any_of(row, is_destination); };
     if (std::any_of(std::ranges::find_if(above, is_header), above.end(), is_route))
       fail(header, "it is a second header, with another separator; save the sheet as one");
+  }
+}
+
+// Nor may they be routes, as they are once the header has been sorted in among them. Either name gives one
+// away, since the other may be mistyped.
+void check_for_earlier_routes(std::string_view text, std::size_t header, const Row& keys,
+                              const IsName& is_destination, const IsName& is_source) {
+  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
+  const auto is_route = [&](const Row& row) {
+    for (std::size_t column = 0; column < std::min(row.size(), keys.size()); ++column) {
+      const std::string& cell = row[column];
+      if (cell.empty() || !names_source(keys[column])) continue;
+      if (key_of(cell) == kNothing || (named_in < row.size() && is_destination(row[named_in])) ||
+          is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
+        return true;
+    }
+    return false;
+  };
+  for (const char separator : kSeparators) {
+    const std::vector<Row> above = rows_above(header, text, separator);
+    if (const auto route = std::ranges::find_if(above, is_route); route != above.end()) {
+      fail(route - above.begin(),
+           fmt::format("it looks like a route, but the header is below it, in row {}; move the header up",
+                       header + 1));
+    }
   }
 }
 
@@ -159,7 +198,7 @@ std::string level_cell(const json::object& wanted, std::string_view level) {
 }  // namespace
 
 // The separator is the one under which a header appears.
-Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination) {
+Sheet read_sheet(std::string_view bytes, const IsName& is_destination, const IsName& is_source) {
   auto text = decode_text(bytes);
   if (!text) throw SheetError("it is not text; save the sheet as CSV");
   // Each of several files that were joined has such a mark. Beside Windows-1252 it reads as three characters.
@@ -168,8 +207,12 @@ Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination) {
     const Table table = split_cells(*text, separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
     if (header == table.rows.end()) continue;
-    check_for_earlier_sheet(*text, header - table.rows.begin(), is_destination);
-    return read_table(table, header - table.rows.begin(), separator, is_destination);
+    const std::size_t index = header - table.rows.begin();
+    check_for_earlier_sheet(*text, index, is_destination);
+    Sheet sheet = read_table(table, index, separator, is_destination);
+    check_for_earlier_routes(*text, index, keys_of(*header), is_destination, is_source);
+    if (sheet.routes.empty()) fail(index, "no routes follow the header");
+    return sheet;
   }
   throw SheetError(
       "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");

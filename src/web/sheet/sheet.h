@@ -23,11 +23,11 @@ struct Sheet {
   std::vector<std::size_t> rows;  // where each route stands, as a spreadsheet counts
 };
 
-// It tells a note of several lines from rows that a stray quotation mark has taken in, and is asked only
-// then.
-using IsDestination = std::function<bool(std::string_view name)>;
+// Whether the plant has a name. That tells routes from titles above the header and from notes of several
+// lines, and is asked only of a sheet that has those.
+using IsName = std::function<bool(std::string_view name)>;
 
-Sheet read_sheet(std::string_view bytes, const IsDestination& is_destination);
+Sheet read_sheet(std::string_view bytes, const IsName& is_destination, const IsName& is_source);
 
 // Routes as a salvo takes them. No cell runs as a formula.
 std::string write_sheet(const boost::json::array& routes);

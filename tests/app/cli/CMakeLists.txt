@@ -27,6 +27,9 @@ foreach(suite Scripted OnAPlant WithAReplicaDown)
   set_tests_properties(cli.TrueAnswers.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
 
+add_test(NAME cli.AsTyped COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/as_typed.py)
+set_tests_properties(cli.AsTyped PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.Measuring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/measuring.py)
 set_tests_properties(cli.Measuring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

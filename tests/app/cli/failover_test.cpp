@@ -136,6 +136,13 @@ TEST_F(Failover, SaysWhyEachReplicaWasUnreachable) {
   }
 }
 
+TEST_F(Failover, GivesTheCauseOfWhatWasDoneButNotKeptAndDoesNotRepeatIt) {
+  add_replica({.status = 507, .body = R"({"error": "it is measured, but not kept"})"});
+  EXPECT_THAT([&] { Replicas(options.client).ask("POST", "/measure"); },
+              testing::ThrowsMessage<Failure>(testing::StrEq("it is measured, but not kept")));
+  EXPECT_EQ(requests().size(), 1);
+}
+
 TEST_F(Failover, ReadsFromAReplicaThatHasAQuorum) {
   add_replica({.body = "1", .headers = {{"fabric-confirmed", "false"}}});
   EXPECT_FALSE(Replicas(options.client).read("/").confirmed);

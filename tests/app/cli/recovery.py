@@ -233,6 +233,8 @@ class Recovery(unittest.TestCase):
         folder = self.plant.dir / "rebuilt"
         unpacked = subprocess.run([FABRIC, "unpack", self.backup, folder], capture_output=True, text=True)
         self.assertEqual(unpacked.returncode, 0, unpacked.stderr)
+        as_json = self.plant.fabric("unpack", self.backup, str(self.plant.dir / "again"), "--json")
+        self.assertTrue(os.path.exists(json.loads(as_json.stdout)["plant_file"]))
 
         self.plant = RunningPlant(next(folder.glob("*.toml")))
         self.addCleanup(self.plant.stop)

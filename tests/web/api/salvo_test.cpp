@@ -53,6 +53,20 @@ TEST(ReadSalvo, ResolvesNames) {
   for (const auto& [route, flows] : cases) EXPECT_EQ(resolve(route), flows) << route;
 }
 
+TEST(ReadSalvo, DropsNoPartOfARequest) {
+  const std::pair<std::string, std::string> cases[] = {
+      {salvo_of("{\"destination\": \"mon1\", \"source\": \"cam2\",\n \"destination\": \"mon2\"}"),
+       R"("destination" is given twice in one object, again at line 2, column 2)"},
+      {salvo_of(R"({"destination": "mon1", "source": "cam2", "\u0073ource": "cam3"})"),
+       R"("source" is given twice)"},
+      {R"({"dry_run": true, "routes": [{"a": {}}], "dry_run": false})", R"("dry_run" is given twice)"},
+      {R"({"id": "a", "dry_run": null})", R"("dry_run" must be true or false)"},
+      {R"({"id": "a", "timecode": null})", R"("timecode" must be a string)"}};
+  for (const auto& each : cases)
+    EXPECT_THAT([&] { read_salvo(each.first, names()); }, ThrowsMessage<BadRequest>(HasSubstr(each.second)));
+  EXPECT_NO_THROW(parse_json(R"([{"a": "\"a\": {\\", "b": {"a": "}"}}, {"a": 1, "": 2}])"));
+}
+
 TEST(ReadSalvo, RefusesOneRouteWithItsCause) {
   const std::pair<std::string, std::string> cases[] = {
       {R"({"destination": "mno1", "source": "cam1"})",

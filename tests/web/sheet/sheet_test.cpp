@@ -15,7 +15,8 @@ using namespace std::string_literals;
 
 Sheet read_sheet(std::string_view bytes) {
   return sheet::read_sheet(
-      bytes, [](std::string_view name) { return name.starts_with("mon") || name == "MON 55\""; });
+      bytes, [](std::string_view name) { return name.starts_with("mon") || name == "MON 55\""; },
+      [](std::string_view name) { return name == "cam1" || name == "cam2"; });
 }
 
 TEST(Sheet, ReadsEveryWayOfSavingAlike) {
@@ -84,6 +85,30 @@ TEST(Sheet, NamesTheCause) {
     EXPECT_THAT([&] { read_sheet(entry.first); },
                 testing::ThrowsMessage<SheetError>(HasSubstr(entry.second)));
   }
+}
+
+TEST(Sheet, RefusesARouteAboveTheHeader) {
+  for (const std::string above :
+       {"mon1,cam1", "mon1,cma1", "mno1,cam1", "mno1,,cam1:audio2", "mno1,(none)", "mon1;cam1"}) {
+    for (const char* below : {"mon2,cam2\n", ""}) {
+      EXPECT_THAT([&] { read_sheet("Act 1\n" + above + "\ndestination,source,audio\n" + below); },
+                  testing::ThrowsMessage<SheetError>(HasSubstr("row 2: it looks like a route")))
+          << above;
+    }
+  }
+}
+
+TEST(Sheet, SkipsTitlesThoughTheyFillSeveralCellsOrNameADestination) {
+  EXPECT_THAT(read_sheet("mon1\nDate,5 May\nmon1,,wall\ndestination,source,notes\nmon1,cam1\n").rows,
+              testing::ElementsAre(5));
+}
+
+TEST(Sheet, NeverJoinsTwoNumbersOfAHeading) {
+  for (const std::string heading : {"Audio 1-2", "audio 1 2", "Audio 1.2", "audio_1_6", "Audio 1 - 4"}) {
+    EXPECT_THAT([&] { read_sheet("destination," + heading + "\nmon1,cam1\n"); },
+                testing::ThrowsMessage<SheetError>(HasSubstr("unknown column \"" + heading)));
+  }
+  EXPECT_TRUE(read_sheet("destination,Audio-12\nmon1,cam1\n").routes.at(0).as_object().contains("audio12"));
 }
 
 TEST(Sheet, ReadsEveryRowWhateverQuotationMarksItsNotesHave) {
