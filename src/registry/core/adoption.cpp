@@ -150,4 +150,11 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   return entry;
 }
 
+Nanos longest_prefetch(const Plant& plant) {
+  Nanos link_offset{0};
+  for (const DestinationId id : present(plant.destinations))
+    link_offset = std::max(link_offset, plant.destinations[id].link_offset);
+  return timing::prefetch(link_offset);
+}
+
 }  // namespace fabric::registry

@@ -13,4 +13,7 @@ const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node);
 pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sittings& sittings, ProcessId node,
                            const pb::Holdings& held);
 
+// How long before its frame a restore's salvo must be at its nodes.
+Nanos longest_prefetch(const Plant& plant);
+
 }  // namespace fabric::registry

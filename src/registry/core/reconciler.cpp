@@ -4,7 +4,6 @@
 
 #include "control/switching.h"
 #include "control/timing.h"
-#include "registry/core/adoption.h"
 #include "registry/core/set_aside_takes.h"
 
 namespace fabric::registry {
@@ -15,36 +14,26 @@ SteadyTime Reconciler::poll() {
     rescheduler_.forget();
     withdrawer_.forget();
     stranded_.forget();
+    adopter_.forget();
     reports_.hearsay().forget();
     news_ = true;
     return SteadyTime::max();
   }
   stops_.begin_poll();
-  const auto is_waiting = [&] { return rescheduler_.is_waiting() || withdrawer_.is_waiting(); };
+  const auto is_waiting = [&] {
+    return rescheduler_.is_waiting() || withdrawer_.is_waiting() || adopter_.is_waiting();
+  };
   if (std::exchange(news_, false) || is_waiting()) {
     withdrawer_.close_takes();  // first, since it finds the salvos that must get no new frame
     rescheduler_.reschedule_misses();
     fail_takes_set_aside(context_, reports_, amendments_);
     withdrawer_.confirm_cancels([this] { on_news(); });
     repair();
-    adopt();
+    adopter_.adopt();
   }
   stranded_.look_for_stranded();
   const SteadyTime next = settler_.poll();
   return is_waiting() ? std::min(next, context_.steady() + NodeReports::kProbeRepeat) : next;
-}
-
-void Reconciler::adopt() {
-  for (const auto& [name, unadopted] : context_.state.unadopted()) {
-    const auto found = context_.plant.process_ids.find(name);
-    if (found == context_.plant.process_ids.end()) continue;
-    const ProcessId node = found->second;
-    const pb::Holdings* held = holdings_to_adopt(context_, node);
-    if (held == nullptr || adopting_.contains(node)) continue;
-    pb::Entry entry;
-    *entry.mutable_adopt() = adoption_of(context_.plant, context_.state, context_.sittings, node, *held);
-    if (leader_.propose(entry, [this, node] { adopting_.erase(node); })) adopting_.insert(node);
-  }
 }
 
 // A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it

@@ -2,6 +2,7 @@
 // and brings a node that plays something else back into step with the log.
 #pragma once
 
+#include "registry/core/adopter.h"
 #include "registry/core/rescheduler.h"
 #include "registry/core/withdrawer.h"
 
@@ -28,7 +29,6 @@ class Reconciler {
 
  private:
   void repair();
-  void adopt();
 
   Context& context_;
   CutScheduler& frames_;
@@ -37,12 +37,12 @@ class Reconciler {
   Amendments amendments_{leader_};
   PendingStops stops_;
   StrandedTakes stranded_{context_, frames_, reports_, amendments_, stops_};
+  Adopter adopter_{context_, frames_, leader_};
   Rescheduler rescheduler_;
   Settler settler_;
   Withdrawer withdrawer_;
   bool news_ = false;
   bool repairing_ = false;
-  std::set<ProcessId> adopting_;
 };
 
 }  // namespace fabric::registry

@@ -12,8 +12,8 @@
 namespace fabric::registry {
 namespace {
 
-// For a restore's first state to reach the disk, and its nodes to be adopted. If that takes longer, its takes
-// miss and are given a new frame like any others.
+// For a restore's first state to reach the disk, and its nodes to be adopted. If that takes longer, the first
+// adoption puts its salvo off: see adopter.h.
 constexpr Nanos kTimeToBeginEpoch = 300ms;
 
 pb::Entry new_entry(const Context& context) {
@@ -65,6 +65,7 @@ Salvage salvage(Context& context, const Restored* restored) {
     const Process& process = context.plant.processes[id];
     if (process.role == Role::node) state.await_adoption(process.name, end);
   }
+  state.forget_last_salvos();
   return salvaged;
 }
 
@@ -85,12 +86,9 @@ void cancel_relayed(const Context& context, State& state) {
 
 // A replica that has just come into service vouches for no frame whose flows should have been joined by then.
 SalvoResult salvo_of(const Context& context, const Restored& restored) {
-  Nanos link_offset{0};
-  for (const DestinationId id : present(context.plant.destinations))
-    link_offset = std::max(link_offset, context.plant.destinations[id].link_offset);
   const Rate house = context.plant.house_rate;
   const FrameNumber frame =
-      frame_at(context.time() + kTimeToBeginEpoch + timing::prefetch(link_offset), house) + 1;
+      frame_at(context.time() + kTimeToBeginEpoch + longest_prefetch(context.plant), house) + 1;
   return {.id = restore_id(context.time()),
           .outcome = Outcome::accepted,
           .frame = frame,

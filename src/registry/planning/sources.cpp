@@ -30,4 +30,8 @@ std::string check_source(const Context& context, FlowId flow, bool force, std::s
   return {};
 }
 
+bool is_expected(Context& context, DestinationId destination, FlowId flow) {
+  return absence(context, flow).empty() && context.reservations.admission().fetch_time(destination, flow);
+}
+
 }  // namespace fabric::registry

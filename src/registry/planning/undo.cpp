@@ -113,6 +113,12 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
   const std::string_view user = user_of(request.who);
   std::string& subject = std::get<ask::Undo>(request.intent).salvo;
   const auto record = subject.empty() ? history.last_of(user) : history.record(digest(subject));
+  if (!record && subject.empty() && context.log->epoch() != 0) {
+    return fmt::format(
+        "no salvo of {} is on record since the last restore or forced recovery; to undo an earlier one, name "
+        "it",
+        user);
+  }
   if (!record)
     return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
   subject = record->result.id;

@@ -93,17 +93,20 @@ std::set<SalvoKey> History::last_of_each_user() const {
   return keys;
 }
 
+void History::note_last(const Record& record) {
+  const SalvoResult& result = record.result;
+  if (result.outcome != Outcome::accepted || is_edit(result.verb) || result.routes.empty()) return;
+  auto& last = last_by_user_[std::string(user_of(result.who))];
+  last = std::max(last, {record.entry, record.key});
+}
+
 void History::put(Record record, bool may_be_last) {
   auto shared = std::make_shared<Record>(std::move(record));
   if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
   if (shared->turn == 0) shared->turn = last_turn_ + 1;
   touched_.push_back(shared->key);
   count(*shared);
-  const SalvoResult& result = shared->result;
-  if (may_be_last && result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {
-    auto& last = last_by_user_[std::string(user_of(result.who))];
-    last = std::max(last, {shared->entry, shared->key});
-  }
+  if (may_be_last) note_last(*shared);
   record_index_.part(shared->key)[shared->key] = records_.end();
   records_.push_back(std::move(shared));
 }

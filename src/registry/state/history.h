@@ -94,6 +94,8 @@ class History {
   bool crowded() const { return aside_load_.exceeds(limits_, 2) || is_behind_; }
 
   std::set<SalvoKey> last_of_each_user() const;
+  void note_last(const Record& record);  // unless it took nothing, or its user has sent a later one
+  void forget_lasts() { last_by_user_.clear(); }
 
   const Records& records() const { return records_; }  // roughly from the oldest
   std::size_t ids() const { return records_.size() + stubs_.size(); }

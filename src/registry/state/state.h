@@ -41,6 +41,8 @@ class State {
 
   // In state_recovery.cpp. Outside the log, for a new epoch's first state.
   void await_adoption(const std::string& node, const pb::Unadopted::Log& recovered);
+  // Any user may have sent a later one that is lost, and an undo must not pass over that.
+  void forget_last_salvos() { history_.forget_lasts(); }
   void note_relocked(std::span<const DestinationId> destinations);
   // Cancels every take that waits, and puts these routes on by one salvo.
   void restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
@@ -77,6 +79,7 @@ class State {
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
   const UnadoptedNodes& unadopted() const { return unadopted_; }
+  std::shared_ptr<const Record> unsent_restore() const;  // its salvo, until any node has been adopted
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
@@ -93,6 +96,8 @@ class State {
 
   // In state_recovery.cpp.
   Changed apply_adoption(const pb::AdoptEntry& entry, PlantTime made);
+  Changed send_restore(const pb::AdoptEntry& entry);
+  void put_off_inputs(PlantTime restored, Nanos delay);
   pb::Unadopted* unadopted_of(DestinationId destination);
   Record& put_heading(const pb::Record& heading);
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);

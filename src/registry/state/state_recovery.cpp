@@ -1,6 +1,7 @@
 // What a forced recovery or a restore does to the state, and the entry that then adopts each node.
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/input_stream.h"
 #include "registry/state/heading.h"
 #include "registry/state/state.h"
 
@@ -11,6 +12,7 @@ void State::await_adoption(const std::string& node, const pb::Unadopted::Log& re
   pb::Unadopted& noted = unadopted_[node];
   noted.set_node(node);
   *noted.add_logs() = recovered;
+  if (noted.has_restore()) noted.mutable_restore()->set_unsent(false);  // lost entries may have sent it
 }
 
 // The node's own lock must not replace one that has been made or lifted since the recovery.
@@ -54,6 +56,8 @@ void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequ
   const TagsByFlow streams = by_flow(inputs, catalog());
   for (RouteRequest& route : routes) fill_in(route.tags, {route.flows.begin(), route.flows.end()}, streams);
   takes().restore(salvo.key, routes);
+  history_.note_last(salvo);
+  restore.set_unsent(true);
   for (auto& [name, node] : unadopted_) {
     const bool had_settings = node.restore().has_settings();
     *node.mutable_restore() = restore;
@@ -64,10 +68,42 @@ void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequ
   }
 }
 
+std::shared_ptr<const Record> State::unsent_restore() const {
+  for (const auto& [name, node] : unadopted_) {
+    if (node.restore().unsent()) return history_.record(digest(node.restore().salvo().result().id()));
+  }
+  return nullptr;
+}
+
+// A spare input that the restore changes keeps its stream until as long before the cut as it was to.
+void State::put_off_inputs(PlantTime restored, Nanos delay) {
+  for (const SettingPtr& old : settings_.all()) {
+    if (!is_input(*old) || old->values().empty() || old->values(0).begins() < epoch_ns(restored)) continue;
+    pb::Setting input = *old;
+    pb::Setting::Value& value = *input.mutable_values(0);
+    value.set_begins(epoch_ns(decode_time(value.begins()) + delay));
+    value.set_asked(value.begins());
+    settings_.put(std::move(input));
+  }
+}
+
+Changed State::send_restore(const pb::AdoptEntry& entry) {
+  const auto salvo = unsent_restore();
+  if (!salvo) return {};
+  for (auto& [name, node] : unadopted_) {
+    if (node.has_restore()) node.mutable_restore()->set_unsent(false);
+  }
+  const PlantTime time = decode_time(entry.restore_time());
+  if (time <= salvo->result.time) return {};
+  put_off_inputs(salvo->result.asked, time - salvo->result.time);
+  return takes().put_off(salvo->key, decode_frame(entry.restore_frame()), time);
+}
+
 Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   note_relocked({entry.relocked().data(), static_cast<std::size_t>(entry.relocked_size())});
+  Changed put_off = send_restore(entry);
   auto found = unadopted_.extract(entry.node());
-  if (!found) return {};
+  if (!found) return put_off;
   pb::Unadopted& node = found.mapped();
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
   for (const pb::Record& heading : entry.salvos()) put_heading(heading);
@@ -83,7 +119,9 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   }
   Changed changed = takes().adopt(entry, node, made);
   if (node.restore().overrides()) note_unseen_overrides(node, changed);
-  return changed;
+  Changed all;
+  std::ranges::set_union(changed, put_off, std::back_inserter(all));
+  return all;
 }
 
 // Of locks that only the node knew when the restore was made.

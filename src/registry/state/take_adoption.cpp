@@ -218,6 +218,13 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
   Adoption::Stopped stopped;
   for (const pb::Timeline& held : entry.timelines())
     Adoption(*this, node, entry.recovered(), held, stopped).apply();
+  const SalvoKey restore = digest(node.restore().salvo().result().id());
+  for (const pb::AdoptEntry::Unawaited& each : entry.unawaited()) {
+    const RouteResult* route = drafts_.take(restore, each.destination());
+    if (route == nullptr || each.destination() >= schedule_.size()) continue;
+    change_take(*route, drafts_.record(restore)->entry,
+                [&](Timeline&, auto take) { take->awaited &= ~each.levels(); });
+  }
   // What stops one take of an all-or-nothing salvo before its frame stops them all, at every node.
   for (const auto& [key, id] : stopped) {
     Record& record = *drafts_.record(key);
@@ -240,6 +247,23 @@ void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {
   for (const RouteRequest& route : routes)
     add_take_of(key, route.destination, {route.flows.begin(), route.flows.end()}, route.tags);
   commit();
+}
+
+Changed TakeChanges::put_off(SalvoKey restore, FrameNumber frame, PlantTime time) {
+  Record& record = *history_.edit(restore);
+  record.result.frame = frame;
+  record.result.time = time;
+  for (RouteResult& route : record.result.routes) {
+    if (!is_pending(route.state)) continue;
+    change_take(route, record.entry, [&](Timeline& timeline, auto take) {
+      Take moved = std::move(*take);
+      timeline.takes.erase(take);
+      route.frame = moved.place = moved.frame = schedule_.first_due(route.destination, time);
+      moved.named_by = revision_;
+      insert_by_place(timeline, std::move(moved));
+    });
+  }
+  return commit();
 }
 
 // A take whose frame has come stands if it cut, so that what is left as it plays is not put back. One that is

@@ -24,6 +24,7 @@ class TakeChanges {
   // In take_adoption.cpp. The salvos are on record already.
   Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
   void restore(SalvoKey key, std::span<const RouteRequest> routes);
+  Changed put_off(SalvoKey restore, FrameNumber frame, PlantTime time);  // of which no node has heard
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);

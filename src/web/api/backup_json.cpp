@@ -92,7 +92,9 @@ Backup read_backup(std::string_view body, const Names& names) {
   }
   Backup backup;
   if (const auto* lineage = object->if_contains("lineage")) backup.rest.lineage = read_lineage(*lineage);
-  for (RouteRequest& route : read_routes(with_lacking_levels_cleared(object->at("routes"), names), names)) {
+  // It has a route for every destination, so only its size limits them.
+  for (RouteRequest& route :
+       read_routes(with_lacking_levels_cleared(object->at("routes"), names), names, body.size())) {
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {
       backup.routes.push_back(std::move(route));

@@ -139,8 +139,13 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return plan.before.disk_error.empty() ? "" : cannot_write(plan.before.disk_error);
   }
 
-  std::string lack_of_room(const Plan& plan) const {
-    return plan.backup ? overbooking(names_->plant(), plan.held.routes, plan.routes) : "";
+  // Returns why there is no room for the routes, if so.
+  std::string choose_routes(Plan& plan, const Paths& paths) const {
+    plan.routes = plan.held.routes;
+    if (!plan.backup) return {};
+    lay_backup_over(names_->plant(), plan.held, *plan.status, paths, plan.override_locks, *plan.backup);
+    plan.routes = plan.backup->rest.routes;
+    return overbooking(names_->plant(), paths, plan.held.routes, plan.routes);
   }
 
   void decide(LocalTime now, const std::shared_ptr<Plan>& plan) {
@@ -164,18 +169,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const registry::Restored* restored = plan->backup ? &plan->backup->rest : nullptr;
     plan->decided = time;
     plan->held = registry_.held_routes(now, restored);
-    if (plan->backup)
-      lay_backup_over(names_->plant(), plan->held, *plan->status, plan->override_locks, *plan->backup);
-    plan->routes = plan->backup ? plan->backup->rest.routes : plan->held.routes;
+    Paths paths = registry_.wake(now).transit.paths();  // a copy, for any thread
+    paths.take_edition(names_->plant());
     if (!plan->confirm) {
       // Weighing the links takes too long for the registry's thread, if only a preview is wanted.
-      return plan->reply([self = shared_from_this(), plan] {
-        const std::string cause = self->lack_of_room(*plan);
+      return plan->reply([self = shared_from_this(), plan, paths] {
+        const std::string cause = self->choose_routes(*plan, paths);
         return cause.empty() ? self->write_plan(*plan, plan->before, "preview").finish(200)
                              : http::error_response(409, cause);
       });
     }
-    if (const std::string cause = lack_of_room(*plan); !cause.empty())
+    if (const std::string cause = choose_routes(*plan, paths); !cause.empty())
       return plan->reply(web::Ready{http::error_response(409, cause)});
     registry_.start_epoch(now, restored, [this, plan, answer](bool begun) {
       const log::Status log = registry_.log().status();

@@ -11,6 +11,10 @@ namespace {
 
 using SettingName = std::pair<std::string, std::string>;  // its node and key
 
+bool may_be_forced(const Admitted& admitted) {
+  return admitted.refusal.empty() || admitted.unreachable || admitted.slow;
+}
+
 class Restoring {
  public:
   Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
@@ -41,6 +45,23 @@ class Restoring {
       if (backup_.rest.locks) (*backup_.rest.locks)[id] = lock;
       restored_.erase(route);
     }
+  }
+
+  // Those that even a forced take would refuse, though the links were empty. Such a take waits for a path
+  // that is down or slow, if one that is in time could come back.
+  void leave_unplayable(const Paths& paths) {
+    const Paths intact_paths(plant_);
+    Admission now(plant_, paths);
+    Admission intact(plant_, intact_paths);
+    std::erase_if(restored_, [&](const auto& each) {
+      const auto& [id, route] = each;
+      if (route == held_.routes[id]) return false;
+      Admitted admitted = now.check(id, route);
+      if (admitted.unreachable) admitted = intact.check(id, route);
+      if (may_be_forced(admitted)) return false;
+      backup_.skipped.push_back(fmt::format("{}: {}", plant_.destinations[id].name, admitted.refusal));
+      return true;
+    });
   }
 
   // A backup has no routes of theirs, but it cuts one by changing the sender that it plays.
@@ -155,16 +176,35 @@ class Restoring {
   std::set<SettingName> kept_;
 };
 
-// By link, in bits a second.
+void reserve_all(const Plant& plant, std::span<const Route> routes, Admission& admission) {
+  for (const DestinationId id : present(plant.destinations)) {
+    for (const FlowId flow : routes[id]) admission.reserve(id, flow, Use::playing);
+  }
+}
+
+// As for any salvo: until the cut, the old flows cross their links beside the new.
+std::string lack_of_room_to_cut(const Plant& plant, const Paths& paths, std::span<const Route> before,
+                                std::span<const Route> after) {
+  Admission admission(plant, paths);
+  reserve_all(plant, before, admission);
+  for (const DestinationId id : present(plant.destinations)) {
+    if (after[id] == before[id]) continue;
+    if (const Admitted admitted = admission.check(id, after[id]); !may_be_forced(admitted)) {
+      return admitted.refusal +
+             ". What plays now counts until the cut, so disconnect some of the destinations first";
+    }
+    for (const FlowId flow : after[id]) admission.reserve(id, flow, Use::planned);
+  }
+  return {};
+}
+
+// By direction of each link, in bits a second.
 std::vector<std::int64_t> loads_of(const Plant& plant, std::span<const Route> routes) {
   const Paths paths(plant);
   Admission admission(plant, paths);
-  for (DestinationId id = 0; id < routes.size(); ++id) {
-    if (plant.destinations[id].removed) continue;
-    for (const FlowId flow : routes[id]) admission.reserve(id, flow, Use::playing);
-  }
-  std::vector<std::int64_t> loads(plant.links.size());
-  for (LinkId id = 0; id < plant.links.size(); ++id) loads[id] = admission.load(id);
+  reserve_all(plant, routes, admission);
+  std::vector<std::int64_t> loads(2 * plant.links.size());
+  for (FlowTrees::Way way = 0; way < loads.size(); ++way) loads[way] = admission.trees().load(way);
   return loads;
 }
 
@@ -188,12 +228,13 @@ std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& 
 }
 
 void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const StatusSnapshot& status,
-                     bool override_locks, Backup& backup) {
+                     const Paths& paths, bool override_locks, Backup& backup) {
   backup.rest.overrides = override_locks;
   backup.rest.seen_locks = held.locks;
   Restoring restoring(plant, held, status.time(), backup);
   restoring.respect_third_parties(status.third_parties(), override_locks);
   restoring.respect_locks(override_locks);
+  restoring.leave_unplayable(paths);
   restoring.leave_the_rest();
   restoring.finish();
 }
@@ -216,20 +257,21 @@ std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapsho
   return warnings;
 }
 
-std::string overbooking(const Plant& plant, std::span<const Route> before, std::span<const Route> after) {
+std::string overbooking(const Plant& plant, const Paths& paths, std::span<const Route> before,
+                        std::span<const Route> after) {
   const std::vector<std::int64_t> had = loads_of(plant, before);
   const std::vector<std::int64_t> needs = loads_of(plant, after);
-  for (LinkId id = 0; id < plant.links.size(); ++id) {
-    const Link& link = plant.links[id];
-    if (needs[id] <= std::max(link.capacity, had[id])) continue;
+  for (FlowTrees::Way way = 0; way < needs.size(); ++way) {
+    const Link& link = plant.links[way / 2];
+    if (needs[way] <= std::max(link.capacity, had[way])) continue;
     return fmt::format(
         "the link between \"{}\" and \"{}\" lacks capacity: the routes would need {:.2f} Mbit/s of its "
         "{:.2f}. "
         "Take some out of the backup, or disconnect others",
-        plant.processes[link.a].name, plant.processes[link.b].name, static_cast<double>(needs[id]) / 1e6,
+        plant.processes[link.a].name, plant.processes[link.b].name, static_cast<double>(needs[way]) / 1e6,
         static_cast<double>(link.capacity) / 1e6);
   }
-  return {};
+  return lack_of_room_to_cut(plant, paths, before, after);
 }
 
 }  // namespace fabric::api

@@ -22,7 +22,8 @@ struct Body {
 };
 Body read_body(const Call& call, const Names& names, Intent intent, std::span<const std::string_view> keys);
 
-std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names);
+std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names,
+                                      std::size_t most = kMaxSalvoRoutes);
 
 // The same routes, with null on each level that their `source` lacks, and so would leave as it is.
 boost::json::value with_lacking_levels_cleared(boost::json::value routes, const Names& names);

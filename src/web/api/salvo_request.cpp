@@ -228,10 +228,9 @@ json::value with_lacking_levels_cleared(json::value routes, const Names& names) 
   return routes;
 }
 
-std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
+std::vector<RouteRequest> read_routes(const json::value& value, const Names& names, std::size_t most) {
   const json::array& given = Field(value, "routes").array();
-  if (given.size() > kMaxSalvoRoutes)
-    throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
+  if (given.size() > most) throw BadRequest(fmt::format("a salvo has at most {} routes", most));
   names.destinations().prefetch_for(given.size());
   names.sources().prefetch_for(given.size());
   Resolver resolver(names);

@@ -1,6 +1,6 @@
-// Restores onto a plant that has less room than the backup's had, in virtual time.
+// A restore is checked, cut and undone as any salvo is. In virtual time.
 #include "tests/registry/core/narrow.h"
-#include "tests/web/editions/apply.h"
+#include "tests/web/editions/forced_recovery.h"
 
 namespace fabric::test {
 namespace {
@@ -27,12 +27,150 @@ TEST_F(Restore, IsRefusedIfItWouldOverbookALink) {
   EXPECT_EQ(playing("mon1"), "-");
 }
 
-TEST_F(Restore, MayFillALinkAndReplaceWhatFillsIt) {
-  for (const char* source : {"cam1", "cam2"}) {
-    EXPECT_EQ(restore(source, source, false), "\"preview\"");
-    EXPECT_EQ(restore(source, source, true), "\"accepted\"");
-    EXPECT_EQ(playing("mon2"), source);
+TEST_F(Restore, MayFillALinkButReplacesWhatFillsItOnlyAsASalvoCould) {
+  EXPECT_EQ(restore("cam1", "cam1", false), "\"preview\"");
+  EXPECT_EQ(restore("cam1", "cam1", true), "\"accepted\"");
+  EXPECT_EQ(playing("mon2"), "cam1");
+  ASSERT_EQ(submit({.id = "same", .routes = {route("mon1", "cam2"), route("mon2", "cam2")}})->outcome,
+            Outcome::rejected);
+  for (const bool confirm : {false, true})
+    EXPECT_THAT(restore("cam2", "cam2", confirm), testing::HasSubstr("lacks capacity"));
+  EXPECT_EQ(playing("mon2"), "cam1");
+
+  ASSERT_EQ(submit({.id = "make-room", .routes = {route("mon1", "first"), route("mon2", "first")}})->outcome,
+            Outcome::accepted);
+  run(1s);
+  EXPECT_EQ(restore("cam2", "cam2", false), "\"preview\"");
+  EXPECT_EQ(restore("cam2", "cam2", true), "\"accepted\"");
+  EXPECT_EQ(playing("mon2"), "cam2");
+}
+
+constexpr std::string_view kTwoSites = R"(
+  house_rate = 25
+  allow_faults = true
+  formats.small = { width = 32, height = 18 }
+  defaults.source = { video = "small" }
+  defaults.destination = { video = "small", link_offset = "50ms" }
+  registry = [{ name = "reg{1..3}" }]
+  router = [{ name = "{home,venue}" }]
+  node = [{ name = "{in,gallery,remote}" }]
+  link = [{ a = "home", b = "{reg1,reg2,reg3,in,gallery}", plane = "red" }, { a = "venue", b = "remote", plane = "red" },
+          { a = "home", b = "venue", plane = "red", delay = "100ms" }]
+)";
+
+constexpr std::string_view kEndsOfTwoSites = R"(
+  source = [{ name = "cam1", node = "in" }, { name = "cam2", node = "gallery" }, { name = "cam{3,4}", node = "remote" }]
+  destination = [{ name = "mon{1,2}", node = "gallery", route = "cam1" }, { name = "far1", node = "remote", route = "cam3" }]
+)";
+
+class RestoreOfTwoSites : public Apply {
+ protected:
+  RestoreOfTwoSites() : Apply(kEndsOfTwoSites, kTwoSites) {
+    run(5s);
+    backup = get("/api/v1/admin/backup");
   }
+
+  void cut(const char* destination, const char* source) {
+    ASSERT_EQ(verdict(await(take(follower(), destination, source))), "\"accepted\"");
+    run(1s);
+  }
+
+  Reply begin_restore() {
+    return send(leader(), "POST",
+                "/api/v1/admin/restore?confirm=" + serialize(get("/api/v1/admin/log").at("epoch")), backup);
+  }
+
+  void expect_one_frame(const Reply& reply) {
+    const json::value plan = await(reply);
+    ASSERT_EQ(verdict(plan), "\"accepted\"");
+    run(6s);
+    EXPECT_EQ(playing("mon1") + playing("far1"), "cam1cam3");
+    const Answer salvo = lookup(plan.at("salvo").as_string().c_str());
+    ASSERT_EQ(salvo->routes.size(), 2);
+    for (const RouteResult& each : salvo->routes) {
+      EXPECT_EQ(each.state, TakeState::cut);
+      EXPECT_EQ(each.frame - salvo->frame, salvo->routes[0].frame - salvo->frame);
+      EXPECT_FALSE(each.rescheduled);
+    }
+  }
+
+  json::value backup;
+};
+
+TEST_F(RestoreOfTwoSites, CutsOnOneFrameHoweverLongItsEpochTakesToBegin) {
+  for (Nanos stall = 0ms; stall < 1s; stall += 130ms) {
+    cut("mon1", "cam2");
+    cut("far1", "cam4");
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + 100ms,
+                .targets = {leader()},
+                .amount = stall});
+    expect_one_frame(begin_restore());
+  }
+}
+
+TEST_F(RestoreOfTwoSites, ARouteToADeadSourceCutsWithTheRest) {
+  cut("mon1", "cam2");
+  cut("far1", "cam4");
+  sim.kill(process("in"), true);
+  run(5s);
+  expect_one_frame(begin_restore());
+}
+
+TEST_F(RestoreOfTwoSites, ARouteThatCouldNeverPlayIsNamedAndLeft) {
+  backup.at("routes") = json::parse(
+      R"([{"destination": "mon1", "source": "cam3"}, {"destination": "mon2", "source": "cam2"}])");
+  EXPECT_THAT(serialize(await(begin_restore()).at("skipped")), testing::HasSubstr("mon1: "));
+  run(4s);
+  EXPECT_EQ(shown("mon1"), "live \"cam1\"");
+  EXPECT_EQ(shown("mon2"), "live \"cam2\"");
+}
+
+TEST_F(RestoreOfTwoSites, IsItsSendersLastSalvo) {
+  cut("mon2", "cam2");
+  backup = get("/api/v1/admin/backup");
+  ASSERT_EQ(submit({.id = "other", .who = "colleague", .routes = {route("mon1", "cam2")}})->outcome,
+            Outcome::accepted);
+  run(1s);
+  const json::value plan = await(begin_restore());
+  run(4s);
+  EXPECT_EQ(await(send(follower(), "POST", "/api/v1/undo", json::object{{"id", "undo"}})).at("subject"),
+            plan.at("salvo"));
+  run(1s);
+  EXPECT_EQ(playing("mon1") + playing("mon2"), "cam2cam2");
+}
+
+TEST_F(RestoreOfTwoSites, AnUndoDoesNotPassOverOneThatChangedNoRoute) {
+  cut("mon2", "cam2");
+  backup = get("/api/v1/admin/backup");
+  ASSERT_EQ(verdict(await(begin_restore())), "\"accepted\"");
+  run(4s);
+  EXPECT_EQ(await(send(follower(), "POST", "/api/v1/undo", json::object{{"id", "undo"}})).at("outcome"),
+            "rejected");
+}
+
+TEST_F(RestoreOfTwoSites, ReadsABackupOfMoreRoutesThanASalvoMayHave) {
+  json::array& routes = backup.at("routes").as_array();
+  routes.resize(kMaxSalvoRoutes + 1, json::value(routes.front()));
+  EXPECT_EQ(verdict(await(send(leader(), "POST", "/api/v1/admin/restore", backup))), "\"preview\"");
+}
+
+TEST_F(ForcedRecovery, AnUndoDoesNotPassOverASalvoThatTheLogHadLost) {
+  cut(first, "mon2", "cam3");
+  lose_survivor();
+  cut(first, "mon1", "cam2");
+  lose_the_others();
+  recover();
+  EXPECT_THAT(verdict(await(send(survivor, "POST", "/api/v1/undo", json::object{{"id", "last"}}))),
+              testing::HasSubstr("to undo an earlier one, name it"));
+  run(1s);
+  EXPECT_EQ(playing("mon2"), "cam3 cam3");
+  EXPECT_EQ(
+      verdict(await(send(survivor, "POST", "/api/v1/undo", json::object{{"id", "named"}, {"salvo", "1"}}))),
+      "\"accepted\"");
+  run(1s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
 }
 
 }  // namespace

@@ -1,0 +1,80 @@
+#include "registry/core/adopter.h"
+
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/core/adoption.h"
+#include "registry/planning/sources.h"
+
+namespace fabric::registry {
+
+void Adopter::adopt() {
+  const auto restore = context_.state.unsent_restore();
+  if (restore && (!adopting_.empty() || awaits_holdings())) return;
+  if (!restore) gathering_since_.reset();
+  std::optional<FrameNumber> frame;
+  for (const auto& [name, unadopted] : context_.state.unadopted()) {
+    const auto found = context_.plant.process_ids.find(name);
+    if (found == context_.plant.process_ids.end()) continue;
+    const ProcessId node = found->second;
+    const pb::Holdings* held = holdings_to_adopt(context_, node);
+    if (held == nullptr || adopting_.contains(node)) continue;
+    pb::Entry entry;
+    pb::AdoptEntry& adoption = *entry.mutable_adopt() =
+        adoption_of(context_.plant, context_.state, context_.sittings, node, *held);
+    if (restore) {
+      if (!frame) frame = frame_for_restore(*restore);
+      adoption.set_restore_frame(frame->value);
+      adoption.set_restore_time(epoch_ns(frame_start(*frame, context_.plant.house_rate)));
+    }
+    if (unadopted.has_restore())
+      note_unawaited(digest(unadopted.restore().salvo().result().id()), node, adoption);
+    if (leader_.propose(entry, [this, node] { adopting_.erase(node); })) adopting_.insert(node);
+  }
+}
+
+// So that every node that is heard is adopted at once. Each is asked at its next report, whose ticket may
+// first have to be renewed.
+bool Adopter::awaits_holdings() {
+  if (!gathering_since_) gathering_since_ = context_.steady();
+  if (context_.steady() - *gathering_since_ >=
+      timing::kContact + 4 * context_.transit.to_farthest_node(context_.self))
+    return false;
+  return std::ranges::any_of(present(context_.plant.processes), [&](ProcessId node) {
+    return context_.awaits_adoption(node) && holdings_to_adopt(context_, node) == nullptr &&
+           !context_.evidence.silent_for(node, timing::kContact);
+  });
+}
+
+// After the entry, a probe fetches each node's report, which is answered with its routes. The entry itself
+// may wait for the followers to be proven. The node then needs as long as for any scheduled take.
+FrameNumber Adopter::frame_for_restore(const Record& salvo) {
+  std::vector<DestinationId> destinations;
+  for (const RouteResult& route : salvo.result.routes) {
+    if (route.destination != kNoDestination) destinations.push_back(route.destination);
+  }
+  const PlantTime arrival =
+      (destinations.empty() ? frames_.earliest_setting() : frames_.earliest(destinations)) +
+      3 * context_.transit.to_farthest_node(context_.self) + 2 * context_.transit.longest_round_trip();
+  return frame_at(arrival + longest_prefetch(context_.plant), context_.plant.house_rate) + 1;
+}
+
+// As for any forced take, but that a spare input may be given its stream by the restore itself.
+void Adopter::note_unawaited(SalvoKey restore, ProcessId node, pb::AdoptEntry& entry) {
+  for (const DestinationId id : context_.plant.processes[node].destinations) {
+    const Timeline& timeline = context_.state.timeline(id);
+    const auto take = std::ranges::find(timeline.takes, restore, &Take::key);
+    const Flows& flows = take == timeline.takes.end() ? timeline.base : take->flows;
+    std::uint32_t levels = 0;
+    for (std::size_t level = 0; level < flows.size(); ++level) {
+      const FlowId flow = flows[level];
+      if (is_flow(flow) && !context_.plant.flows[flow].spare && !is_expected(context_, id, flow))
+        levels |= 1U << level;
+    }
+    if (levels == 0) continue;
+    pb::AdoptEntry::Unawaited& added = *entry.add_unawaited();
+    added.set_destination(id);
+    added.set_levels(levels);
+  }
+}
+
+}  // namespace fabric::registry
