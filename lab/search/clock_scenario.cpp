@@ -27,7 +27,7 @@ link = [
   {{ each = "plane", a = "east-{{plane}}", b = "east{{1..2}}", plane = "{{plane}}" }},
   {{ each = "plane", a = "west-{{plane}}", b = "west1", plane = "{{plane}}" }},
   {{ each = "plane", a = "core-{{plane}}", b = ["out", "reg"], plane = "{{plane}}" }},
-  {{ each = "plane", a = "core-{{plane}}", b = "east-{{plane}}", plane = "{{plane}}", delay = "{east}us + {{plane.extra}}", jitter = "{jitter}us" }},
+  {{ each = "plane", a = "core-{{plane}}", b = "east-{{plane}}", plane = "{{plane}}", delay = "{east}us + {{plane.extra}}", {east_noise} }},
   {{ each = "plane", a = "core-{{plane}}", b = "west-{{plane}}", plane = "{{plane}}", delay = "{west}us + {{plane.extra}}", jitter = "{jitter}us" }},
   {{ a = "core-red", b = "core-blue", media = false }},
 ]
@@ -54,6 +54,9 @@ event = [
 ]
 )";
 
+// The journal cites lower seeds, so those draw neither masked blips nor changing paths.
+constexpr std::uint64_t kFirstWideSeed = 30'000'000'000;
+
 class ClockAuthor {
  public:
   explicit ClockAuthor(std::uint64_t seed) : seed_(seed), dice_(seed, 4) {}
@@ -61,10 +64,18 @@ class ClockAuthor {
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::uint64_t story = Dice(seed_, 6).below(10);
-    hides_blip_ = story < 3;
-    const std::string plant = write_plant();
-    hides_blip_ ? add_hidden_blip() : story == 3 ? add_site_restart() : add_mixed_faults();
-    const int seconds = 14 + longest_us_ / 30'000;
+    const bool masked = story == 4 && seed_ >= kFirstWideSeed;
+    changes_paths_ = (story == 5 || story == 6) && seed_ >= kFirstWideSeed;
+    hides_blip_ = story < 3 || masked;
+    const std::string plant = write_plant(masked);
+    int seconds = 14 + longest_us_ / 30'000;
+    if (hides_blip_) {
+      masked ? add_masked_blip() : add_hidden_blip();
+    } else if (changes_paths_) {
+      seconds += add_changes_of_path();
+    } else {
+      story == 3 ? add_site_restart() : add_mixed_faults();
+    }
     return {name, plant,
             fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
   }
@@ -79,7 +90,7 @@ class ClockAuthor {
     return static_cast<int>(low * std::pow(high / low, dice_.fraction()));
   }
 
-  std::string write_plant() {
+  std::string write_plant(bool masked) {
     const std::string_view rate = dice_.pick(Names{"25", "50", "29.97", "59.94"});
     const int east = dice_.chance(0.3) ? between(50'000, 297'000) : between(200, 12'000);
     const int west = between(200, 12'000);
@@ -89,9 +100,15 @@ class ClockAuthor {
     int offset = longest_us_ / 1000 + (dice_.chance(0.5) ? between(12, 30) : between(30, 80));
     // With time to fetch again what a cut has lost.
     if (hides_blip_) offset += (west + blue) / 1000 + between(10, 300);
-    return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
-                       fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
-                       fmt::arg("jitter", jitter), fmt::arg("more", hides_blip_ ? kInVenue : ""));
+    // And for the testimony of late messages, as docs/guarantees.md assumes.
+    if (masked) offset += 32;
+    if (changes_paths_) offset += 15;
+    const std::string noise =
+        changes_paths_ ? "ptp_aware = false" : fmt::format(R"(jitter = "{}us")", jitter);
+    return fmt::format(kVenuesPlant, fmt::arg("east_noise", noise), fmt::arg("rate", rate),
+                       fmt::arg("offset", offset), fmt::arg("east", east), fmt::arg("west", west),
+                       fmt::arg("blue", blue), fmt::arg("jitter", jitter),
+                       fmt::arg("more", hides_blip_ ? kInVenue : ""));
   }
 
   void add_mixed_faults() {
@@ -136,6 +153,81 @@ class ClockAuthor {
       if (choice == 4) cover(fmt::format(R"(kind = "link_impair", {}, delay_us = {})", link, delay));
       if (paused) cover(fmt::format(R"(kind = "pause", target = "{}")", ends[0]));
     }
+  }
+
+  // Some clocks step and come back, while one of their two links to the rest is longer by just the step. So
+  // one way stays on time. The other link is cut, or grows too, or is sound.
+  void add_masked_blip() {
+    const std::string_view plane = dice_.pick(Names{"red", "blue"});
+    const std::string_view other = plane == "red" ? "blue" : "red";
+    const int routers = between(0, 2);  // that step with the source
+    const int size = magnitude(22, 4000);
+    const bool forward = dice_.chance(0.5);
+    const int from_us = between(2'500'000, 3'500'000);
+    const int length_us = magnitude(24'000, 200'000);
+    const int margin_us = dice_.chance(0.5) ? 1000 : 20'000;
+    const std::string growth =
+        fmt::format(R"(kind = "link_impair", delay_us = {}, one_way = {})", size, dice_.chance(0.3));
+    std::vector<std::string> clocks{"west1"};
+    const auto cover = [&](std::string_view event, std::string_view in, bool router_steps) {
+      std::array ends{std::string("west1"), fmt::format("west-{}", in)};
+      if (router_steps) ends = {clocks.emplace_back(ends[1]), fmt::format("core-{}", in)};
+      if (event.empty()) return;
+      if (!forward) std::swap(ends[0], ends[1]);
+      const int before = between(0, margin_us);
+      add_at(from_us - before, fmt::format(R"({}, target = "{}", peer = "{}", duration_us = {})", event,
+                                           ends[0], ends[1], before + length_us + between(0, margin_us)));
+    };
+    cover(growth, plane, routers > 0);
+    cover(dice_.chance(0.6) ? R"(kind = "link_cut")" : dice_.pick(Names{growth, ""}), other, routers > 1);
+    add_at(from_us, fmt::format(R"(kind = "clock_step", target = ["{}"], amount_us = {}, duration_us = {})",
+                                fmt::join(clocks, "\", \""), forward ? size : -size, length_us));
+  }
+
+  // One fault after another on a venue's uplinks, whose jitter PTP is not told of. Each leaves them as long
+  // one way as the other. Returns the seconds that they take.
+  int add_changes_of_path() {
+    const bool both = dice_.chance(0.7);
+    std::array<std::string_view, 2> ends{both ? R"(["core-red", "core-blue"])" : R"("core-red")",
+                                         R"(["east-red", "east-blue"])"};
+    const auto impair = [&](int at_ms, const std::string& how) {
+      add_at(1000 * at_ms,
+             fmt::format(R"(kind = "link_impair", target = {}, peer = {}, {})", ends[0], ends[1], how));
+    };
+    int at_ms = between(500, 2000);
+    const int size = magnitude(45, 2000);  // the same throughout, so that round trips recur
+    for (int count = between(2, 3); count > 0; --count) {
+      if (dice_.chance(0.5)) std::swap(ends[0], ends[1]);
+      const int spell_ms = between(2000, 4000) + longest_us_ / 50;
+      const std::string one_way = fmt::format("delay_us = {}, one_way = true", 2 * size);
+      const int choice = between(1, 5);
+      if (choice <= 3)
+        impair(at_ms, fmt::format("jitter_us = {}, duration_ms = {}", magnitude(4, choice == 3 ? 2000 : 60),
+                                  spell_ms));
+      const int within_ms = at_ms + between(0, spell_ms);
+      if (choice == 1) {
+        const int step = magnitude(22, 4000);
+        add_at(
+            1000 * within_ms,
+            fmt::format(
+                R"(kind = "clock_step", target = ["east1", "east2", "east-red", "east-blue"], amount_us = {})",
+                dice_.chance(0.5) ? step : -step));
+      } else if (choice == 2) {
+        impair(within_ms, fmt::format("delay_us = {}", size));
+      } else if (choice == 4) {  // a reroute of one way, and then of the other
+        impair(at_ms, one_way);
+        std::swap(ends[0], ends[1]);
+        impair(within_ms, one_way);
+      } else if (choice == 5) {  // a longer path is left, and a queue then makes its round trip again
+        // Two changes that come closer than this are one, and the same as a step: see docs/guarantees.md.
+        const int apart_ms = 150 + longest_us_ / 400 + between(0, 800);
+        const int queue_ms = at_ms + spell_ms / 2 + (dice_.chance(0.5) ? apart_ms : -apart_ms);
+        impair(at_ms - 200, fmt::format("delay_us = {}, duration_ms = {}", size, 200 + spell_ms / 2));
+        impair(queue_ms, fmt::format("{}, duration_ms = {}", one_way, at_ms + spell_ms + 1000 - queue_ms));
+      }
+      at_ms += spell_ms + between(1500, 3000) + longest_us_ / 100;
+    }
+    return at_ms / 1000;
   }
 
   // Links grow one way, and then everything around them starts again, with no neighbour left to remember.
@@ -209,6 +301,7 @@ class ClockAuthor {
   Dice dice_;
   int longest_us_ = 0;
   bool hides_blip_ = false;
+  bool changes_paths_ = false;
   bool together_ = false;  // each fault comes before the last can have been noticed
   int at_us_ = 0;
   std::string events_;

@@ -14,6 +14,9 @@ inline constexpr Nanos kUndetectableStep = 4us;
 // The best round trip in a window is within this, and its spread, of an undelayed one.
 inline constexpr Nanos kStampSlack = 600ns;
 
+// A change in the round trip below this moves the offset by less than an undetectable step.
+inline constexpr double kDelayDeadband = 1500;
+
 // A slew changes the plant's rate by at most this much, and is announced this long ahead.
 inline constexpr double kMaxSlew = 1e-6;
 inline constexpr Nanos kSlewNotice = 2s;

@@ -16,9 +16,9 @@ constexpr Nanos kDeadLink = 50ms;
 // The blind spot of a link that only just shows one sample.
 constexpr Nanos kBluntest{kNanosPerSecond / kSampleRate};
 
-// No confirmation passes over a long gap whole. No proof rests on a blunt link.
+// No confirmation passes over a long gap whole.
 ClockStamp::Gate checked(LocalTime now, const Neighbour& neighbour, ClockStamp::Gate gate) {
-  assert(gate.interrupts() || !neighbour.had_long_gap(now) || neighbour.step_detector().blunt());
+  assert(gate.interrupts() || !neighbour.had_long_gap(now));
   return gate;
 }
 
@@ -42,7 +42,8 @@ bool Clock::gates_nothing() const {
 // ends, but nothing here can tell whether those have a gap just now.
 unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
-  if (step_detector.blunt()) return ClockStamp::thin;
+  // A link confirms only what it could refute. Its bound counts the least delays, and so can still be narrow.
+  if (step_detector.blunt()) return ClockStamp::void_;
   if (step_detector.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
   if (step_detector.broken(now, neighbour.link()) || step_detector.was_out(now) ||
       neighbour.had_long_gap(now))

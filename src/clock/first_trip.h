@@ -7,11 +7,24 @@
 
 namespace fabric::clock {
 
+// How a path has changed since it was last as symmetric as declared, in nanoseconds.
+struct PathChange {
+  double in = 0;  // as seen, of each way
+  double out = 0;
+  double unseen_fall = 0;  // of the round trip, which may have been all in either way
+  double lowest = 0;       // that the round trip has been
+  bool with_step = false;  // both ways changed at once and unalike, so a clock may have stepped just then
+
+  double known() const { return in + out - unseen_fall; }
+  bool operator==(const PathChange&) const = default;
+};
+
 // The round trips at which a link was as symmetric as declared, as one end measures them.
 struct FirstTrip {
   std::optional<RoundTrip> now;   // moved along with each change of path that was alike both ways
   std::optional<RoundTrip> home;  // what it was before the first of those
   std::uint8_t survey = 0;        // counts the times that it was measured afresh on request, and wraps
+  PathChange since{};             // from `now`
 
   bool supersedes(const FirstTrip& other) const {
     return now && (!other.now || static_cast<std::int8_t>(survey - other.survey) > 0);

@@ -28,12 +28,12 @@ constexpr std::size_t kFewestToJudge = 3;  // blocks
 // Exchanges that have one message on each side of a step: an outward one is used up to three times.
 constexpr std::size_t kMostSpoiled = 3;
 
+// A link that has been silent for this long may have been recabled, and a clock may have stepped meanwhile.
+constexpr Nanos kDown = 2s;
+
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
 constexpr double kSlightlyLate = 2;  // in tolerances
-
-// A change in the round trip below this moves the offset by less than an undetectable step.
-constexpr double kDelayDeadband = 1500;
 
 // A round trip this much longer than the plant file says is a queue, even if no shorter one was ever seen.
 constexpr Nanos kPlainQueue = 4ms;
@@ -77,11 +77,13 @@ LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& 
       injected_round_trip_(2 * to_double(std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay)) *
                            (1 - assumed.drift)),
       longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
-      wander_(assumed.wander) {
+      wander_(assumed.wander),
+      symmetry_(injected_round_trip_, wander_) {
   restart();
 }
 
 void LinkFilter::restart() {
+  symmetry_.on_change();
   pairs_seen_ = 0;
   inward_.clear();
   warm_trips_.clear();
@@ -99,7 +101,7 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
   if (first) origin_ = in;
   const Pair pair{inward(in), outward(out)};
   const LocalTime when = std::min(in.here, out.here);
-  checked_ = when;
+  if (abs(when - std::exchange(checked_, when)) > kDown && first) symmetry_.forget_line();
 
   // A step delays one direction and advances the other. Noise can hide the advance, but never the delay.
   if (ready() && !SABOTAGED("clock-follows-steps")) {
@@ -166,6 +168,13 @@ bool LinkFilter::is_blunted_by_its_past() const {
   return above > 2 * to_double(kAgreement) && usual - low < std::max(kDelayDeadband, above / 32);
 }
 
+// Noise scatters the latest round trips above the floor. A creep lifts them all, and beside a change of rate
+// it can be all in one way and still keep to the line.
+bool LinkFilter::is_creeping() const {
+  const double least = std::ranges::min(round_trips_);
+  return least - floor_ > std::max(to_double(kAgreement), 3 * (usual_round_trip() - least));
+}
+
 // On a busy host most of one end's messages can be a little late for a while. Those that still agree show
 // that the path is as it was, and to measure afresh would leave the link without confirmation for half a
 // second.
@@ -192,6 +201,9 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
   if (!straddles && disagreement_ > kJumpCount / 2) {
     double& least_in = least_excess_.in.transit;
     double& least_out = least_excess_.out.transit;
+    const auto [under, over] = std::minmax({excess_in - least_in, excess_out - least_out});
+    const double near = to_double(kAgreement);
+    near_least_ = settled_ == 0 || under < -near ? 1 : near_least_ + (over < near ? 1 : 0);
     least_in = settled_ == 0 ? excess_in : std::min(least_in, excess_in);
     least_out = settled_ == 0 ? excess_out : std::min(least_out, excess_out);
     ++settled_;
@@ -218,17 +230,18 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
 }
 
 LinkFilter::Verdict LinkFilter::conclude() {
-  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
-  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
-    return Verdict::stepped;
+  const double by_in = least_excess_.in.transit;
+  const double by_out = least_excess_.out.transit;
+  const auto [least, most] = std::minmax(by_in, by_out);
+  const bool stepped = opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2);
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
-  if (!first_.now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband))
-    return Verdict::rerouted;
-
-  // A path that changed alike in both directions is as symmetric as it was.
-  if (!first_.home) first_.home = first_.now;
-  first_.now->value += least + most;
+  if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
+    // Another change may come before the link is measured, and the two together could pass for a step.
+    if (first_trip().now && 2 * near_least_ > settled_) symmetry_.on_jump(reading(confirmed_), by_in, by_out);
+    return stepped ? Verdict::stepped : Verdict::rerouted;
+  }
+  symmetry_.on_shift(reading(confirmed_), least + most);
   if (least > -tolerance_ && most < tolerance_) return Verdict::rerouted;  // it is the noise that changed
   follow_shift(least_excess_.in.transit, least_excess_.out.transit);
   return Verdict::shifted;
@@ -271,7 +284,7 @@ bool LinkFilter::began_in_a_queue() const {
 double LinkFilter::least_credible_round_trip() const {
   const auto [low, usual] = low_and_usual(warm_trips_);
   const double scatter = 2 * (usual - low);
-  const std::optional<RoundTrip>& known = first_.now ? first_.now : told_.now;
+  const std::optional<RoundTrip>& known = first_trip().now ? first_trip().now : told_.now;
   if (!known) return low - scatter - to_double(kAgreement);
   const double shortest_known = std::min(known->value - known->doubt, low) - to_double(kAgreement);
   return std::max(low - scatter - kDelayDeadband, shortest_known);
@@ -328,7 +341,7 @@ void LinkFilter::close_block(LocalTime now) {
     warm_trips_ = std::vector<double>();
     ready_since_ = now;
   }
-  if (ready()) compare_delay();
+  if (ready()) compare_delay(now);
 }
 
 // The further the blocks' round trips lie above the best, the less likely it is that the best was undelayed.
@@ -386,8 +399,8 @@ RoundTrip LinkFilter::delay() const {
 }
 
 void LinkFilter::measure_afresh() {
-  first_ = {.now = delay(),
-            .survey = static_cast<std::uint8_t>((told_.supersedes(first_) ? told_ : first_).survey + 1)};
+  const FirstTrip& latest = told_.supersedes(first_trip()) ? told_ : first_trip();
+  symmetry_.start_from({.now = delay(), .survey = static_cast<std::uint8_t>(latest.survey + 1)});
   path_change_ = 0;
 }
 
@@ -398,35 +411,26 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
   if (!told_.now) return;
   // Each end's round trip is in the other's nanoseconds.
   const RoundTrip theirs{told_.now->value * (1 + rate_), told_.now->doubt};
-  if (told_.supersedes(first_)) {
-    first_ = {.now = theirs, .survey = told_.survey};
-  } else if (starting && told_.survey == first_.survey && first_.now && change_from(*first_.now, delay)) {
-    first_ = {theirs, first_.home ? first_.home : first_.now, first_.survey};
+  const FirstTrip& own = first_trip();
+  if (told_.supersedes(own)) {
+    symmetry_.start_from({.now = theirs, .survey = told_.survey});
+  } else if (starting && told_.survey == own.survey && own.now && !Symmetry::same(*own.now, delay) &&
+             !Symmetry::same(*own.now, theirs)) {
+    symmetry_.start_from({theirs, own.home ? own.home : own.now, own.survey});
   }
 }
 
-// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
-void LinkFilter::compare_delay() {
-  const RoundTrip delay = this->delay();
-  heed_other_end(delay);
-  if (!first_.now && is_longer_than_stated()) {
+// The declared asymmetry is of the path as it first was.
+void LinkFilter::compare_delay(LocalTime now) {
+  const Symmetry::Reading latest = reading(now);
+  heed_other_end(latest.trip);
+  if (!first_trip().now && is_longer_than_stated()) {
     path_change_ = floor_ - injected_round_trip_;
     return;
   }
-  if (!first_.now) first_.now = delay;
-  // The way back may have been missed, as when it came while the link was being measured afresh.
-  if (first_.home && !change_from(*first_.home, delay)) first_.now = std::exchange(first_.home, std::nullopt);
-  const std::optional<double> change = change_from(*first_.now, delay);
-  path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : change.value_or(0);
-  if (!change && delay.doubt < 0.75 * first_.now->doubt) first_.now = delay;
-}
-
-// Delays only add, so however doubtful the first figure is, the path was no longer than that.
-std::optional<double> LinkFilter::change_from(const RoundTrip& first, const RoundTrip& delay) const {
-  const double growth = delay.value - first.value;
-  if (growth <= delay.doubt && -growth <= std::max(delay.doubt, first.doubt)) return std::nullopt;
-  const double unseen = std::min(first.doubt - kDelayDeadband, first.value - injected_round_trip_);
-  return growth > 0 ? growth + std::max(unseen, 0.0) : -growth;
+  if (is_creeping()) symmetry_.forget_line();
+  symmetry_.add(latest, round_trip(best_) - floor_ < slack_ + kDelayDeadband);
+  path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : symmetry_.asymmetry(latest.trip);
 }
 
 // The most that the two directions can differ.
@@ -448,7 +452,7 @@ double LinkFilter::ageing(const Sample& sample, double now) const {
   return age * (rate_error_ + wander_ * (age + std::abs(now - rate_at_)));
 }
 
-Estimate<LocalTime> LinkFilter::estimate(LocalTime now) const {
+Estimate<LocalTime> LinkFilter::line(LocalTime now, double asymmetry) const {
   const double at = since_origin(now);
   const double in = level_in(best_.in);
   const double out = level_out(best_.out);
@@ -456,7 +460,7 @@ Estimate<LocalTime> LinkFilter::estimate(LocalTime now) const {
   return {.at = now,
           .value = origin_.there + (now - origin_.here) + to_nanos((out - in) / 2 + rate_ * at),
           .rate = rate_,
-          .error = (in + out - lowest_round_trip() + hidden_asymmetry()) / 2 + aged,
+          .error = (in + out - lowest_round_trip() + asymmetry) / 2 + aged,
           .rate_error = rate_error_ + wander_ * std::abs(at - rate_at_)};
 }
 

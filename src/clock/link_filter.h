@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time/rate.h"
-#include "clock/first_trip.h"
+#include "clock/symmetry.h"
 
 namespace fabric::clock {
 
@@ -38,8 +38,8 @@ class LinkFilter {
   void restart();
 
   // The path as either end first found it, in this run or an earlier.
-  const FirstTrip& first_trip() const { return first_; }
-  void recall(const FirstTrip& own) { first_ = own; }
+  const FirstTrip& first_trip() const { return symmetry_.first(); }
+  void recall(const FirstTrip& own) { symmetry_.start_from(own); }
   void hear_first_trip(const FirstTrip& theirs) { told_ = theirs; }
 
   // Takes the round trip as it is now for the first. Call only while it is ready, and not too long.
@@ -85,7 +85,7 @@ class LinkFilter {
   bool sharp() const { return blind_spot() * kSampleRate < kNanosPerSecond; }
 
   // The neighbour's oscillator.
-  Estimate<LocalTime> estimate(LocalTime now) const;
+  Estimate<LocalTime> estimate(LocalTime now) const { return line(now, hidden_asymmetry()); }
 
  private:
   static constexpr std::size_t kWarmBlocks = 8;
@@ -125,10 +125,12 @@ class LinkFilter {
   Verdict conclude();
   void follow_shift(double by_in, double by_out);
   double hidden_asymmetry() const;
-  std::optional<double> change_from(const RoundTrip& first, const RoundTrip& delay) const;
+  Estimate<LocalTime> line(LocalTime now, double asymmetry) const;
+  Symmetry::Reading reading(LocalTime now) const { return {delay(), line(now, 0)}; }
   std::optional<Pair> contemporary(const Pair& pair);
   Verdict measure(LocalTime now, const Pair& pair);
   bool is_blunted_by_its_past() const;
+  bool is_creeping() const;
   bool spans_a_step() const;
   bool began_in_a_queue() const;
   double least_credible_round_trip() const;
@@ -141,16 +143,16 @@ class LinkFilter {
   void measure_rate(double now);
   RoundTrip delay() const;
   void heed_other_end(const RoundTrip& delay);
-  void compare_delay();
+  void compare_delay(LocalTime now);
 
   double asymmetry_;
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
   double injected_round_trip_;  // the least that this can measure
   double longest_round_trip_;   // any more is taken for a queue
   double wander_;
-  FirstTrip first_;
+  Symmetry symmetry_;
   FirstTrip told_;         // by the other end, in every Sync
-  bool compared_ = false;  // with first_, since this process started
+  bool compared_ = false;  // with the first round trip, since this process started
 
   bool left_out_ = false;  // the last block
 
@@ -191,8 +193,9 @@ class LinkFilter {
   int skewed_ = 0;  // exchanges running in which both ways were late, and by amounts that differ alike
   int strays_ = 0;  // warm-ups thrown away in a row
   int disagreement_ = 0;
-  int opposed_ = 0;  // of those, with one way longer by what the other lost
-  int settled_ = 0;  // of those, wholly after the change
+  int opposed_ = 0;     // of those, with one way longer by what the other lost
+  int settled_ = 0;     // of those, wholly after the change
+  int near_least_ = 0;  // of those, about as late as the least both ways
   Pair least_excess_;
 };
 

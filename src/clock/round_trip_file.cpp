@@ -35,12 +35,31 @@ std::optional<RoundTrip> round_trip_in(const json::value& value) {
                    static_cast<double>(value.at("doubt_ns").to_number<std::uint32_t>())};
 }
 
+json::value to_json(const PathChange& change) {
+  return {{"in_ns", std::llround(change.in)},
+          {"out_ns", std::llround(change.out)},
+          {"unseen_fall_ns", std::llround(change.unseen_fall)},
+          {"lowest_ns", std::llround(change.lowest)},
+          {"with_step", change.with_step}};
+}
+
+PathChange path_change_in(const json::value* value) {
+  if (value == nullptr) return {};
+  const auto nanos = [&](const char* key) {
+    return static_cast<double>(value->at(key).to_number<std::int64_t>());
+  };
+  return {nanos("in_ns"), nanos("out_ns"),
+          static_cast<double>(value->at("unseen_fall_ns").to_number<std::uint64_t>()), nanos("lowest_ns"),
+          value->at("with_step").as_bool()};
+}
+
 std::optional<std::map<std::string, FirstTrip>> read_figures(const std::string& text) try {
   std::map<std::string, FirstTrip> figures;
   const json::value links = json::parse(text.empty() ? "{}" : text);
   for (const auto& link : links.as_object()) {
     figures[link.key()] = {round_trip_in(link.value().at("first")), round_trip_in(link.value().at("home")),
-                           link.value().at("survey").to_number<std::uint8_t>()};
+                           link.value().at("survey").to_number<std::uint8_t>(),
+                           path_change_in(link.value().as_object().if_contains("since"))};
   }
   return figures;
 } catch (const std::exception&) {
@@ -79,8 +98,10 @@ std::string RoundTripFile::text() {
     if (!keys_[port].empty() && first.now) kept_[keys_[port]] = first;
   }
   json::object links;
-  for (const auto& [key, first] : kept_)
+  for (const auto& [key, first] : kept_) {
     links[key] = {{"first", to_json(first.now)}, {"home", to_json(first.home)}, {"survey", first.survey}};
+    if (first.since != PathChange{}) links[key].as_object()["since"] = to_json(first.since);
+  }
   return json::serialize(links) + '\n';
 }
 

@@ -53,8 +53,7 @@ class StepDetector {
   // arrive, which would show a blip. None is missed from before this end `resumed` sending after a stall.
   void review_doubts(LocalTime now, const LinkFilter& link, LocalTime resumed);
 
-  // The link has long been too noisy to show one sample. No proof rests on it: a bound that counts it is too
-  // wide.
+  // The link has long been too noisy to show one sample. It confirms nothing.
   bool blunt() const { return blunt_; }
 
   // The clocks may have parted, so lately that a frame from then may still be waiting to play.

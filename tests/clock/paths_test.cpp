@@ -5,25 +5,6 @@
 namespace fabric::test {
 namespace {
 
-Plant two_sites(const std::string& delay, std::uint64_t seed) {
-  return parse_plant(R"(
-    house_rate = 50
-    tick = "2ms"
-    defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
-    registry = [{ name = "registry" }]
-    router = [{ name = "{home,away}" }]
-    node = [{ name = "{desk,camera}" }]
-    source = [{ name = "mic{1..2}", node = "{desk,camera}", audio = true }]
-    link = [{ a = "home", b = ["registry", "desk"] }, { a = "away", b = "camera" }, { a = "home", b = "away", delay = ")" +
-                         delay + "\" }]",
-                     "two-sites", seed);
-}
-
-void lengthen(Network& network, Nanos there, Nanos back) {
-  network.way("home", "away").impairment.delay += there;
-  network.way("away", "home").impairment.delay += back;
-}
-
 TEST(Reroute, FarBeyondThePlantFileIsFollowedThereAndBack) {
   for (const char* delay : {"0ms", "2ms"}) {
     for (const Nanos by : {90ms, 120ms, 170ms, 295ms}) {

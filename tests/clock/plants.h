@@ -71,6 +71,26 @@ inline Plant one_hub(std::uint64_t seed = 0) {
                      "one-hub", seed);
 }
 
+// One plane, and one link between the two.
+inline Plant two_sites(const std::string& delay, std::uint64_t seed) {
+  return parse_plant(R"(
+    house_rate = 50
+    tick = "2ms"
+    defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
+    registry = [{ name = "registry" }]
+    router = [{ name = "{home,away}" }]
+    node = [{ name = "{desk,camera}" }]
+    source = [{ name = "mic{1..2}", node = "{desk,camera}", audio = true }]
+    link = [{ a = "home", b = ["registry", "desk"] }, { a = "away", b = "camera" }, { a = "home", b = "away", delay = ")" +
+                         delay + "\" }]",
+                     "two-sites", seed);
+}
+
+inline void lengthen(Network& network, Nanos there, Nanos back) {
+  network.way("home", "away").impairment.delay += there;
+  network.way("away", "home").impairment.delay += back;
+}
+
 // With no `latency` declared, nothing says how long a link between two machines should be.
 inline Plant on_many_machines(Plant plant) {
   for (ProcessId id = 0; id < plant.processes.size(); ++id)

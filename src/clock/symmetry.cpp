@@ -1,0 +1,168 @@
+#include "clock/symmetry.h"
+
+#include <utility>
+
+namespace fabric::clock {
+namespace {
+
+// A host's load moves a round trip by less than this, and there and back in no order that could be followed.
+// Such a change counts only while it lasts. Two of them, in opposite ways, move a clock by as much at most.
+constexpr double kPlainChange = 12'000;
+
+// A line that may be further out than this says too little of which way has changed.
+constexpr double kSharpLine = 8000;
+
+// Of two lines, the one is kept that would be the better after a spell of noise this long.
+constexpr Nanos kNoisySpell = 6s;
+
+}  // namespace
+
+bool Symmetry::same(const RoundTrip& earlier, const RoundTrip& later) {
+  const double growth = later.value - earlier.value;
+  return growth <= later.doubt && -growth <= std::max(later.doubt, earlier.doubt);
+}
+
+void Symmetry::start_from(const FirstTrip& first) {
+  first_ = first;
+  forget_line();
+}
+
+void Symmetry::on_shift(const Reading& last, double by) {
+  if (!std::exchange(changed_, true)) before_ = last;
+  shift_ += by;
+}
+
+void Symmetry::on_jump(const Reading& last, double by_in, double by_out) {
+  if (last.line.error > kSharpLine) return;
+  account_for(last);
+  before_ = last;
+  before_->trip.value += by_in + by_out;
+  before_->trip.doubt += kDelayDeadband;
+  before_->line.value += to_nanos((by_out - by_in) / 2);
+  on_seen_change(last, *before_);
+  on_change();
+}
+
+void Symmetry::account_for(const Reading& reading) {
+  if (std::exchange(changed_, false) && before_) {
+    const Estimate<LocalTime> line = before_->line.moved_to(reading.line.at, wander_);
+    on_seen_change(*before_, reading);
+    // If it was only noise, the line from before it is still the best.
+    const bool moved = to_double(abs(reading.line.value - line.value)) > line.error + reading.line.error ||
+                       !same(before_->trip, reading.trip);
+    if (moved) before_.reset();
+  }
+  shift_ = 0;
+}
+
+void Symmetry::remember(const Reading& reading) {
+  // The last readings before a change may be of the noise that came with it.
+  const LocalTime later = reading.line.at + kNoisySpell;
+  if (!before_ ||
+      reading.line.error_at(later, wander_) < before_->line.error_at(later, wander_) + kDelayDeadband / 8)
+    before_ = reading;
+}
+
+// A change is measured only once, so that waits while a better reading would gain more than the wait loses.
+double Symmetry::error_to_wait_for(LocalTime now) const {
+  if (!changed_ || !before_ || shift_ != 0) return kSharpLine;
+  return std::clamp(before_->line.error_at(now, wander_), kDelayDeadband, kSharpLine);
+}
+
+void Symmetry::add(const Reading& reading, bool level) {
+  const RoundTrip& trip = reading.trip;
+  if (!first_.now) first_.now = trip;
+  // In noise, a round trip is the same as any other.
+  if (reading.line.error <= error_to_wait_for(reading.line.at)) {
+    account_for(reading);
+    on_fall(trip);
+    if (level) remember(reading);
+  } else {
+    changed_ = true;
+  }
+  if (first_.since == PathChange{} && same(*first_.now, trip) && trip.doubt < 0.75 * first_.now->doubt)
+    first_.now = trip;
+}
+
+void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
+  const Estimate<LocalTime> line = before.line.moved_to(after.line.at, wander_);
+  // A step leaves the round trip as it was.
+  if (same(before.trip, after.trip) || line.error > 2 * kSharpLine) return;
+  const double grown = after.trip.value - before.trip.value;
+  const double skew = 2 * to_double(after.line.value - line.value);  // the way out less the way in
+  const double error = line.error + after.line.error;
+  const double slight = std::clamp(error, 2 * kDelayDeadband, to_double(kUndetectableStep));
+  const bool alike = std::abs(skew) < std::min(slight, std::abs(grown) / 2);
+  // A creep in one way bends the line along with it, within its error.
+  const bool plain = std::abs(grown) > std::max(kPlainChange, 4 * error);
+  const bool sudden = shift_ != 0 && std::abs(grown - shift_) < slight && std::abs(grown) > 2 * error;
+  if (!plain && !(alike && sudden)) return;
+
+  PathChange& since = first_.since;
+  const double stray = before.trip.value - expected().value;
+  const bool accounted = since == PathChange{} ? same(expected(), before.trip) : std::abs(stray) < slight;
+  const double crept = accounted ? 0 : stray;
+  if (crept != 0 && (alike || grown < 0) && same(expected(), after.trip)) return;
+  if (alike) {
+    since.in += grown / 2;
+    since.out += grown / 2;
+  } else if (std::abs(std::abs(skew) - std::abs(grown)) < 2 * std::max(slight, error)) {
+    // Delay that came unseen is taken to be the first to go.
+    if (grown < 0 && crept + grown > -slight) return;
+    (skew * grown > 0 ? since.out : since.in) += grown;
+  } else {
+    since.in += (grown - skew) / 2;
+    since.out += (grown + skew) / 2;
+    since.with_step = true;
+  }
+  if (since.unseen_fall == 0 && std::abs(since.out - since.in) < slight) {
+    follow(crept == 0 ? after.trip : expected());
+  } else if (alike && std::abs(since.out - since.in) < slight && same(*first_.now, after.trip)) {
+    since = {};
+  }
+}
+
+// A path that has changed alike both ways is as symmetric as it was.
+void Symmetry::follow(const RoundTrip& trip) {
+  if (!first_.home) first_.home = first_.now;
+  first_.now = same(*first_.home, trip) ? std::exchange(first_.home, std::nullopt) : trip;
+  first_.since = {};
+}
+
+// Not by way of anything shorter, after which a queue could have made it.
+bool Symmetry::has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) const {
+  const PathChange& since = first_.since;
+  const double by = figure.value - first_.now->value;
+  const bool one_way_is_shorter = !since.with_step && 2 * std::min(since.in, since.out) < by - kPlainChange;
+  return same(figure, trip) && since.lowest > by - kPlainChange && !one_way_is_shorter;
+}
+
+void Symmetry::on_fall(const RoundTrip& trip) {
+  PathChange& since = first_.since;
+  if (first_.home && has_fallen_to(*first_.home, trip)) return follow(*first_.home);
+  if (has_fallen_to(*first_.now, trip)) {
+    since = {};
+    return;
+  }
+  const double plain = std::max(kPlainChange, first_.now->doubt);
+  if (const double by = trip.value - first_.now->value; by < since.lowest - plain) since.lowest = by;
+  const double fall = expected().value - trip.value;
+  if (fall < plain) return;
+  // A queue that came at once may drain slowly.
+  double& longer = since.in > since.out ? since.in : since.out;
+  const double drained = std::clamp(longer - std::max(std::min(since.in, since.out), 0.0), 0.0, fall);
+  longer -= drained;
+  if (fall - drained >= plain) since.unseen_fall += fall - drained;
+}
+
+// Delays only add, so however doubtful the first figure is, the path was no longer than that.
+double Symmetry::asymmetry(const RoundTrip& trip) const {
+  const double known = std::abs(first_.since.out - first_.since.in) + first_.since.unseen_fall;
+  const RoundTrip first = expected();
+  if (same(first, trip)) return known;
+  const double growth = trip.value - first.value;
+  const double unseen = std::min(first.doubt - kDelayDeadband, first.value - shortest_);
+  return known + (growth > 0 ? growth + std::max(unseen, 0.0) : -growth);
+}
+
+}  // namespace fabric::clock

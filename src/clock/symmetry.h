@@ -1,0 +1,61 @@
+// Keeps account of how far a link's two ways may have come to differ, beyond what the plant file declares.
+#pragma once
+
+#include "clock/first_trip.h"
+
+namespace fabric::clock {
+
+// A round trip alone proves nothing, since a queue in one way can make any that is longer. So each sudden
+// change is set against the line of the two oscillators from before it, which says how much was in each way.
+class Symmetry {
+ public:
+  struct Reading {
+    RoundTrip trip;
+    Estimate<LocalTime> line;  // of the far oscillator, as if the two ways were equal
+  };
+
+  // `shortest` is the least round trip that the link can have.
+  Symmetry(double shortest, double wander) : shortest_(shortest), wander_(wander) {}
+
+  const FirstTrip& first() const { return first_; }
+  void start_from(const FirstTrip& first);
+
+  // The path or a clock has changed. The next sharp reading is set against the last before it.
+  void on_change() { changed_ = true; }
+
+  // Likewise, where both ways have just been seen to grow alike, by this much together.
+  void on_shift(const Reading& last, double by);
+
+  // Likewise, where each has just settled at a new length.
+  void on_jump(const Reading& last, double by_in, double by_out);
+
+  void forget_line() { before_.reset(); }
+
+  // A reading is `level` if its round trip and its line are of the same path, as they are not in a creep.
+  void add(const Reading& reading, bool level);
+
+  // The most by which the two ways may differ, at that round trip.
+  double asymmetry(const RoundTrip& trip) const;
+
+  // Within what the two measurements can tell.
+  static bool same(const RoundTrip& earlier, const RoundTrip& later);
+
+ private:
+  RoundTrip expected() const { return {first_.now->value + first_.since.known(), first_.now->doubt}; }
+  void account_for(const Reading& reading);
+  double error_to_wait_for(LocalTime now) const;
+  void remember(const Reading& reading);
+  void on_seen_change(const Reading& before, const Reading& after);
+  void on_fall(const RoundTrip& trip);
+  void follow(const RoundTrip& trip);
+  bool has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) const;
+
+  double shortest_;
+  double wander_;
+  FirstTrip first_;
+  std::optional<Reading> before_;
+  bool changed_ = false;  // since then
+  double shift_ = 0;      // of that, what was seen to be alike as it came
+};
+
+}  // namespace fabric::clock

@@ -1,0 +1,183 @@
+// One fault after another on the same link. Neither added delay nor noise may make it pass for symmetric.
+#include "tests/clock/plants.h"
+
+namespace fabric::test {
+namespace {
+
+// The link of two_sites(). No frame may play misaligned, whatever it is put through.
+class OneLink : public Network {
+ public:
+  explicit OneLink(std::uint64_t seed = 0) : Network(two_sites("5ms", seed), seed) {
+    allowance = 40ms;
+    observer = id("desk");
+    settle(*this, 4s);
+  }
+
+  void pass(Nanos span) { EXPECT_EQ(run(span).leaked, 0U); }
+
+  void change(Nanos there, Nanos back, Nanos then = 3s) {
+    lengthen(*this, there, back);
+    pass(then);
+  }
+
+  void creep(Nanos there, Nanos back, int times) {
+    for (int time = 0; time < times; ++time) change(there, back, 300ms);
+  }
+
+  // That PTP is not told of.
+  void jitter(Nanos most, Nanos then) {
+    for (Host::Way* each : {&way("home", "away"), &way("away", "home")}) {
+      each->ptp_aware = false;
+      each->impairment.jitter = most;
+    }
+    pass(then);
+  }
+
+  void step(Nanos by) {
+    for (const char* name : {"away", "camera"}) (*this)[name].step(now(), by);
+  }
+
+  void restart() {
+    for (const char* name : {"home", "away"}) (*this)[name].start(now());
+    pass(5s);
+  }
+
+  bool plays() {
+    pass(6s);
+    const Tally tally = run(2s);
+    EXPECT_EQ(tally.leaked, 0U);
+    return tally.proven > 0 && tally.muted == 0;
+  }
+};
+
+TEST(Jitter, HidesNoStep) {
+  for (const Nanos jitter : {6us, 10us, 14us, 20us, 40us}) {
+    for (const Nanos step : {22us, -25us, 30us, 100us, -1000us}) {
+      SCOPED_TRACE(testing::Message() << jitter / 1us << " us, and a step of " << step / 1us);
+      OneLink link;
+      link.jitter(jitter, 6s);
+      link.step(step);
+      link.pass(3s);
+      link.jitter(0us, 0s);
+      EXPECT_TRUE(link.plays());
+    }
+  }
+}
+
+TEST(Jitter, AfterARerouteLeavesNoMute) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    OneLink link(seed);
+    const Nanos by = seed % 2 == 0 ? 100us : -100us;
+    link.change(by, by);
+    link.jitter(2ms, 3s);
+    link.jitter(0ms, 4s);
+    EXPECT_TRUE(link.plays()) << seed;
+  }
+}
+
+TEST(Jitter, DuringReroutesLeavesNoMute) {
+  for (const Nanos jitter : {6us, 10us, 30us, 100us}) {
+    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+      OneLink link(seed);
+      for (int time = 0; time < 4; ++time) {
+        link.jitter(jitter, 4s);
+        link.change(1ms, 1ms, 2s);
+        link.jitter(0us, 6s);
+      }
+      EXPECT_TRUE(link.plays()) << jitter / 1us << " us, seed " << seed << ": " << link["away"].disk;
+    }
+  }
+}
+
+TEST(Symmetry, AQueueThatMakesAnEarlierRoundTripIsMuted) {
+  for (const Nanos between : {0s, 1s, 30s}) {
+    for (const bool restarts : {false, true}) {
+      SCOPED_TRACE(testing::Message() << between / 1s << " s between the two ways, restarts " << restarts);
+      OneLink link;
+      link.change(-1ms, 0ms, between);
+      link.change(0ms, -1ms);
+      EXPECT_TRUE(link.plays());
+      if (restarts) link.restart();
+      link.change(2ms, 0ms);
+      if (restarts) link.restart();
+      EXPECT_FALSE(link.plays());
+      link.change(-2ms, 0ms);
+      EXPECT_TRUE(link.plays());
+    }
+  }
+}
+
+TEST(Symmetry, AQueueThatCreepsThroughAnEarlierRoundTripIsMuted) {
+  for (const Nanos other_way : {0us, -50us}) {
+    OneLink link;
+    link.change(other_way, -50us);
+    link.creep(1us, 0us, 125);
+    link.creep(-1us, 0us, 125);
+    link.change(-other_way, 50us);
+    EXPECT_TRUE(link.plays());
+  }
+}
+
+TEST(Symmetry, AQueueAfterAnUnseenFallIsMuted) {
+  OneLink link;
+  link.change(-1ms, -1ms, 0s);
+  link.restart();
+  link.change(2ms, 0ms);
+  EXPECT_FALSE(link.plays());
+  link.change(-2ms, 0ms);
+  link.change(1ms, 1ms);
+  EXPECT_TRUE(link.plays());
+}
+
+TEST(Symmetry, OneWayGainsAndTheOtherThenLosesAsMuch) {
+  for (const Nanos by : {50us, -50us, 1000us}) {
+    OneLink link;
+    link.change(by, 0us);
+    link.change(0us, -by);
+    link.restart();
+    EXPECT_FALSE(link.plays());
+    link.change(-by, 0us);
+    link.change(0us, by);
+    EXPECT_TRUE(link.plays());
+  }
+}
+
+TEST(Symmetry, AQueueThatDrainsSlowlyLeavesNoMute) {
+  OneLink link;
+  link.change(60us, 0us);
+  link.creep(-1us, 0us, 60);
+  EXPECT_TRUE(link.plays());
+}
+
+TEST(Symmetry, ARerouteDuringAShortCutIsFollowed) {
+  OneLink link;
+  link.cut("home", "away");
+  link.change(1ms, 1ms, 1500ms);
+  link.cut("home", "away", false);
+  EXPECT_TRUE(link.plays());
+}
+
+// Among so few lengths, round trips recur all the time. Only a change that keeps the round trip is left out.
+TEST(Symmetry, DrawnPathsPlayJustWhileTheyAreSymmetric) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    OneLink link(seed);
+    Dice dice(seed, 1);
+    const Nanos unit = dice.between(50us, 1ms);
+    std::array<int, 2> path{};
+    std::string story = "seed " + std::to_string(seed);
+    for (int time = 0; time < 8; ++time) {
+      std::array<int, 2> by{};
+      const std::size_t way = dice.below(2);
+      by[way] = static_cast<int>(dice.below(5)) - 2 - path[way];
+      if (dice.chance(0.4) && std::abs(path[1 - way] + by[way]) <= 2) by[1 - way] = by[way];
+      path = {path[0] + by[0], path[1] + by[1]};
+      story += ", " + std::to_string(path[0]) + "/" + std::to_string(path[1]);
+      SCOPED_TRACE(story);
+      link.change(by[0] * unit, by[1] * unit, 0s);
+      ASSERT_EQ(link.plays(), path[0] == path[1]);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fabric::test
