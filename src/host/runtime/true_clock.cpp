@@ -47,7 +47,9 @@ TrueTime true_now() { return TrueTime{read_clock(CLOCK_MONOTONIC) + anchor().loa
 TrueTime true_time_of(Nanos unix_time) { return TrueTime{unix_time + kTaiMinusUtc}; }
 
 void save_time_anchor(const std::filesystem::path& dir) {
-  std::ofstream(dir / kAnchorFile) << anchor().load().count() << ' ' << boot_id() << '\n';
+  std::ofstream file(dir / kAnchorFile);
+  if (!(file << anchor().load().count() << ' ' << boot_id() << std::endl))
+    throw std::system_error(errno, std::generic_category(), "cannot write " + (dir / kAnchorFile).string());
 }
 
 void adopt_time_anchor(const std::filesystem::path& dir) {

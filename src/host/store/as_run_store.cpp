@@ -112,6 +112,7 @@ class AsRunStore final : public as_run::Storage {
     } catch (const log::StorageError& error) {
       if (database_) database_->roll_back();
       if (dynamic_cast<const Corrupt*>(&error) != nullptr) damage_ = error.what();
+      if (dynamic_cast<const Unreadable*>(&error) != nullptr) database_.reset();
       throw;
     }
   }

@@ -2,13 +2,27 @@
 
 #include <sqlite3.h>
 
+#include <system_error>
+
 namespace fabric::store {
 namespace {
+
+void check_reads_of(sqlite3* connection) {
+  for (const int which : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    sqlite3_file* file = nullptr;
+    sqlite3_file_control(connection, "main", which, &file);
+    if (file == nullptr || file->pMethods == nullptr) continue;
+    int cause = 0;
+    file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &cause);
+    if (cause != 0) throw Unreadable("the disk failed: " + std::generic_category().message(cause));
+  }
+}
 
 int check(sqlite3* connection, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
   // The statements are fixed, so a plain error means that the tables are not the ones we made.
   if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR) {
+    check_reads_of(connection);
     throw Corrupt(sqlite3_errmsg(connection));
   }
   throw log::StorageError(sqlite3_errmsg(connection));
@@ -74,6 +88,12 @@ bool Database::forbids_writing() {
 
 // Its result is of no use: it fails if SQLite has already rolled back, as it may on a full disk.
 void Database::roll_back() { sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr); }
+
+void Database::check_reads() { check_reads_of(connection_.get()); }
+
+void Database::leave_files_at_close(bool leave) {
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, leave ? 1 : 0, nullptr);
+}
 
 // SQLite stops reading at a frame whose checksum fails. Zeros might complete one that a power cut had torn.
 void Database::reserve_wal(std::int64_t bytes) {

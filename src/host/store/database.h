@@ -20,6 +20,12 @@ class Corrupt : public log::StorageError {
   using log::StorageError::StorageError;
 };
 
+// The disk failed a read, which says nothing of what the file holds. The connection is of no more use.
+class Unreadable : public log::StorageError {
+ public:
+  using log::StorageError::StorageError;
+};
+
 using Value = std::variant<std::uint64_t, std::string_view>;
 
 // The rows of a running statement.
@@ -45,6 +51,12 @@ class Database {
   std::uint64_t number(std::string_view sql);
   bool forbids_writing();  // by its header, which SQLite never writes so
   void roll_back();
+
+  // Throws Unreadable if any read has failed. SQLite's own checks take that for damage.
+  void check_reads();
+
+  // Closing a database folds its write-ahead file in, and deletes it with whatever SQLite passed over.
+  void leave_files_at_close(bool leave);
 
   // Lengthens the write-ahead file, if the disk has room.
   void reserve_wal(std::int64_t bytes);

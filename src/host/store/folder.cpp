@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <system_error>
 
 #include "registry/log/storage.h"
@@ -47,6 +48,16 @@ void Folder::sync() const {
     sync_one(folder);
     if (!folder.has_relative_path()) return;
   }
+}
+
+std::string contents_of(const fs::path& file) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(file, error);
+  if (error == std::errc::no_such_file_or_directory) return {};
+  std::string bytes(error ? 0 : size, '\0');
+  if (error || !std::ifstream(file).read(bytes.data(), std::ssize(bytes)))
+    throw StorageError("cannot read " + file.string() + ": " + std::generic_category().message(errno));
+  return bytes;
 }
 
 }  // namespace fabric::store

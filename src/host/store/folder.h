@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <string_view>
 
 namespace fabric::store {
@@ -24,5 +25,8 @@ class Folder {
   std::filesystem::path path_;
   int descriptor_ = -1;
 };
+
+// Empty if there is no such file. Throws log::StorageError if it cannot be read.
+std::string contents_of(const std::filesystem::path& file);
 
 }  // namespace fabric::store

@@ -10,6 +10,8 @@
 
 #include "host/store/database.h"
 #include "host/store/folder.h"
+#include "host/store/reach_note.h"
+#include "host/store/wal.h"
 
 namespace fabric::store {
 namespace {
@@ -19,6 +21,7 @@ using log::StorageError;
 
 constexpr std::uint64_t kFormat = 1;
 constexpr std::string_view kFile = "log.sqlite";
+constexpr std::string_view kReachNote = "log.reach";
 constexpr std::string_view kCorrupt = "corrupt.sqlite";
 constexpr std::string_view kSetAside = "set-aside";
 
@@ -81,18 +84,21 @@ struct Head {
 
 class Store final : public log::Storage {
  public:
-  explicit Store(const fs::path& folder) : folder_(folder) {
+  explicit Store(const fs::path& folder) : folder_(folder), note_(folder / kReachNote) {
     try {
+      const bool hidden = hides_commits((folder_ / kFile).concat("-wal"));
       connect();
-      if (database_->number("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") != 0) {
-        throw Corrupt("its pages are damaged");
-      }
-      load();
+      verify();
+      if (hidden || reach_with(head_) < note_.reach()) keep_what_is_left();
     } catch (const Corrupt& corrupt) {
+      if (database_) database_->check_reads();
       cause_ = fmt::format(" ({})", corrupt.what());
-      move_corrupt_log();
+      make_way_for_corrupt_log();
+      move_log(folder_ / kFile, folder_ / kCorrupt);
       connect();
     }
+    note_.lower_to(reach_with(head_));
+    database_->leave_files_at_close(false);
     database_->reserve_wal(kWalBytes);
   }
 
@@ -122,7 +128,10 @@ class Store final : public log::Storage {
       write_entries(batch);
       if (unmarked_damage_) database_->run(kMarkDamaged);
       if (batch.mended) database_->run("PRAGMA application_id = 0");
+      const Reach reach = reach_with(head);
+      note_.lower_to(reach);
       database_->run("COMMIT");
+      note_.raise_to(reach);
       unmarked_damage_ = copied_ = false;
       head_ = head;
     } catch (const StorageError&) {
@@ -137,6 +146,7 @@ class Store final : public log::Storage {
     head_ = {};
     folder_.sync();
     database_ = std::make_unique<Database>(folder_ / kFile);
+    database_->leave_files_at_close(true);
     for (const std::string_view setting : kSettings) database_->run(setting);
     const std::uint64_t format = database_->number("PRAGMA user_version");
     if (is_later_format(format)) {
@@ -146,6 +156,31 @@ class Store final : public log::Storage {
     if (database_->forbids_writing()) throw Corrupt("its header is damaged");
     if (format != 0) return;
     for (const std::string_view step : kSchema) database_->run(step);
+  }
+
+  void verify() {
+    if (database_->number("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") != 0)
+      throw Corrupt("its pages are damaged");
+    load();
+  }
+
+  Reach reach_with(const Head& head) {
+    return {head.ballot.epoch, head.ballot.term,
+            std::max(head.snapshot.index, database_->number("SELECT max(id) FROM entries"))};
+  }
+
+  // Of a log that has lost its end. With no other replica, that is the most that a forced recovery can have.
+  void keep_what_is_left() {
+    cause_ = " (its latest changes are lost)";
+    make_way_for_corrupt_log();
+    for (const char* suffix : {"-wal", ""}) {
+      if (const fs::path from = (folder_ / kFile).concat(suffix); fs::exists(from))
+        fs::copy_file(from, (folder_ / kCorrupt).concat(suffix), fs::copy_options::overwrite_existing);
+    }
+    connect();
+    database_->run(kMarkDamaged);
+    database_->run("PRAGMA wal_checkpoint(TRUNCATE)");  // or the same frames would be found at each start
+    read_head();
   }
 
   fs::path next_aside() const {
@@ -181,14 +216,13 @@ class Store final : public log::Storage {
     }
   }
 
-  void move_corrupt_log() {
+  void make_way_for_corrupt_log() {
     database_.reset();
     if (fs::exists(folder_ / kCorrupt)) {
       const Folder aside(next_aside());
       move_log(folder_ / kCorrupt, aside / kCorrupt);
       aside.sync();
     }
-    move_log(folder_ / kFile, folder_ / kCorrupt);
   }
 
   bool read_head() {
@@ -276,6 +310,7 @@ class Store final : public log::Storage {
   }
 
   Folder folder_;
+  ReachNote note_;
   std::unique_ptr<Database> database_;
   Head head_;
   bool untidy_ = true;             // something may be left to trim
@@ -290,10 +325,14 @@ class Store final : public log::Storage {
 bool has_log(const std::filesystem::path& folder) { return exists(folder / kFile); }
 
 std::unique_ptr<log::Storage> open(const fs::path& folder) {
-  try {
-    return std::make_unique<Store>(folder);
-  } catch (const std::runtime_error& error) {
-    throw StorageError(fmt::format("cannot open the data folder {}: {}", folder.string(), error.what()));
+  constexpr int kTries = 3;  // a read that fails may well succeed the next time
+  for (int tried = 1;; ++tried) {
+    try {
+      return std::make_unique<Store>(folder);
+    } catch (const std::runtime_error& error) {
+      if (tried < kTries) continue;
+      throw StorageError(fmt::format("cannot open the data folder {}: {}", folder.string(), error.what()));
+    }
   }
 }
 

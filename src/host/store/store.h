@@ -8,8 +8,8 @@
 
 namespace fabric::store {
 
-// Creates the folder if need be, and locks it. Throws log::StorageError if another process has it, or a
-// later version wrote it. Corrupt files are set aside, and the replica starts empty and catches up.
+// Creates the folder if need be, and locks it. Throws log::StorageError if another process has it, a later
+// version wrote it, or it cannot be read. Corrupt files are set aside, and the replica then catches up.
 std::unique_ptr<log::Storage> open(const std::filesystem::path& folder);
 
 bool has_log(const std::filesystem::path& folder);
