@@ -32,7 +32,7 @@ paths:
       operationId: fireSalvo
       summary: Switch destinations on one frame
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
-      requestBody:
+      requestBody: &salvo_body
         required: true
         content:
           application/json:
@@ -44,6 +44,13 @@ paths:
         "503": {$ref: "#/components/responses/SalvoOrError", description: This sending was rejected; try again}
         "504": {$ref: "#/components/responses/SalvoOrError", description: Unknown; look it up or resend it}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/salvos/large:
+    post:
+      operationId: fireLargeSalvo
+      summary: The same at a replica, with a body of up to 64 MiB
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
+      requestBody: *salvo_body
+      responses: *change
   /api/v1/salvos/{id}:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     get:

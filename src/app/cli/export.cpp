@@ -5,7 +5,9 @@
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "control/salvo.h"
 #include "registry/evidence/estranged.h"
+#include "web/http/server.h"
 #include "web/sheet/sheet.h"
 
 namespace fabric::cli {
@@ -71,6 +73,12 @@ struct Export {
     const json::object salvo =
         as_salvo(body.as_array(), spares_among(replicas.read("/api/v1/inputs").body.as_array()));
     if (salvo.at("routes").as_array().empty()) throw Failure(Exit::error, "no route is left to export");
+    if (salvo.at("routes").as_array().size() > kMaxSalvoRoutes ||
+        bytes_to_send(salvo) > http::Limits{}.admin_body_bytes) {
+      throw Failure(Exit::error,
+                    "these routes are more than one salvo can put back; export them in parts, by name or "
+                    "--site, or use `fabric backup`");
+    }
     if (client.json) {
       print_json(salvo);
     } else {

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "app/cli/print.h"
+#include "web/http/server.h"
 
 namespace fabric::cli {
 namespace {
@@ -121,8 +122,15 @@ Exit exit_for(const json::value& salvo) {
 
 }  // namespace
 
+std::size_t bytes_to_send(const json::object& salvo) {
+  constexpr std::size_t kRoomForOptions = 1024;
+  return json::serialize(salvo).size() + kRoomForOptions;
+}
+
 Exit fire(json::object salvo, const FireOptions& options, const std::vector<std::size_t>& rows) {
-  return send_change("POST", "/api/v1/salvos", std::move(salvo), options, rows);
+  const bool large = bytes_to_send(salvo) > http::Limits{}.body_bytes;
+  return send_change("POST", large ? http::kLargeSalvosPath : "/api/v1/salvos", std::move(salvo), options,
+                     rows);
 }
 
 Exit send_change(const std::string& method, std::string target, json::object salvo,

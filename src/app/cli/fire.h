@@ -21,6 +21,8 @@ struct FireOptions {
   bool override_locks = false;
 };
 
+std::size_t bytes_to_send(const boost::json::object& salvo);  // at most
+
 // `rows` are the routes' places in their sheet, if they came from one.
 Exit fire(boost::json::object salvo, const FireOptions& options, const std::vector<std::size_t>& rows = {});
 

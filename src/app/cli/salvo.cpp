@@ -5,6 +5,7 @@
 #include "app/cli/options.h"
 #include "plant/text.h"
 #include "web/api/json_text.h"
+#include "web/http/server.h"
 #include "web/sheet/sheet.h"
 
 namespace fabric::cli {
@@ -58,7 +59,7 @@ struct Salvo {
 }  // namespace
 
 SalvoFile read_salvo_file(const std::string& file, const ClientOptions& client) {
-  const std::string text = read_file(file);
+  const std::string text = read_file(file, http::Limits{}.admin_body_bytes);
   SalvoFile given;
   try {
     if (!is_json(file, text)) {

@@ -77,6 +77,12 @@ web::Response ask_for_token() {
   return response;
 }
 
+std::optional<web::Response> refusal_for(std::optional<Rank> rank, Rank needed) {
+  if (!rank) return ask_for_token();
+  if (*rank < needed) return refusal(403, fmt::format("this needs the {} token", security::name_of(needed)));
+  return std::nullopt;
+}
+
 // It ends, in place of its next message, once its token has been revoked.
 class GuardedStream final : public web::Stream {
  public:
@@ -150,6 +156,12 @@ http::PlainAccess plain_access(security::Credentials credentials) {
   return {std::bind_front(&security::Credentials::lists_device, std::move(credentials)), kRegistration};
 }
 
+std::optional<web::Response> screen_upload(const security::Credentials& credentials,
+                                           const web::Request& head) {
+  if (is_registration(head) && credentials.lists_device(head.peer)) return std::nullopt;
+  return refusal_for(credentials.rank_of(token_of(head)), std::max(rank_needed(head), Rank::operator_));
+}
+
 web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
   return [shared = std::make_shared<const security::Credentials>(std::move(credentials)),
           next = std::move(next)](web::Request request, const web::Reply& reply) {
@@ -164,11 +176,7 @@ web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
       request.device = credentials.device_at(request.peer);
       return next(std::move(request), reply);
     }
-    if (!rank) return reply(web::Ready{ask_for_token()});
-    if (const Rank needed = rank_needed(request); *rank < needed) {
-      const auto cause = fmt::format("this needs the {} token", security::name_of(needed));
-      return reply(web::Ready{refusal(403, cause)});
-    }
+    if (auto refused = refusal_for(rank, rank_needed(request))) return reply(web::Ready{std::move(*refused)});
     request.headers.erase("authorization");
     request.rank = security::name_of(*rank);
     if (request.method != "GET") return next(std::move(request), reply);

@@ -28,4 +28,8 @@ http::Access access_as(security::Rank rank, const Credentials& credentials);
 // Much equipment has no TLS, or cannot be given an authority. A listed device may register without.
 http::PlainAccess plain_access(security::Credentials credentials);
 
+// For http::ServerOptions. Only an operator, an admin or a listed device has cause to send a large body.
+std::optional<web::Response> screen_upload(const security::Credentials& credentials,
+                                           const web::Request& head);
+
 }  // namespace fabric::launch

@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr fs::perms kOwnerOnly = fs::perms::owner_read | fs::perms::owner_write;
+
 std::string new_secret() {
   std::array<unsigned char, 32> bytes{};
   must(RAND_bytes(bytes.data(), bytes.size()) == 1);
@@ -33,12 +35,8 @@ std::string text_in(const fs::path& file) {
 // The processes must be able to read it, whoever runs this. So a file that is replaced keeps its owner and
 // permissions, and a new one gets those of a secret that they read.
 void write_private(const fs::path& file, const std::string& text) {
-  const fs::path model = exists(file) || file.filename().string().ends_with(kAuthorityKey)
-                             ? file
-                             : file.parent_path() / kLinkKey;
-  write_durably(file, text,
-                exists(model) ? status(model).permissions() : fs::perms::owner_read | fs::perms::owner_write,
-                model);
+  const fs::path model = exists(file) ? file : file.parent_path() / kLinkKey;
+  write_durably(file, text, exists(model) ? status(model).permissions() : kOwnerOnly, model);
 }
 
 void list_only_current_tokens(const fs::path& folder) {
@@ -70,7 +68,8 @@ fs::path authority_key_of(const fs::path& folder) {
 bool move_authority_key_out(const fs::path& folder) {
   if (exists(key_beside(folder))) return false;
   std::error_code stays;
-  rename(folder / kAuthorityKey, key_beside(folder), stays);
+  permissions(folder / kAuthorityKey, kOwnerOnly, stays);  // the folder may be all that has kept it private
+  if (!stays) rename(folder / kAuthorityKey, key_beside(folder), stays);
   return !stays;
 }
 
@@ -104,7 +103,8 @@ void renew_certificate(const Plant& plant, const fs::path& folder) {
 
 void replace_authority(const fs::path& folder) {
   const Issued made = issue_authority();
-  write_private(authority_key_of(folder), made.key);  // first, since its place is the likelier to be refused
+  const fs::path key = authority_key_of(folder);
+  write_durably(key, made.key, kOwnerOnly, key);  // first, since its place is the likelier to be refused
   write_private(folder / kAuthority, made.certificate + text_in(folder / kAuthority));
 }
 

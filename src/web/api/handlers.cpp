@@ -10,6 +10,7 @@
 #include "web/api/salvo_json.h"
 #include "web/api/status_json.h"
 #include "web/api/words.h"
+#include "web/http/server.h"
 
 namespace fabric::api {
 namespace {
@@ -194,6 +195,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   const Salvos<Registry> salvos(process.io, registry,
                                 [replica]() -> const Names& { return replica->names(); });
   add_changes(router, salvos);
+  router.add({"POST", http::kLargeSalvosPath}, std::bind_front(&Salvos<Registry>::submit, salvos));
   router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
   add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 
@@ -15,6 +16,9 @@ class io_context;
 }
 
 namespace fabric::http {
+
+// Takes salvos as /api/v1/salvos does, with a body as large as a backup's.
+inline constexpr const char* kLargeSalvosPath = "/api/v1/salvos/large";
 
 struct Limits {
   std::size_t header_bytes = 16 << 10;       // 431 beyond this
@@ -54,6 +58,9 @@ struct ServerOptions {
   Limits limits;
   security::Tls tls;
   PlainAccess plain;
+
+  // If set, it is shown a request's head before room is kept for a large body, and may give a refusal.
+  std::function<std::optional<web::Response>(const web::Request&)> screen_upload;
 };
 
 // The message names the server, the address, the port and the cause.

@@ -186,7 +186,8 @@ class Session : public Connection {
 
   void on_header(error_code error, std::size_t) {
     const BeastRequest& head = parser_->get();
-    if (!head.target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
+    if (!head.target().starts_with("/api/v1/admin/") && head.target() != kLargeSalvosPath)
+      body_limit_ = limits_.body_bytes;
     parser_->body_limit(body_limit_);
     if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
     if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
@@ -199,10 +200,7 @@ class Session : public Connection {
     headers_ = headers_of(head);  // now, since Beast would add a trailer's fields to them
     if (parser_->is_done()) return on_request(error, 0);
     note_waiting();  // an upload goes behind those that have sent nothing
-    if (!has_room(service_->bodies(), parser_->content_length().value_or(body_limit_))) {
-      keep_alive_ = false;
-      return respond(too_much_in_transit(limits_));
-    }
+    if (!admit_body(parser_->content_length().value_or(0))) return;
     if (head.version() < 11 || !beast::iequals(head[beast::http::field::expect], "100-continue"))
       return read_body({}, 0);
     asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
@@ -212,8 +210,36 @@ class Session : public Connection {
     return bytes <= kLargeBytes || (in_transit_ = quota.take(peer_, bytes)) != nullptr;
   }
 
+  web::Request request_of(const BeastRequest& head, web::Headers headers) const {
+    return {.method = head_ ? "GET" : std::string(head.method_string()),
+            .target = std::string(head.target()),
+            .headers = std::move(headers),
+            .peer = peer_};
+  }
+
+  // Or else it is refused. Only a client that may send so much gets room, which it could keep from others.
+  bool admit_body(std::size_t bytes) {
+    if (bytes <= kLargeBytes) return true;
+    const auto& screen = service_->options().screen_upload;
+    std::optional<web::Response> refusal =
+        screen ? screen(request_of(parser_->get(), headers_)) : std::nullopt;
+    if (!refusal && has_room(service_->bodies(), bytes)) return true;
+    keep_alive_ = false;
+    respond(refusal.value_or(too_much_in_transit(limits_)));
+    return false;
+  }
+
+  // A chunked body states no length, so it counts as small until it is seen not to be.
+  void read_chunks(error_code error, std::size_t) {
+    if (error || parser_->is_done()) return on_request(error, 0);
+    if (!in_transit_ && parser_->get().body().size() > kLargeBytes && !admit_body(body_limit_)) return;
+    parser_->eager(true);
+    beast::http::async_read_some(socket_, buffer_, *parser_, then(&Session::read_chunks));
+  }
+
   void read_body(error_code error, std::size_t) {
     if (error) return disconnect();
+    if (parser_->chunked()) return read_chunks({}, 0);
     beast::http::async_read(socket_, buffer_, *parser_, then(&Session::on_request));
   }
 
@@ -222,11 +248,8 @@ class Session : public Connection {
     if (error || too_slow_) return refuse_request(error);
     request_ = parser_->release();
     keep_alive_ = request_.keep_alive();
-    web::Request request{.method = head_ ? "GET" : std::string(request_.method_string()),
-                         .target = std::string(request_.target()),
-                         .body = std::move(request_.body()),
-                         .headers = std::move(headers_),
-                         .peer = peer_};
+    web::Request request = request_of(request_, std::move(headers_));
+    request.body = std::move(request_.body());
     set_deadline(limits_.reply, &Session::give_up_on_handler);
     const web::Reply reply = make_reply(request.method == "GET");
     if (!service_->rate_of(request.method == "GET").admit(peer_, std::chrono::steady_clock::now()))

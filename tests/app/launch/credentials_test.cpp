@@ -121,6 +121,18 @@ TEST_F(Credentials, TheFolderThatHostsAreGivenHasNoAuthorityKey) {
   EXPECT_NE(finish(start({"credentials", plant_file, secrets})), 0);
 }
 
+TEST_F(Credentials, TheAuthorityKeyIsPrivateWhateverModeItsFileHad) {
+  const fs::path key = security::authority_key_of(secrets);
+  permissions(key, fs::perms{0644});
+  rename(key, secrets / "authority.key");
+  ASSERT_EQ(finish(start({"credentials", plant_file, secrets, "--renew"})), 0);
+  EXPECT_EQ(status(key).permissions(), fs::perms{0600});
+
+  permissions(key, fs::perms{0644});
+  ASSERT_EQ(finish(start({"credentials", plant_file, secrets, "--replace", "authority"})), 0);
+  EXPECT_EQ(status(key).permissions(), fs::perms{0600});
+}
+
 TEST_F(Credentials, ATokenIsRevokedThoughTheAuthorityKeyCannotBeMoved) {
   const std::string leaked = security::read_secret(secrets / "operator.token");
   fs::copy(security::authority_key_of(secrets), secrets / "authority.key");

@@ -229,6 +229,16 @@ TEST(Server, HoldsOnlySoManyBytesForASlowClient) {
   }
 }
 
+TEST(Server, KeepsRoomForAChunkedBodyOnlyOnceItIsLarge) {
+  const Served served(echo, {.bytes_in_transit = 100'000});
+  RawClient slow(served, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n");
+  ASSERT_THAT(slow.read_until("\r\n\r\n"), StartsWith("HTTP/1.1 100"));
+  const std::string head = "POST / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+  EXPECT_THAT(RawClient(served, head + "4\r\ntake\r\n0\r\n\r\n").read_all(), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(RawClient(served, head + "20000\r\n" + std::string(70'000, 'x')).read_all(),
+              StartsWith("HTTP/1.1 503"));
+}
+
 TEST(Server, TakesNoHeaderFromATrailer) {
   const Served served([](const web::Request& request, const web::Reply& reply) {
     reply(web::Ready{{.body = request.headers.contains("from") ? "planted" : "clean"}});
