@@ -107,6 +107,15 @@ void Raft::commit_alone() {
   if (alone_ && local_.synced() >= ready_at_) commit_ = std::max(commit_, local_.synced());
 }
 
+// No follower acknowledges what its leader's disk lacks, so these entries are not committed. If they were
+// tried again they would act whenever the disk mends, long after their senders had given up.
+void Raft::give_up_unwritten(LocalTime now) {
+  const Index kept = std::max({local_.synced(), commit_, ready_at_});
+  if (following_.leader || kept >= local_.last()) return;
+  local_.give_up_from(kept + 1);
+  waiters_.forget_proposals(now);
+}
+
 std::optional<Replica> Raft::swifter() const {
   if (!leading() || now_ - led_since_ < kLeastReign) return std::nullopt;
   std::optional<Replica> best;
@@ -138,8 +147,10 @@ void Raft::hand_over(Peer& successor) {
 }
 
 // Entries leave as their write begins, so the disks work together. Not the term's first: read_index() would
-// then cover it too soon.
-Index Raft::sendable() const { return local_.synced() >= ready_at_ ? local_.syncing() : local_.synced(); }
+// then cover it too soon. Nor those of a leader that is alone, which keeps its term if it gives them up.
+Index Raft::sendable() const {
+  return local_.synced() >= ready_at_ && !alone_ ? local_.syncing() : local_.synced();
+}
 
 // Returns whether the follower waits for something that only the leader can know.
 bool Raft::has_news(Peer& to) {

@@ -53,6 +53,11 @@ void LocalLog::drop_from(Index index) {
   syncing_ = std::min(syncing_, last());
 }
 
+void LocalLog::give_up_from(Index index) {
+  drop_from(index);
+  giving_up_ = true;
+}
+
 void LocalLog::start_from(Snapshot snapshot) {
   entries_.clear();
   seats_.clear();
@@ -173,14 +178,15 @@ void LocalLog::run(LocalTime now) {
 LocalLog::Written LocalLog::finish(LocalTime now) {
   assert(job_);
   ++writes_;
-  error_ = job_->error;
-  if (!error_.empty()) {
+  if (!job_->error.empty()) {
+    error_ = job_->error;
     ++failed_writes_;
     retry_at_ = now + kRetryFailedWrite;
     if (!way_back_) return Written::as_asked_or_retried;
     go_back(std::move(*way_back_));
     return Written::went_back;
   }
+  if (!std::exchange(giving_up_, false)) error_.clear();
   const auto job = std::exchange(job_, nullptr);
   if (!job->build) {
     synced_ = syncing_;

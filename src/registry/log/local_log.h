@@ -35,6 +35,7 @@ class LocalLog {
 
   Index append(Term term, std::string data);
   void drop_from(Index index);
+  void give_up_from(Index index);  // the same, after a failed write: the error lasts until no disk has them
   void spare_after(std::optional<Index> index) { spared_after_ = index; }  // though a snapshot covers them
 
   const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
@@ -134,6 +135,7 @@ class LocalLog {
   std::optional<LocalTime> retry_at_;
   std::string error_;
   std::string epoch_error_;
+  bool giving_up_ = false;  // entries of the job that is being tried again
   std::string damage_;
   bool mended_ = false;  // since the last batch was gathered
   std::uint64_t writes_ = 0;

@@ -236,6 +236,7 @@ void Raft::on_written(LocalTime now) {
   if (local_.finish(now_) == LocalLog::Written::went_back) {
     resume_old_epoch();
   } else if (!local_.error().empty()) {
+    give_up_unwritten(now);
     if (!alone_) step_down();
   } else if (role_ == Role::leader) {
     commit_alone();

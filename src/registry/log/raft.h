@@ -171,6 +171,7 @@ class Raft final : public Log {
   void on_ack(Peer& from, const pb::Message& message);
   void advance();
   void commit_alone();
+  void give_up_unwritten(LocalTime now);
   void hand_over(Peer& successor);
   bool has_news(Peer& to);
   LocalTime poll_leader();

@@ -1,4 +1,6 @@
 // What replicas answer while their disks are slow, hung or corrupt.
+#include <boost/algorithm/string/replace.hpp>
+
 #include "tests/registry/core/operations.h"
 
 namespace fabric::test {
@@ -55,6 +57,31 @@ TEST_F(FailingDisks, ACancelIsNotRefusedWhileOneOfItsTakesIsUndecided) {
   run(400ms);
   sim.at(sim.now() + 100ms, [this] { slow_disks(plant.replicas, 3s); });
   EXPECT_EQ(cancel(take.id)->outcome, Outcome::unknown);
+}
+
+TEST(FullDisks, ATakeThatNoDiskStoredNeverAirs) {
+  for (const char* replicas : {"reg1", "{reg1,reg2,reg3}"}) {
+    std::string hall(kHall);
+    boost::replace_all(hall, "reg{1..3}", replicas);
+    if (replicas[0] != '{') boost::replace_all(hall, "reg2,reg3,", "");
+    Rig rig(kCameras, hall);
+    rig.start();
+    const ProcessId via = rig.process("reg1");
+    rig.sim.inject({.kind = FaultKind::disk_full,
+                    .start = rig.sim.now(),
+                    .end = rig.sim.now() + 10s,
+                    .targets = rig.plant.replicas});
+    ASSERT_EQ(rig.submit(via, {.id = "late", .routes = {rig.route("mon1", "cam2")}})->outcome,
+              Outcome::unknown);
+    rig.run(12s);
+    EXPECT_EQ(rig.playing("mon1"), "cam1 cam1") << replicas;
+    const Answer again = rig.submit(via, {.id = "late", .routes = {rig.route("mon1", "cam3")}});
+    EXPECT_EQ(again->outcome, Outcome::accepted) << replicas;
+    for (const ProcessId replica : rig.plant.replicas) rig.sim.kill(replica, true);
+    for (const ProcessId replica : rig.plant.replicas) rig.sim.start(replica);
+    rig.run(5s);
+    EXPECT_EQ(rig.playing("mon1"), "cam3 cam3") << replicas;
+  }
 }
 
 TEST_F(FailingDisks, AFollowerWhoseDiskHangsGivesNoLease) {
