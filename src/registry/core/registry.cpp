@@ -61,9 +61,9 @@ void Registry::find_stored(LocalTime now, std::string id, SalvoCallback done) {
   replica_->tracker.lookup(std::move(id), std::move(done), false);
 }
 
-void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+void Registry::cancel(LocalTime now, SalvoRequest request, SalvoCallback done) {
   replica_->wake(now);
-  replica_->tracker.cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
+  replica_->tracker.cancel(std::move(request), std::move(done));
 }
 
 std::shared_ptr<const StatusSnapshot> Registry::unconfirmed_status(LocalTime now) {

@@ -55,7 +55,10 @@ class Registry {
   void lookup(LocalTime now, std::string id, SalvoCallback done);
   void find_stored(LocalTime now, std::string id,
                    SalvoCallback done);  // as that, but blind to other processes' sendings
-  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+  void cancel(LocalTime now, SalvoRequest request, SalvoCallback done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+    cancel(now, {.id = std::move(id), .who = std::move(who)}, std::move(done));
+  }
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought = {});

@@ -77,6 +77,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   heartbeat_.add_to_report = [this](pb::Report& report) {
     add_to_report(report);
     report.set_open_for(tracker.open_for().count());
+    report.set_judging(tracker.is_expecting());
   };
 }
 

@@ -119,7 +119,18 @@ void RequestTracker::dry_run(const std::shared_ptr<const SalvoRequest>& request,
   });
 }
 
+// Judging a change to a large plant can take seconds. That time does not count against the request if this
+// replica was in touch throughout, since the others then knew of it, and said of no id that it would never
+// act.
+void RequestTracker::excuse_judging(SalvoRequest& request) const {
+  const auto expected = expected_.find(digest(request.id));
+  if (expected == expected_.end() || expected->second < last_away_ || !request.patience.age) return;
+  const Nanos judged_for = std::min(context_.steady() - expected->second, request.patience.age());
+  request.patience.age = [age = request.patience.age, judged_for] { return age() - judged_for; };
+}
+
 void RequestTracker::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done) {
+  if (!cancel) excuse_judging(request);
   const SalvoKey key = digest(request.id);
   const SteadyTime deadline = context_.steady() + request.patience.left();
   Patience& patience = request.patience;
@@ -168,6 +179,7 @@ bool RequestTracker::is_cut_off() const {
 
 // After a longer one, the requests that it finds are those whose clients have given up.
 void RequestTracker::on_stall(Nanos length) {
+  if (length > timing::kContact) last_away_ = context_.steady();
   if (length < timing::kRequestLife) waking_until_ = context_.steady() + timing::kQuorumAge;
 }
 
@@ -313,6 +325,7 @@ void RequestTracker::survey() {
 
 SteadyTime RequestTracker::poll() {
   const SteadyTime now = context_.steady();
+  if (is_expecting() && lacks_quorum()) last_away_ = now;
   survey();
   if (now >= next_look_) answer_stopped();
   if (now >= next_confirmation_) {
@@ -351,7 +364,7 @@ void RequestTracker::cancel_if_it_comes(const Waiting& cancel) {
 }
 
 Nanos RequestTracker::open_for() const {
-  Nanos longest = contacts_.open_for({});
+  Nanos longest = std::max(contacts_.open_for({}), sendings_.open_at_nodes());
   for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
   for (const auto& [key, came] : expected_) longest = std::max(longest, context_.steady() - came);
   return longest;
@@ -395,7 +408,7 @@ void RequestTracker::ask_quorum(Confirmation confirmation) {
   const bool held_elsewhere = thorough && is_unknown() && !sendings_.have_ended(confirmation.began);
   auto on_read = [=, this, confirmation = std::move(confirmation)](LocalTime, bool current) mutable {
     --confirming_;
-    if (current && held_elsewhere)
+    if (current && held_elsewhere && context_.steady() - confirmation.began < timing::kRequestLife)
       confirmation.deadline = std::max(confirmation.deadline, context_.steady() + timing::kLease);
     if (held_here || held_elsewhere) current = current && !is_unknown();
     if (current && context_.in_service() && context_.clock.leap(confirmation.dated) == 0ns)

@@ -39,6 +39,7 @@ class RequestTracker {
   // A request that is judged before it is submitted is open from when it came.
   void expect(SalvoKey key) { expected_.emplace(key, context_.steady()); }
   void stop_expecting(SalvoKey key);
+  bool is_expecting() const { return !expected_.empty(); }
 
  private:
   struct Waiting {
@@ -67,6 +68,7 @@ class RequestTracker {
     SteadyTime began;  // other processes must have answered what they had by then
   };
 
+  void excuse_judging(SalvoRequest& request) const;
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
   void forward(Waiting& waiting, log::Replica leader);
   bool may_be_under_way(SalvoKey key) const;  // by another sending
@@ -106,6 +108,7 @@ class RequestTracker {
   std::vector<Confirmation> unconfirmed_;
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
+  SteadyTime last_away_;  // when it last woke from a long stall, or lacked a quorum
   SteadyTime waking_until_;
   Sendings sendings_{context_, publisher_};
   bool closed_ = false;

@@ -13,6 +13,9 @@ class Sendings {
   // If not, ask again: replicas are asked to say.
   bool have_ended(SteadyTime time);
 
+  // The age of the oldest request that a node may hold, and could pass on by this replica's lease.
+  Nanos open_at_nodes() const;
+
  private:
   bool may_hold(ProcessId process, SteadyTime time) const;
 

@@ -72,6 +72,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
   latest = {.proved = proved,
             .answered_through = proved - std::clamp<Nanos>(Nanos{report.open_for()}, 0s, 1min),
+            .judging = report.judging(),
             .locked = report.locked(),
             .emptied = report.emptied(),
             .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,

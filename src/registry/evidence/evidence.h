@@ -16,6 +16,7 @@ struct LatestReport {
   // When this replica issued the ticket that the report echoed. The report is no older than that.
   SteadyTime proved;
   SteadyTime answered_through;  // no request that reached it before this is still open
+  bool judging = false;         // one that is may outlast a request's life
   bool locked = false;
   bool emptied = false;
   std::optional<Revision> stored;  // of the drains on a replica's disk; none while it cannot store changes

@@ -63,10 +63,10 @@ class Salvos {
   }
 
   void cancel(const Call& call, web::Reply reply) const {
-    post_in_turn([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
-                  done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
-      taker.cancel(now, id, who, done);
-    });
+    const SalvoRequest request{
+        .id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}};
+    post_in_turn([&taker = taker_, request, done = answer(SalvoVerb::cancel, std::move(reply))](
+                     LocalTime now) { taker.cancel(now, request, done); });
   }
 
   const std::shared_ptr<SaveOrder>& saves() const { return saves_; }

@@ -304,7 +304,7 @@ std::string who_asks(const web::Request& request) {
 
 void read_sender(const web::Request& from, SalvoRequest& request) {
   request.who = who_asks(from);
-  if (judgement_of(request.intent) == nullptr) request.patience.age = from.age;  // judging may take seconds
+  request.patience.age = from.age;
   request.patience.until = time_in_header(from, "Fabric-Deadline");
   if (const auto sent = time_in_header(from, "Fabric-Sent"))
     request.patience.senders_time = [sent, age = from.age] { return *sent + (age ? age() : 0ns); };

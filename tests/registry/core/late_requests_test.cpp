@@ -1,4 +1,5 @@
 // No leader takes up a request whose sender has given up.
+#include "control/digest.h"
 #include "tests/registry/core/operations.h"
 
 namespace fabric::test {
@@ -8,9 +9,21 @@ class LateRequests : public Operations {
  protected:
   LateRequests() { run(3s); }  // until nothing from before the start could be on its way
 
+  std::function<bool(ProcessId from, ProcessId to)> reaches = [](ProcessId, ProcessId) { return true; };
+
+  // A change that a replica has had since now, and is judging.
+  SalvoRequest begin_judging(ProcessId via) {
+    SalvoRequest request = by("ada", {}, ask::Drain{"out2", {1'000'000}});
+    request.patience.age = [this, came = sim.now()] { return sim.now() - came; };
+    on(via, [=, this](LocalTime now) { registry(via).expect(now, digest(request.id)); });
+    run(1ms);
+    return request;
+  }
+
   // Returns the id of a take that is still on its way.
   std::string pass_on_slowly(ProcessId via, Nanos delay, std::optional<FrameNumber> frame = {}) {
     tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+      if (!reaches(from, to)) return false;
       pb::Control message;
       if (from != via || !message.ParseFromString(std::string(bytes)) || !message.has_request()) return true;
       sim.at(sim.now() + delay, [=, this, late = std::string(bytes)] { deliver(from, to, late); });
@@ -89,6 +102,16 @@ TEST_F(LateRequests, NoLookUpMissesWhatIsStillOnItsWay) {
     EXPECT_EQ(look_up(leader(), pass_on_slowly(via, 700ms)), Outcome::accepted);
 }
 
+TEST_F(LateRequests, NoLookUpMissesWhatANodeHoldsThatOnlyOtherReplicasHear) {
+  const ProcessId deaf = follower();
+  const ProcessId node = process("out2");
+  const auto is_heard = [=](ProcessId from, ProcessId to) { return from != node || to != deaf; };
+  tap = [=](ProcessId from, ProcessId to, std::string_view) { return is_heard(from, to); };
+  run(6s);
+  reaches = is_heard;
+  EXPECT_EQ(look_up(deaf, pass_on_slowly(node, 700ms)), Outcome::accepted);
+}
+
 TEST_F(LateRequests, NoLookUpMissesWhatAReplicaThatStartedCutOffHolds) {
   const ProcessId absent = follower();
   const ProcessId asked = leader();
@@ -130,6 +153,28 @@ TEST_F(LateRequests, TheTimeThatItWaitedAtItsHostCounts) {
     request.patience.age = [] { return 2s; };
     EXPECT_EQ(submit(via, request)->outcome, Outcome::accepted);
   }
+}
+
+TEST_F(LateRequests, AChangeThatIsSlowToJudgeIsMadeAndNoLookUpMissesIt) {
+  const SalvoRequest change = begin_judging(follower());
+  run(3s);
+  std::optional<Outcome> found;
+  on(leader(), [&](LocalTime now) {
+    registry(leader()).lookup(now, change.id, [&](const Answer& answer) { found = answer->outcome; });
+  });
+  run(4s);
+  EXPECT_EQ(found, Outcome::unknown);
+  EXPECT_EQ(submit(follower(), change)->outcome, Outcome::accepted);
+}
+
+TEST_F(LateRequests, NotAfterItsReplicaWasFrozenWhileJudgingIt) {
+  const ProcessId via = follower();
+  const SalvoRequest change = begin_judging(via);
+  sim.set_paused(via, true);
+  run(6s);
+  sim.set_paused(via, false);
+  run(1s);
+  EXPECT_EQ(submit(via, change)->refusal, Refusal::unavailable);
 }
 
 TEST_F(LateRequests, NotAfterItsSendersDeadline) {

@@ -107,6 +107,17 @@ TEST_F(Lagging, ASalvoThatIsPastItsDeadlineOrHasWaitedTooLongIsNotTakenUp) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
+TEST_F(Lagging, ARequestOfAnyKindThatHasWaitedTooLongIsNotTakenUp) {
+  for (web::Request old : {web::Request{"DELETE", "/api/v1/salvos/s"},
+                           web::Request{"POST", "/api/v1/nodes/reg1/drain", R"({"id": "drain"})"}}) {
+    old.age = [this, came = sim.now() - 2500ms] { return sim.now() - came; };
+    int status = 0;
+    sim.request(follower(), old, [&](const auto& response) { status = response.value().status; });
+    run(3s);
+    EXPECT_EQ(status, 503) << old.target;
+  }
+}
+
 TEST_F(Lagging, AResendIsKnownWhateverThePlantHasBecome) {
   const char* salvo =
       R"({"id": "s", "routes": [{"destination": "mon1", "source": "cam2"}, {"destination": "mon0", "source": "cam2"}]})";
