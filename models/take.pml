@@ -36,7 +36,7 @@ mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lo
 chan proposed = [2] of { mtype };
 mtype record = accepted, node = none, said = none;
 byte named = 1, past, held, said_of; /* namings: the log's latest, the latest that is past, and the node's */
-bool stop_proposed, stopped, overdue, stood, amending;
+bool stop_proposed, stopped, stood, amending;
 bool running = true, inherited, later_cut, aired;
 
 inline log_becomes(s) {
@@ -114,15 +114,15 @@ active proctype take() {
   :: d_step { running -> said = node; said_of = held }
   :: d_step { running -> running = false; node = none; held = 0 }
   :: d_step { !running && !pending -> running = true; inherited = past > 0 }
-  /* A closing take is marked overdue only if it was due before the leader started, or is known to have aired. */
+  /* A node starts on a closing take only if it is known to have aired. */
   :: atomic { !running && pending -> running = true; inherited = past > 0; node = accepted; held = named;
        if
-       :: past == named && (record != closing || overdue || aired) -> start_on_it()
+       :: past == named && (record != closing || aired) -> start_on_it()
        :: past != named || record == closing
        fi }
 
   /* The leader. */
-  :: d_step { !stop_proposed && !stopped -> stop_proposed = true; overdue = past == named; proposed ! STOP }
+  :: d_step { !stop_proposed && !stopped -> stop_proposed = true; proposed ! STOP }
   :: d_step { !amending && may_rename && word == missed && named < NAMINGS -> amending = true; proposed ! RENAME }
   :: d_step { !amending && record == accepted && word == missed -> amending = true; proposed ! failed }
   :: d_step { !amending && record == closing && !over(word) -> amending = true; proposed ! given_up }

@@ -22,3 +22,5 @@ unconfirmed, or that it still cuts.
 **Tests.** The drill `seed-1100055490`, and `models/take.pml`.
 
 **What a second model found.** It tested this fix, and had written none of it. It saw the first rule's fault too, with a follower's restart.
+
+**Since replaced.** The mark let [a dead node's take air through a lock](dead-nodes-take-airs-through-a-lock.md). The log now records the cut.

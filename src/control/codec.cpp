@@ -21,7 +21,7 @@ Take decode(const pb::Take& take) {
           .immediate = take.immediate(),
           .reschedules = static_cast<std::uint8_t>(take.reschedules()),
           .closing = take.closing(),
-          .overdue = take.overdue(),
+          .aired = take.aired(),
           .yields = take.yields(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
@@ -282,7 +282,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_immediate(take.immediate);
   out.set_reschedules(take.reschedules);
   out.set_closing(take.closing);
-  out.set_overdue(take.overdue);
+  out.set_aired(take.aired);
   out.set_yields(take.yields);
   out.set_route(take.route);
   out.set_notice(take.notice);

@@ -42,7 +42,7 @@ struct Take {
   bool immediate = false;
   std::uint8_t reschedules = 0;
   bool closing = false;  // a node that starts after `frame` must not start on it; no push is sent for this
-  bool overdue = false;  // unless its cut was reported, or was due before the leader started
+  bool aired = false;    // by its node's word, so one that starts does so on it; nor for this
   bool yields = false;   // to a lock that it passed: it sets nothing, unless that goes before its frame
   bool late = false;     // only in a push: the replica learned of `frame` too late to vouch for it
 
@@ -54,6 +54,8 @@ struct Take {
   std::uint32_t route = 0;  // its place among its salvo's routes, or 0 if an earlier release stored it
 
   StreamTags tags;  // the streams that `flows` mean
+
+  bool was_named_soon() const { return immediate || repair || reschedules > 0; }  // by the leader
 };
 
 // A take that is `withdrawn`. It stays on the timeline until the log holds its node's word on whether it cut.

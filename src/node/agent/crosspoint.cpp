@@ -47,7 +47,8 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   std::size_t in_sight = 0;
   awaits_vouching_ = false;
   for (Take& take : timeline.takes) {
-    if (take.place <= horizon || take.frame != take.place) in_sight = &take - timeline.takes.data() + 1;
+    if (take.place <= horizon || take.frame != take.place || (active_.empty() && starts_on(take, next)))
+      in_sight = &take - timeline.takes.data() + 1;
     if (const Take* known = take.late ? find_same(take) : nullptr;
         known != nullptr && known->frame == take.frame)
       take.late = known->late;
@@ -90,14 +91,22 @@ void Crosspoint::follow_tags() {
   }
 }
 
+// A take that is being stopped counts only if somebody saw it cut. If the leader's own frame is far ahead,
+// the time has gone back since it came.
+bool Crosspoint::starts_on(const Take& take, FrameNumber next) const {
+  const bool has_come =
+      take.frame < next ||
+      (take.was_named_soon() && due_at(spec_, take.frame) > due_at(spec_, next) + timing::kFarAhead);
+  return !take.yields && (take.aired || (has_come && !take.closing));
+}
+
 // With nothing playing there is no cut to make: it starts with what should be playing by now.
 void Crosspoint::start(FrameNumber next) {
   // When a whole plant starts, backfill for every destination at once would double its load.
   starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
   lost_a_take_ = lost_a_take_ || std::ranges::any_of(timeline_.takes, &Take::repair);
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    const Take& take = timeline_.takes[i];
-    if (take.frame >= next || take.yields || (take.closing && !take.overdue)) continue;
+    if (!starts_on(timeline_.takes[i], next)) continue;
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
@@ -126,7 +135,10 @@ const Take* Crosspoint::find_same(const Take& take) const {
                          ? timeline_.find(take.entry, take.place)
                          : std::to_address(std::ranges::find(takes, take.key, &Take::key));
   const bool found = same != nullptr && same != takes.data() + takes.size();
-  return found && same->key == take.key && same->place == take.place ? same : nullptr;
+  // One that has been brought forward begins afresh, unless it has fired.
+  return found && same->key == take.key && (same->place == take.place || has_fired(same - takes.data()))
+             ? same
+             : nullptr;
 }
 
 Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {
@@ -187,7 +199,10 @@ Crosspoint::TakeProgress Crosspoint::drop(const Withdrawal& withdrawal) {
   const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
   TakeProgress run = held ? runs_[take] : TakeProgress{};
-  const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
+  // The time may have gone back since it was found to be over, so then its state says which it was.
+  const bool inherited = run.state == TakeState::unknown ||
+                         (run.state != TakeState::replaced &&
+                          (held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_));
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
   if (run.state == TakeState::resumed) run.from.assign(run.to.size(), kKeepFlow);
   if (run.frame == kNever) run.frame = media_.next_frame(id_);  // it plays on until it is repaired

@@ -105,6 +105,7 @@ class Crosspoint {
   void note_wait(TakeProgress& run, const Take& take) const;
   std::vector<TakeProgress> drop(std::span<const Withdrawal> withdrawals);
   TakeProgress drop(const Withdrawal& withdrawal);
+  bool starts_on(const Take& take, FrameNumber next) const;
   void start(FrameNumber next);
   void follow_tags();
   void note_cut(FrameNumber frame);

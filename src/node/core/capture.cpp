@@ -287,7 +287,7 @@ std::size_t Capture::index_of(FlowId flow) const {
 bool Capture::capturing(FlowId flow) const {
   const std::size_t index = index_of(flow);
   return index < senders_.size() && clock_.locked() &&
-         polled_ - senders_[index].last_sent <
+         abs(polled_ - senders_[index].last_sent) <
              std::max(kLately, frame_period(senders_[index].cadence.packing().unit_rate()) + kLately / 2);
 }
 

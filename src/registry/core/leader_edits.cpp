@@ -24,7 +24,7 @@ std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const st
 // went.
 void note_heard(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
   for (const DestinationId id : locked) {
-    if (id == kNoDestination) continue;  // no saved salvo has a third party
+    if (id == kNoDestination) continue;  // a third party has no timeline
     const auto& takes = context.state.timeline(id).takes;
     for (std::size_t i = 0; i + 1 < takes.size(); ++i) {
       const TakeState said = context.evidence.takes().of(context.plant, context.era(), id, takes[i]).state;
@@ -86,7 +86,6 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   entry.set_reach_by(salvo.binds_from());
   if (verb_of(request.intent) == Verb::lock) {
     note_heard(context_, destinations, salvo);
-    salvo.set_leader_started(epoch_ns(context_.started()));
   } else if (verb_of(request.intent) == Verb::unlock) {
     std::vector<DestinationId> own = destinations;  // it concerns no other node
     std::erase(own, kNoDestination);

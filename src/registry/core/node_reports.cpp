@@ -14,4 +14,9 @@ ReportedTake NodeReports::of(DestinationId destination, const Take& take) const 
   return reported.state == TakeState::accepted ? hearsay_.of(destination, take) : reported;
 }
 
+bool NodeReports::has_ever_aired(DestinationId destination, const Take& take) const {
+  return context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination, take) ||
+         has_aired(hearsay_.of(destination, take).state);
+}
+
 }  // namespace fabric::registry

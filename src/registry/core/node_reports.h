@@ -14,6 +14,7 @@ class NodeReports {
 
   bool is_current(ProcessId node) const;  // its last report is fresh, and of this log
   ReportedTake of(DestinationId destination, const Take& take) const;
+  bool has_ever_aired(DestinationId destination, const Take& take) const;
   Hearsay& hearsay() { return hearsay_; }
 
  private:

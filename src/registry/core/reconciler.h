@@ -18,7 +18,11 @@ class Reconciler {
         stops_(context, under_way, leader),
         rescheduler_(context, frames, publisher, reports_, amendments_, stops_),
         settler_(context, under_way, frames, leader, reports_, amendments_, stops_, stranded_),
-        withdrawer_(context, frames, publisher, leader, reports_, amendments_, stops_, settler_) {}
+        withdrawer_(context, frames, publisher, leader, reports_, amendments_, stops_, settler_, stranded_) {
+    leader.is_out_of_order = [this, &under_way](DestinationId id) {
+      return stranded_.is_out_of_order(id, under_way.is_changing(id));
+    };
+  }
 
   void on_news() { news_ = true; }
   void on_hearsay(ProcessId replica, const pb::Hearsay& message) {

@@ -36,7 +36,9 @@ void Settler::settle() {
   std::size_t done = 0;
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
     inquire_if_silent(slice[done]);
-    for (const Take& take : finished_takes(slice[done])) {
+    const std::span<const Take> finished = finished_takes(slice[done]);
+    note_aired(slice[done], finished.size(), settle);
+    for (const Take& take : finished) {
       if (const ReportedTake reported = reports_.of(slice[done], take); reported.report != nullptr) {
         settle.add_reported(settle.entries_size());
         *settle.add_reports() = *reported.report;
@@ -47,8 +49,23 @@ void Settler::settle() {
   }
   settle_from_ = done < slice.size() ? slice[done] : id;
   if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
-  const bool is_needed = settle.entries_size() > 0 || (settling_ == 0 && frames_.wants_commit());
+  const bool is_needed =
+      settle.entries_size() + settle.aired_size() > 0 || (settling_ == 0 && frames_.wants_commit());
   if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+}
+
+void Settler::note_aired(DestinationId id, std::size_t finished, pb::SettleEntry& entry) const {
+  const Destination& destination = context_.plant.destinations[id];
+  const std::span takes(context_.state.timeline(id).takes);
+  if (finished == takes.size()) return;
+  const PlantTime passed = std::max(context_.time(), context_.evidence.takes().passed_by(destination.node));
+  for (const Take& take : takes.subspan(finished)) {
+    if (due_at(destination, take.place) > passed) return;
+    if (take.aired || !stranded_.has_been_due(id, take) || !reports_.has_ever_aired(id, take)) continue;
+    pb::TakeReport& aired = *entry.add_aired();
+    aired.set_destination(id);
+    aired.set_key(take.key);
+  }
 }
 
 void Settler::inquire_if_silent(DestinationId id) {

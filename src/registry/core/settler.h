@@ -28,6 +28,7 @@ class Settler {
 
  private:
   void settle();
+  void note_aired(DestinationId id, std::size_t finished, pb::SettleEntry& entry) const;
   void inquire_if_silent(DestinationId id);
 
   Context& context_;

@@ -3,32 +3,79 @@
 #include "control/timing.h"
 
 namespace fabric::registry {
+namespace {
+
+// Clocks that are both taken to be right differ by less, so a jump of less is waited out.
+constexpr Nanos kLeastJump = 1s;
+
+// A node that has kept the old time a little longer must be able to say that it has cut.
+constexpr Nanos kTimeToHear = timing::kContact + timing::kReportPeriod;
+
+}  // namespace
 
 bool StrandedTakes::is_stranded(DestinationId destination, const Take& take) const {
-  return take.immediate &&
-         due_at(context_.plant.destinations[destination], take.place) > context_.time() + timing::kFarAhead;
+  const Destination& spec = context_.plant.destinations[destination];
+  const PlantTime due = due_at(spec, take.place);
+  const PlantTime now = context_.time();
+  if (due <= now + kLeastJump) return false;
+  const bool was_near = take.was_named_soon() || take.closing;
+  const TakeState said = due <= std::max(gone_back_from_, context_.evidence.takes().passed_by(spec.node))
+                             ? reports_.of(destination, take).state
+                             : TakeState::accepted;
+  const bool is_passed = take.aired || said != TakeState::accepted;
+  if (!was_near && !is_passed) return false;
+  // A miss alone shows nothing: a node whose own clock is ahead must not bring a cue forward.
+  if (due > now + timing::kFarAhead && (was_near || !has_missed(said))) return true;
+  const auto salvo = context_.state.history().record(take.key);
+  return (salvo && salvo->result.asked > now + kLeastJump) ||
+         ((is_passed || take.closing) && due <= gone_back_from_);
 }
 
-// A node whose clock is ahead fires early, while a take may still be placed before that one.
+// A node whose clock is a little ahead fires early, while a take may still be placed before that one.
 bool StrandedTakes::has_been_due(DestinationId destination, const Take& take) const {
-  const PlantTime due = due_at(context_.plant.destinations[destination], take.place);
-  const PlantTime now = context_.time();
-  return due <= now || (due > now + timing::kFarAhead && (take.immediate || due <= gone_back_from_));
+  return due_at(context_.plant.destinations[destination], take.place) <= context_.time() ||
+         is_stranded(destination, take);
+}
+
+bool StrandedTakes::is_ahead(ProcessId node) const {
+  return context_.evidence.takes().passed_by(node) > context_.time() + kLeastJump &&
+         reports_.is_current(node);
+}
+
+bool StrandedTakes::is_out_of_order(DestinationId destination, bool is_changing) {
+  follow_time();
+  const Destination& spec = context_.plant.destinations[destination];
+  const bool is_unheard = context_.steady() < nodes_heard_by_;
+  if (!(is_unheard || may_be_stranded_ || is_ahead(spec.node)) || !reports_.is_current(spec.node))
+    return false;
+  const auto is_in_the_way = [&](const Take& take) {
+    const PlantTime due = due_at(spec, take.place);
+    return is_stranded(destination, take) ||
+           (is_unheard && due > context_.time() + kLeastJump && due <= gone_back_from_);
+  };
+  return (is_unheard && is_changing) ||
+         std::ranges::any_of(context_.state.timeline(destination).takes, is_in_the_way);
 }
 
 void StrandedTakes::follow_time() {
   if (!context_.knows_time()) return;
   const PlantTime before = std::exchange(last_time_, context_.time());
-  if (before - last_time_ < timing::kFarAhead / 2) return;
+  if (before - last_time_ < kLeastJump) return;
   gone_back_from_ = before + timing::kContact;  // nodes may have kept that time a little longer
+  nodes_heard_by_ = context_.steady() + kTimeToHear;
   may_be_stranded_ = true;
+  next_search_ = {};
+  frames_.forget_last_takes();
 }
 
-// A long schedule is slow to read, so it looks only on taking the lead, after a jump, and while any is left.
+// A long schedule is slow to read, so it looks only on taking the lead, after a jump, while a node tells of
+// frames that are still to come, and while any is left.
 void StrandedTakes::look_for_stranded() {
   const SteadyTime now = context_.steady();
-  if (!may_be_stranded_ || now < next_search_) return;
+  if (now < next_search_) return;
   next_search_ = now + timing::kSettlePeriod;
+  const auto is_node_ahead = [&](const auto& each) { return is_ahead(each.first); };
+  if (!may_be_stranded_ && std::ranges::none_of(context_.evidence.takes().nodes(), is_node_ahead)) return;
 
   std::map<SalvoKey, std::vector<DestinationId>> ready;
   std::set<SalvoKey> held;
@@ -36,23 +83,25 @@ void StrandedTakes::look_for_stranded() {
   set_settings_back();
   for (const DestinationId id : context_.state.busy().all()) {
     const ProcessId node = context_.plant.destinations[id].node;
+    const auto& takes = context_.state.timeline(id).takes;
     bool is_first = true;
-    for (const Take& take : context_.state.timeline(id).takes) {
+    for (const Take& take : takes) {
       if (!is_stranded(id, take)) continue;
       may_be_stranded_ = true;
       if (!reports_.is_current(node)) continue;
+      // One that is over needs a new place only if it cannot be settled, as it would beat every later take.
       if (!std::exchange(is_first, false) || take.closing) {
         held.insert(take.key);
-      } else if (!is_over(reports_.of(id, take).state)) {
+      } else if (&take != takes.data() || !can_be_settled(reports_.of(id, take).state)) {
         ready[take.key].push_back(id);
       }
     }
   }
-  // A node that has kept the old time a little longer must first be able to say that it has cut.
+  if (ready.empty()) next_search_ = now + timing::kReportPeriod;
   if (!may_be_stranded_) return stranded_since_.reset();
   if (!stranded_since_) stranded_since_ = now;
-  if (ready.empty()) next_search_ = now + timing::kContact;
-  if (now - *stranded_since_ < timing::kContact + timing::kReportPeriod) return;
+  if (now - *stranded_since_ < kTimeToHear) return;
+  if (!ready.empty()) next_search_ = now + NodeReports::kProbeRepeat;  // others may wait behind these
   for (const auto& [key, destinations] : ready) {
     const auto salvo = context_.state.history().record(key);
     if (salvo && !held.contains(key) && !amendments_.has(key) && !stops_.is_stopping(*salvo) &&
@@ -79,12 +128,15 @@ void StrandedTakes::bring_forward(SalvoKey key, const std::vector<DestinationId>
   amend.set_brought_forward(true);
   amend.add_causes("the plant's time went back");
   PlantTime time = frames_.earliest(destinations) + timing::prefetch(0ns);
+  PlantTime was = PlantTime::max();
   for (const DestinationId id : destinations) {  // it stays behind those that were brought forward before it
     for (const Take& take : context_.state.timeline(id).takes) {
-      if (take.immediate && !is_stranded(id, take))
-        time = std::max(time, due_at(context_.plant.destinations[id], take.place));
+      const PlantTime due = due_at(context_.plant.destinations[id], take.place);
+      if (take.was_named_soon() && !is_stranded(id, take)) time = std::max(time, due);
+      if (take.key == key) was = std::min(was, due);
     }
   }
+  if (time >= was) return;
   for (const DestinationId id : destinations) {
     amend.add_rescheduled(id);
     amend.add_frames(first_due(context_.plant.destinations[id], time).value);

@@ -1,4 +1,5 @@
-// Takes that were asked for at once, and whose frames are far off since the plant's time has gone back.
+// Takes whose turn had come, or was about to, and whose frames are far off since the plant's time has gone
+// back.
 #pragma once
 
 #include "registry/core/amendments.h"
@@ -15,14 +16,18 @@ class StrandedTakes {
 
   void follow_time();  // whether or not this replica leads
   void look_for_stranded();
+  bool is_stranded(DestinationId destination, const Take& take) const;
   bool has_been_due(DestinationId destination, const Take& take) const;
+
+  // Whether a take that was planned now could get a place before one that came first.
+  bool is_out_of_order(DestinationId destination, bool is_changing);
   void forget() {
     stranded_since_.reset();
     may_be_stranded_ = true;
   }
 
  private:
-  bool is_stranded(DestinationId destination, const Take& take) const;
+  bool is_ahead(ProcessId node) const;
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
 
@@ -33,6 +38,7 @@ class StrandedTakes {
   const PendingStops& stops_;
   PlantTime last_time_;
   PlantTime gone_back_from_;
+  SteadyTime nodes_heard_by_;  // of what they did before the last jump
   bool may_be_stranded_ = true;
   std::optional<SteadyTime> stranded_since_;
   SteadyTime next_search_;

@@ -36,8 +36,8 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const TakeState said = reports_.of(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
     // A lock leaves a slow node the later frame that it was first given.
-    const bool still_ahead =
-        (salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0) && due >= reachable;
+    const bool is_renamed = salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0;
+    const bool still_ahead = (is_renamed && due >= reachable) || stranded_.is_stranded(id, *take);
     const bool stands = can_be_settled(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {
@@ -64,7 +64,8 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const Take* take = context_.state.timeline(id).find(salvo.entry);
     if (!stops_.may_be_recalled(salvo.key) &&
         is_one_of(reports_.of(id, *take).state, {TakeState::cut, TakeState::skipped}) &&
-        due_at(context_.plant.destinations[id], take->frame) <= context_.time() &&
+        (due_at(context_.plant.destinations[id], take->frame) <= context_.time() ||
+         stranded_.is_stranded(id, *take)) &&
         take >= std::to_address(settler_.finished_takes(id).end()))
       entry.mutable_amend()->add_stood(id);
   }

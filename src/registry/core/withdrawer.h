@@ -8,7 +8,8 @@ namespace fabric::registry {
 class Withdrawer {
  public:
   Withdrawer(Context& context, CutScheduler& frames, Publisher& publisher, Leader& leader,
-             NodeReports& reports, Amendments& amendments, PendingStops& stops, Settler& settler)
+             NodeReports& reports, Amendments& amendments, PendingStops& stops, Settler& settler,
+             const StrandedTakes& stranded)
       : context_(context),
         frames_(frames),
         publisher_(publisher),
@@ -16,7 +17,8 @@ class Withdrawer {
         reports_(reports),
         amendments_(amendments),
         stops_(stops),
-        settler_(settler) {}
+        settler_(settler),
+        stranded_(stranded) {}
 
   void close_takes();
   void confirm_cancels(const std::function<void()>& look_again);
@@ -41,6 +43,7 @@ class Withdrawer {
   Amendments& amendments_;
   PendingStops& stops_;
   Settler& settler_;
+  const StrandedTakes& stranded_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
   SteadyTime next_probe_;
   std::set<DestinationId> confirming_;

@@ -83,7 +83,6 @@ struct Context {
   PlantTime time() const { return clock.plant_time(now); }
   // For dating what happens: after a gap, the time as it would be if that had been a step.
   PlantTime earliest_time() const { return time() - clock.leap(now); }
-  PlantTime started() const { return time() - evidence.clock().uptime(); }  // this replica
   Era era() const { return {state.lineage(), log->epoch()}; }
 
   // Whether the stored ids are those of this replica's plant file.

@@ -25,6 +25,7 @@ class CutScheduler {
   PlantTime earliest_setting();  // the same for a salvo with no routes, which may concern any node
 
   // So that the leader allows for a disk or a network that stays slower than the plant file says.
+  void forget_last_takes() { std::ranges::fill(last_at_once_, PlantTime{}); }  // as the time has gone back
   void note_commit(SteadyTime proposed);
   Nanos recovered_by() const;  // how much less than that allowance the last commit needed
   bool wants_commit() const;   // to learn whether a large allowance is still needed

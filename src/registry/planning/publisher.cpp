@@ -278,7 +278,7 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
       if (sent.closing() &&
           context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
                                                    *context_.state.timeline(destination).find(sent.entry())))
-        sent.set_overdue(true);
+        sent.set_aired(true);
     }
     timeline->SerializeToString(push.add_timelines());
   }

@@ -41,13 +41,14 @@ class TakeChanges::Adoption {
  public:
   using Stopped = std::map<SalvoKey, DestinationId>;  // one of each salvo's takes that adoption has stopped
 
-  Adoption(TakeChanges& changes, const pb::Unadopted& node, Revision recovered, const pb::Timeline& held,
-           Stopped& stopped)
+  Adoption(TakeChanges& changes, const pb::Unadopted& node, const pb::AdoptEntry& entry,
+           const pb::Timeline& held, PlantTime now, Stopped& stopped)
       : changes_(changes),
         stopped_(stopped),
         node_(node),
-        recovered_(recovered),
-        now_(changes.leader_started_),
+        recovered_(entry.recovered()),
+        spares_resends_(entry.spares_resends()),
+        now_(now),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
         own_(changes.schedule_[id_]),
@@ -91,7 +92,8 @@ class TakeChanges::Adoption {
   void copy_takes() {
     next_.takes.clear();
     for (Take take : held_.takes) {
-      if (own_.find_withdrawn(take.key) != nullptr) continue;
+      const Take* own = take_of(own_, take.key);
+      if (own_.find_withdrawn(take.key) != nullptr && !(spares_resends_ && own != nullptr)) continue;
       Record* record = changes_.drafts_.record(take.key);
       RouteResult* route = changes_.drafts_.take(take.key, id_, take.route);
       if (record != nullptr && route == nullptr) {
@@ -109,7 +111,7 @@ class TakeChanges::Adoption {
       take.entry = record->entry;
       take.named_by = changes_.revision_;
       take.closing = route->state == TakeState::closing;
-      take.overdue = take.closing && due(take) <= now_;
+      take.aired = take.aired || (own != nullptr && own->aired);
       if (relocked_) take.yields = yields(take, *record);
       next_.takes.push_back(std::move(take));
     }
@@ -205,6 +207,7 @@ class TakeChanges::Adoption {
   Stopped& stopped_;
   const pb::Unadopted& node_;
   const Revision recovered_;
+  const bool spares_resends_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;
@@ -214,10 +217,8 @@ class TakeChanges::Adoption {
 };
 
 Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now) {
-  leader_started_ = now;  // nobody here has heard of any cut before now
   Adoption::Stopped stopped;
-  for (const pb::Timeline& held : entry.timelines())
-    Adoption(*this, node, entry.recovered(), held, stopped).apply();
+  for (const pb::Timeline& held : entry.timelines()) Adoption(*this, node, entry, held, now, stopped).apply();
   const SalvoKey restore = digest(node.restore().salvo().result().id());
   for (const pb::AdoptEntry::Unawaited& each : entry.unawaited()) {
     const RouteResult* route = drafts_.take(restore, each.destination());
@@ -242,7 +243,6 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
 
 void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {
   const Record& salvo = *drafts_.record(key);
-  leader_started_ = salvo.result.asked;
   for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true);
   for (const RouteRequest& route : routes)
     add_take_of(key, route.destination, {route.flows.begin(), route.flows.end()}, route.tags);

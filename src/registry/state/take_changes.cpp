@@ -21,6 +21,14 @@ void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
   }
 }
 
+// The first miss is the one that the operator saw.
+void note_new_frame(RouteResult& route, const Take& take, std::string_view cause) {
+  route.frame = take.frame;
+  route.rescheduled = true;
+  if (take.reschedules == 0 && !cause.empty())
+    route.reason.append(route.reason.empty() ? "" : "; ").append("it was late because ").append(cause);
+}
+
 // A put-back names no flows, so only its node's report says which levels it changed.
 void note_put_back(Timeline& timeline, const Take& repair, std::span<const LevelChange> changes) {
   timeline.level_cuts.assign(timeline.base.size(), [&](std::size_t level) {
@@ -54,11 +62,8 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   };
   for (int i = 0; i < entry.rescheduled_size(); ++i) {
     amend(entry.rescheduled(i), [&](RouteResult& route, Timeline& timeline, auto take) {
-      route.frame = take->frame = decode_frame(entry.frames(i));
-      // The first miss is the one that the operator saw.
-      if (const std::string_view cause = cause_of_miss(entry, i); take->reschedules == 0 && !cause.empty())
-        route.reason.append(route.reason.empty() ? "" : "; ").append("it was late because ").append(cause);
-      route.rescheduled = true;
+      take->frame = decode_frame(entry.frames(i));
+      if (!take->aired) note_new_frame(route, *take, cause_of_miss(entry, i));
       take->named_by = revision_;
       take->reschedules += take->reschedules < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
       if (entry.brought_forward()) {
@@ -194,7 +199,16 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       folded.takes.erase(folded.takes.begin());
     });
   }
+  for (const pb::TakeReport& aired : entry.aired()) note_aired(aired.destination(), aired.key());
   return commit();
+}
+
+// The replicas that heard of the cut may all restart before a cancel or a lock asks whether there was one.
+void TakeChanges::note_aired(DestinationId destination, SalvoKey key) {
+  if (destination >= schedule_.size()) return;
+  schedule_.edit(destination, [&](Timeline& timeline) {
+    for (Take& take : timeline.takes) take.aired = take.aired || take.key == key;
+  });
 }
 
 // No node will ever speak of these takes. One for later than `gone_by` cannot have cut.

@@ -40,6 +40,7 @@ class TakeChanges {
   class Adoption;
   class Locking;
 
+  void note_aired(DestinationId destination, SalvoKey key);
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
   void abandon(DestinationId destination, const Withdrawal& withdrawal);
@@ -83,7 +84,6 @@ class TakeChanges {
   Drafts drafts_{history_};
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;  // made when it is first needed
-  PlantTime leader_started_;                            // from a cancel or lock
   bool has_gaps_ = false;
 };
 

@@ -204,8 +204,10 @@ class TakeChanges::Locking {
   void stop_or_pass(Record& record, Takes takes) {
     SalvoResult& salvo = record.result;
     const bool under_way = is_under_way(record);
+    // The log cannot say what a third party plays.
     const auto passes = [&](const Waiting& take) {
-      return salvo.verb == Verb::fire && names_what_plays(record, take.destination, under_way);
+      return salvo.verb == Verb::fire && take.destination != kNoDestination &&
+             names_what_plays(record, take.destination, under_way);
     };
     const bool aired = under_way ? has_partly_aired(salvo) : has_known_route_aired(salvo);
     const bool whole = salvo.require_all && !aired && !std::ranges::all_of(takes, passes);
@@ -262,7 +264,6 @@ class TakeChanges::Locking {
 Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
                               Changed locked) {
   changed_ = std::move(locked);
-  leader_started_ = decode_time(entry.leader_started());
   Locking(*this, lock, entry, result).apply();
   return commit();
 }

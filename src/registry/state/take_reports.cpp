@@ -34,6 +34,8 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
     if (!its_own(take.destination())) continue;
     if (!is_well_formed(plant, take)) return;  // leaving it out would say that it cut
     in_order.push_back(&take);
+    said.passed = std::max({said.passed, decode_time(take.miss().due()),
+                            due_at(plant.destinations[take.destination()], decode_frame(take.frame()))});
   }
   const auto which = [](const pb::TakeReport* take) { return std::pair(take->destination(), take->key()); };
   std::ranges::sort(in_order, {}, which);
@@ -77,6 +79,11 @@ void TakeReports::forget_removed(const Plant& plant) {
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
     if (plant.processes[id].removed) forget(id);
   }
+}
+
+PlantTime TakeReports::passed_by(ProcessId node) const {
+  const auto said = nodes_.find(node);
+  return said == nodes_.end() ? PlantTime{} : said->second->passed;
 }
 
 bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const {

@@ -23,6 +23,7 @@ class TakeReports {
     Era era;
     Revision revision = 0;
     PlantTime decided_through;
+    PlantTime passed;  // when the latest frame was due on which one of `takes` cut or missed
     boost::container::flat_map<std::pair<DestinationId, SalvoKey>, pb::TakeReport> takes;
     std::vector<pb::Stray> strays;
     boost::container::flat_map<DestinationId, Revision> set_aside;  // it has these timelines only as of then
@@ -38,8 +39,10 @@ class TakeReports {
   }
   void forget_removed(const Plant& plant);
 
+  const Nodes& nodes() const { return nodes_; }
   const Nodes& troubled() const { return troubled_; }  // those with misses, strays or timelines set aside
 
+  PlantTime passed_by(ProcessId node) const;                            // see OfNode
   bool is_astray(const Plant& plant, DestinationId destination) const;  // and awaits a put-back
 
   // Whether its node says that it has missed the salvo's take, or waits with it for a new frame.

@@ -13,7 +13,6 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
-  leader_started_ = decode_time(entry.leader_started());
   if (!entry.settings().empty()) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
@@ -99,9 +98,7 @@ void TakeChanges::set_closing(const Record& record, RouteResult& route, bool clo
   assert(schedule_.holds(route.destination, record.entry));
   advance(Holder::log, route.state, closing ? TakeState::closing : TakeState::accepted);
   schedule_.edit(route.destination, [&](Timeline& timeline) {
-    Take& take = *std::ranges::find(timeline.takes, record.entry, &Take::entry);
-    take.closing = closing;
-    take.overdue = closing && schedule_.due(route.destination, take.frame) <= leader_started_;
+    std::ranges::find(timeline.takes, record.entry, &Take::entry)->closing = closing;
   });
 }
 

@@ -1,5 +1,7 @@
-// The plant's time goes back an hour, as it meets an older part that has the right date.
+// The plant's time goes back, by an hour as a rule, as it meets an older part that has the right date.
 #include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
 
 #include "control/control.pb.h"
 #include "tests/registry/core/rig.h"
@@ -26,7 +28,8 @@ class SetBack : public testing::Test, public Rig {
  protected:
   static constexpr std::array kFast{"reg1", "reg2", "reg3", "hub", "in", "out1"};
 
-  SetBack() : Rig("", kFastHall) {
+  explicit SetBack(std::chrono::seconds by = 1h)
+      : Rig("", boost::replace_all_copy(std::string(kFastHall), "3600", std::to_string(by.count()))) {
     for (const char* name : {"core", "studio"}) sim.start(process(name));
     run(4s);
     for (const char* name : kFast) sim.start(process(name));
@@ -221,6 +224,145 @@ TEST_F(SetBack, AHintThatCameToNothingIsDropped) {
   begin_to_go_back([&] { deliver(via, node, hint); });
   run(2s);
   EXPECT_EQ(counter(node, "hints_expired"), 1);
+}
+
+TEST_F(SetBack, ANodeStartsOnATakeThatCutJustBeforeThePowerWent) {
+  take("cam2");
+  cut_unheard("cam2");
+  for (const char* name : kFast) sim.kill(process(name), true);
+  tap = {};
+  sim.start(process("border"));
+  run(2s);
+  for (const char* name : kFast) sim.start(process(name));
+  for (int looks = 0; looks < 1000; ++looks) {
+    run(10ms);
+    ASSERT_NE(playing("mon1"), "cam1 cam1");
+  }
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::resumed);
+  expect_a_take_to_cut();
+}
+
+// By each of these numbers of seconds.
+class SetBackBy : public SetBack, public testing::WithParamInterface<int> {
+ protected:
+  SetBackBy() : SetBack(1s * GetParam()) {}
+
+  void cue(const std::string& id, const std::string& source, Nanos in) {
+    ASSERT_EQ(submit({.id = id, .frame = frame_in(1s * GetParam() + in), .routes = {route("mon1", source)}})
+                  ->outcome,
+              Outcome::accepted);
+  }
+  // It stays in touch, but hears of no take.
+  void withhold_pushes() {
+    tap = [](ProcessId, ProcessId, std::string_view bytes) {
+      pb::Control message;
+      return !message.ParseFromString(std::string(bytes)) || !message.has_push();
+    };
+  }
+  void go_back_and_heal() {
+    begin_to_go_back();
+    tap = {};
+    run(3s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, SetBackBy, testing::Values(8, 12, 3600), testing::PrintToStringParamName());
+
+TEST_P(SetBackBy, ATakeThatALockMeetsIsStoppedAndHoldsNoneUp) {
+  withhold_pushes();
+  int takes = 0;
+  begin_to_go_back([&] {
+    if (++takes % 200 == 0) submit({.id = std::to_string(takes), .routes = {route("mon1", "cam2")}});
+  });
+  run(300ms);
+  tap = {};
+  submit({.id = "lock", .routes = {route("mon1", "cam1")}, .intent = ask::Lock{}});
+  run(2s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  submit({.id = "unlock", .routes = {route("mon1", "cam1")}, .intent = ask::Unlock{}});
+  expect_a_take_to_cut();
+  run(12s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_P(SetBackBy, TakesThatGoOnThroughTheJumpEndOnTheLast) {
+  int takes = 0;
+  const auto next = [&] {
+    if (++takes % 20 != 0) return;
+    const SalvoRequest request{.id = std::to_string(takes), .routes = {route("mon1", "cam2")}};
+    on(process("reg1"),
+       [=, this](LocalTime now) { registry(process("reg1")).submit(now, request, [](auto) {}); });
+  };
+  begin_to_go_back(next);
+  for (int waited = 0; waited < 2000; ++waited, run(1ms)) next();
+  expect_a_take_to_cut();
+  run(12s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_P(SetBackBy, ACueThatIsMissingFailsAndHoldsNoneUp) {
+  cue("missing", "cam4", 500ms);
+  RouteRequest sound = route("mon1", "cam2");
+  sound.flows[0] = kKeepFlow;
+  submit({.id = "sound", .frame = frame_in(1s * GetParam() + 600ms), .routes = {sound}});
+  Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in")}};
+  loss.flows = route("mon1", "cam4").flows;
+  sim.inject(loss);
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  run(1s);
+  ASSERT_EQ(playing("mon1"), "cam1 cam2");
+  go_back_and_heal();
+  run(3s);
+  EXPECT_EQ(lookup("missing")->routes[0].state, TakeState::failed);
+  EXPECT_THAT(lookup("missing")->routes[0].reason, testing::HasSubstr("absent"));
+  EXPECT_EQ(lookup("sound")->routes[0].state, TakeState::cut);
+  EXPECT_EQ(counter(process("out1"), "takes_fired"), 1);
+  expect_a_take_to_cut();
+}
+
+TEST_P(SetBackBy, ACueThatHadJustCutDoesNotBeatATakeThatFollowsTheJump) {
+  cue("cue", "cam2", 500ms);
+  cut_unheard("cam2");
+  begin_to_go_back();
+  tap = {};
+  for (int tries = 0; tries < 1000; ++tries) {
+    if (submit({.id = std::to_string(tries), .routes = {route("mon1", "cam3")}})->outcome ==
+        Outcome::accepted)
+      break;
+  }
+  run(2s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_P(SetBackBy, ATakeThatItsNodeRestartedPastCanBeCancelled) {
+  cue("first", "cam2", 500ms);
+  cue("second", "cam4", 600ms);
+  sim.kill(process("out1"), true);
+  run(1s);
+  sim.start(process("out1"));
+  tap = [&](ProcessId from, ProcessId, std::string_view) {
+    return from != process("out1") || playing("mon1").empty();
+  };
+  while (playing("mon1").empty()) run(10ms);
+  begin_to_go_back();
+  run(300ms);
+  cancel("first");
+  tap = {};
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  EXPECT_EQ(lookup("first")->routes[0].state, TakeState::lost);
+}
+
+TEST_P(SetBackBy, ACueThatCutWhileTheReplicasWereDownHoldsNoneUp) {
+  cue("cue", "cam2", 500ms);
+  run(100ms);
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, false);
+  run(1s);
+  begin_to_go_back();
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  run(3s);
+  expect_a_take_to_cut();
+  EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::cut);
 }
 
 }  // namespace

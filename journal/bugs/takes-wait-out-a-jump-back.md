@@ -1,0 +1,28 @@
+# After the time went back, outputs accepted takes and did not switch
+
+Found on real processes by a model that tested locks, and had written none of the code. The model that fixed it found the last three rows in the simulator.
+
+| As the time went back | What followed |
+|---|---|
+| a lock met a take | It was neither withdrawn nor brought forward, and every later take was placed behind it. |
+| a cue was missing | It never failed, and held up the takes behind it, and their other outputs. |
+| a cue had cut, with the replicas down | It was never settled, and beat every later take. |
+| a take that its node had restarted past was cancelled | The node aborted. |
+| a take had cut just before a power cut | The old source aired for 1.3 s, and the take cut again. |
+| a cue had just cut, and a take came at once | The take was placed before the cue, and lost to it. |
+| a source was absent | Its node called it present until the old time was reached. |
+| the jump was under about 12 s | Takes waited it out. |
+
+**Cause.** Only open takes that had named no frame were rescued, and only while they were over 10 s ahead. The node judged a withdrawn take by the frame on which it started, which a jump lowers.
+
+**Fix.** One function says whether a take is stranded: its frame was near or had passed, and is now ahead. Settling, withdrawing and bringing forward all use it. New takes for
+such a destination wait until its takes are in order. A node starts on a take whose frame the leader can only have named before a jump.
+
+**Rejected.** Counting every far cue that a node has missed as stranded. One node with a fast clock would then air a cue early. A miss counts only if a replica saw the jump, or the cue was asked for at a time that is still to come.
+
+**Cost.** For 1.2 s after a jump, takes for outputs that were being switched wait for their answer.
+
+**What is left.** If no replica saw the jump, and a cue was asked for longer ago than the jump's length, its miss is made good on its frame, when that comes again.
+Such a cue that has cut is settled at once only if it is over 10 s ahead.
+
+**Tests.** `registry.Seconds/SetBackBy.*`, for jumps of 8 s, 12 s and an hour, and `SetBack.ANodeStartsOnATakeThatCutJustBeforeThePowerWent`.

@@ -1,0 +1,64 @@
+// What a node starts on, after a take that came due while it was down has been stopped.
+#include "tests/registry/core/life.h"
+
+namespace fabric::test {
+namespace {
+
+class DeadNode : public Life {
+ protected:
+  void restart_replicas_in_turn() {
+    for (const ProcessId replica : plant.replicas) {
+      sim.kill(replica, false);
+      sim.start(replica);
+      run(2s);
+    }
+  }
+
+  void expect_it_to_start_on(const std::string& sources) {
+    sim.start(process("out1"));
+    for (int looks = 0; looks < 400; ++looks) {
+      run(10ms);
+      ASSERT_THAT(playing("mon1"), testing::AnyOf("", sources));
+    }
+    EXPECT_EQ(playing("mon1"), sources);
+  }
+
+  std::string miss_a_cue() {
+    std::string cue = take("cam2", 1s);
+    sim.kill(process("out1"), true);
+    run(2s);
+    restart_replicas_in_turn();
+    return cue;
+  }
+};
+
+TEST_F(DeadNode, ItsCueDoesNotAirThroughALockThoughEveryReplicaHasRestarted) {
+  miss_a_cue();
+  ASSERT_EQ(submit(lock("bob", "mon1"))->stopped.size(), 1);
+  expect_it_to_start_on("cam1 cam1");
+}
+
+TEST_F(DeadNode, NorAfterACancel) {
+  cancel(miss_a_cue());
+  expect_it_to_start_on("cam1 cam1");
+}
+
+// It cannot be settled, so only the log's note of its cut tells it from one that missed.
+TEST_F(DeadNode, ATakeThatCutBehindOneThatWasMissingStays) {
+  lose("cam2", 600ms);
+  SalvoRequest picture = by("ada", {route("mon1", "cam2")});
+  picture.routes[0].flows[1] = kKeepFlow;
+  SalvoRequest sound = by("ada", {route("mon1", "cam3")});
+  sound.routes[0].flows[0] = kKeepFlow;
+  ASSERT_EQ(submit(picture)->outcome, Outcome::accepted);
+  ASSERT_EQ(submit(sound)->outcome, Outcome::accepted);
+  run(400ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam3");
+  sim.kill(process("out1"), true);
+  restart_replicas_in_turn();
+  submit(lock("bob", "mon1"));
+  expect_it_to_start_on("cam1 cam3");
+}
+
+}  // namespace
+}  // namespace fabric::test
