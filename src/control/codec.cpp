@@ -132,6 +132,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   out.set_require_all(request.require_all);
   out.set_force(request.force);
   out.set_forces_only_spares(request.forces_only_spares);
+  out.set_playable(epoch_ns(request.not_before));
   out.set_dry_run(request.dry_run);
   for (const RouteRequest& route : request.routes) {
     if (!route.refusal.empty()) {
@@ -160,6 +161,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .fingerprint = request.intent().fingerprint(),
                    .former_fingerprint = request.intent().former_fingerprint()};
   out.forces_only_spares = request.forces_only_spares();
+  out.not_before = decode_time(request.playable());
   if (request.has_edition()) out.edition = request.edition();
   if (request.has_epoch()) out.epoch = request.epoch();
   if (request.has_until()) out.patience.until = decode_time(request.until());

@@ -28,6 +28,7 @@ StreamTag tag_of(const std::string& content) {
     if (!leg.enabled()) continue;
     identity += fmt::format("\n{} {} {} {}", leg.address(), leg.port(), leg.source(),
                             leg.has_payload_type() ? leg.payload_type() : input.payload_type());
+    for (const std::uint32_t host : leg.barred()) identity += fmt::format(" not {}", host);
   }
   return tag_for(identity);
 }

@@ -90,6 +90,7 @@ struct SalvoRequest {
 
   std::string refusal;  // the registry's own, of the whole request
 
+  PlantTime not_before;  // with no frame: when its streams can play. It keeps its turn among takes at once.
   bool forces_only_spares = false;  // `force` then holds only for receivers' spare inputs
   bool forces_all() const { return force && !forces_only_spares; }
 };

@@ -69,6 +69,11 @@ class EndpointReader {
     const std::vector<LevelSpec> levels =
         read_levels(entry, {"node", "lag", "via", "input", "sdp", "payload_type", "bytes_per_frame"}, "input",
                     attached_, plant_);
+    // A plant that has run on such a file plays on.
+    if (std::ranges::any_of(levels, &LevelSpec::filters_by_name))
+      plant_.edition.objections.push_back(fmt::format(
+          R"(the SDP of the source "{}" has a source filter that cannot be obeyed: give its hosts as IPv4 addresses)",
+          entry.names("name").front()));
     const double split = entry.number("split_audio", 0, 1, 0);
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");

@@ -92,6 +92,11 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
     level.colour = colorimetry_of(*media);
     level.edge = media->address;
     level.sent_twice = media->sent_twice;
+    level.filters_by_name = std::ranges::any_of(sections, [&](const SdpMedia& each) {
+      return essence_of(each) == format.essence &&
+             each.senders.size() + each.barred.size() !=
+                 each.address.senders.size() + each.address.barred.size();
+    });
     level.second_edge = second_leg(sections, *media, level.fields.has("input") ? nullptr : &plant);
     if (level.fields.has("input")) return;
     for (const auto& leg : {level.edge, level.second_edge}) {
@@ -105,11 +110,10 @@ void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& l
 }
 
 // A source filter is for one address. `own` is what the SDP says of this leg, and `other` of the other.
-Hosts filter_for(const std::string& address, const std::optional<EdgeAddress>& own,
-                 const std::optional<EdgeAddress>& other) {
-  if (own && (own->address == address || (address == "0.0.0.0" && !is_multicast(own->address))))
-    return own->senders;
-  return other && other->address == address ? other->senders : Hosts{};
+EdgeAddress filter_for(const std::string& address, const std::optional<EdgeAddress>& own,
+                       const std::optional<EdgeAddress>& other) {
+  if (own && (own->address == address || (address == "0.0.0.0" && !is_multicast(own->address)))) return *own;
+  return other && other->address == address ? *other : EdgeAddress{};
 }
 
 void read_legs(std::string_view key, LevelSpec& level) try {
@@ -124,7 +128,9 @@ void read_legs(std::string_view key, LevelSpec& level) try {
     const EdgeAddress& described = leg == 0 ? first : second;
     given.payload_type = described.payload_type;
     given.epoch_timestamp = described.epoch_timestamp;
-    given.senders = filter_for(given.address, in_sdp[leg], in_sdp[1 - leg]);
+    const EdgeAddress filter = filter_for(given.address, in_sdp[leg], in_sdp[1 - leg]);
+    given.senders = filter.senders;
+    given.barred = filter.barred;
   }
 } catch (const std::invalid_argument& error) {
   level.fields.fail(key, error.what());

@@ -26,6 +26,7 @@ struct SdpMedia {
   std::map<std::string, std::string> parameters;  // of fmtp; a bare flag has an empty value
   std::map<std::string, std::string> attributes;  // the first of each name, such as "mid" or "ts-refclk"
   std::vector<std::string> senders;               // that its source filter includes (RFC 4570)
+  std::vector<std::string> barred;                // or excludes
   std::vector<std::string> duplicates;            // the mids of its DUP group (RFC 7104), its own among them
   bool sent_twice = false;                        // to this one address, under two SSRCs (RFC 7104)
 };

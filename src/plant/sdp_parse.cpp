@@ -95,20 +95,31 @@ void read_media_clock(SdpMedia& media) {
   media.address.epoch_timestamp = static_cast<std::uint32_t>(ticks);
 }
 
-// A filter reads: incl IN IP4 GROUP SENDER... A section's own overrides the session's, of which each group
-// may have one.
+// A filter reads: incl IN IP4 GROUP SENDER..., or excl (RFC 4570). A section's own override the session's.
+// Those for its group apply. If its own are all for other addresses, as behind a NAT, the first does.
 void read_senders(Section& section, const Section& session) {
   constexpr std::size_t kFirstSender = 4;
-  const auto applies = [&](const Words& filter) {
-    return filter.size() > kFirstSender && (!section.filters.empty() || filter[3] == "*" ||
-                                            cut(filter[3], "/").first == section.media.address.address);
+  SdpMedia& media = section.media;
+  std::vector<Words> filters = section.filters.empty() ? session.filters : section.filters;
+  std::erase_if(filters, [&](const Words& filter) { return filter.size() <= kFirstSender; });
+  const auto is_anothers = [&](const Words& filter) {
+    return filter[3] != "*" && cut(filter[3], "/").first != media.address.address;
   };
-  const std::vector<Words>& filters = section.filters.empty() ? session.filters : section.filters;
-  const auto filter = std::ranges::find_if(filters, applies);
-  if (filter != filters.end() && filter->front() == "incl")
-    section.media.senders.assign(filter->begin() + kFirstSender, filter->end());
-  if (std::ranges::count(section.media.senders, kAnyHost) != 0) section.media.senders.clear();
-  section.media.address.senders = hosts_of(section.media.senders);
+  if (!section.filters.empty() && !filters.empty() && std::ranges::all_of(filters, is_anothers)) {
+    filters.resize(1);
+  } else {
+    std::erase_if(filters, is_anothers);
+  }
+  for (const Words& filter : filters) {
+    std::vector<std::string>& hosts = filter.front() == "excl" ? media.barred : media.senders;
+    for (const std::string_view host : std::span(filter).subspan(kFirstSender)) {
+      if (std::ranges::count(hosts, host) == 0) hosts.emplace_back(host);
+    }
+  }
+  if (std::ranges::count(media.senders, kAnyHost) != 0) media.senders.clear();
+  std::erase(media.barred, kAnyHost);
+  media.address.senders = hosts_of(media.senders);
+  media.address.barred = hosts_of(media.barred);
 }
 
 // A group reads: DUP MID MID. A session may have one for each essence, and groups of other kinds.

@@ -51,7 +51,8 @@ struct LevelSpec {
   std::optional<EdgeAddress> edge;
   std::optional<EdgeAddress> second_edge;
   Colorimetry colour = {};
-  bool sent_twice = false;  // to `edge`, as its SDP says
+  bool sent_twice = false;       // to `edge`, as its SDP says
+  bool filters_by_name = false;  // its SDP's source filter has a host that is not an IPv4 address
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.

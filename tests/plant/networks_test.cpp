@@ -32,6 +32,21 @@ TEST(Networks, APlaneWithoutAnAddressUsesTheProcesss) {
   EXPECT_EQ(interface_in(plant.processes[0], Plane::red), (Interface{"127.0.0.1", ""}));
 }
 
+TEST(Networks, ASourceFilterThatNamesAHostIsObjectedTo) {
+  for (const auto& [host, objections] : {std::pair("camera.example", 1U), std::pair("192.0.2.7", 0U)}) {
+    const std::string sdp = std::string(
+                                "v=0\nm=audio 5000 RTP/AVP 97\nc=IN IP4 192.0.2.1\na=rtpmap:97 L24/48000/2\n"
+                                "a=source-filter: incl IN IP4 192.0.2.1 ") +
+                            host;
+    const auto is_of_filter = [](const std::string& each) {
+      return each.find("source filter") != std::string::npos;
+    };
+    EXPECT_EQ(std::ranges::count_if(plant_with(kTwoNetworks, "sdp = 'mic.sdp'", sdp).edition.objections,
+                                    is_of_filter),
+              objections);
+  }
+}
+
 TEST(Networks, AnInputKeepsTheSourceFilterOfItsAddress) {
   const auto section = [](const std::string& to, const std::string& from, const std::string& mid) {
     return "m=audio 5000 RTP/AVP 97\nc=IN IP4 " + to + "\na=rtpmap:97 L24/48000/2\na=mid:" + mid +

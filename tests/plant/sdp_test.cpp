@@ -91,6 +91,16 @@ TEST(Sdp, EachSectionGetsItsOwnFilterAndGroup) {
   }
 }
 
+TEST(Sdp, ASectionTakesEveryFilterOfItsOwnGroupAndNoOther) {
+  const auto media = parse_sdp(
+      "v=0\nm=audio 5002 RTP/AVP 97\nc=IN IP4 233.252.0.2/32\n"
+      "a=source-filter: incl IN IP4 233.252.0.1 127.0.0.1\na=source-filter: incl IN IP4 233.252.0.2 "
+      "127.0.0.2\n"
+      "a=source-filter: incl IN IP4 233.252.0.2 127.0.0.3\na=source-filter: excl IN IP4 * 127.0.0.4\n");
+  EXPECT_EQ(media.at(0).senders, (std::vector<std::string>{"127.0.0.2", "127.0.0.3"}));
+  EXPECT_EQ(media.at(0).address.barred, Hosts{htonl(0x7F000004)});
+}
+
 TEST(Sdp, RefusalsNameTheCause) {
   const std::pair<Change, std::string> cases[] = {{{"raw", "jxsv"}, "the encoding jxsv is not supported"},
                                                   {{"YCbCr-4:2:2", "RGB"}, "sampling RGB is not supported"},

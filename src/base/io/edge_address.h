@@ -35,6 +35,7 @@ struct EdgeAddress {
   std::uint32_t epoch_timestamp = 0;     // what its SDP's mediaclk adds to every timestamp
   Plane plane = Plane::red;              // whose interface it uses: blue for a second leg
   Hosts senders;                         // of an input: those that its SDP's source filter includes
+  Hosts barred;                          // or excludes
 
   bool operator==(const EdgeAddress&) const = default;
 };

@@ -21,8 +21,7 @@ FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& 
     : format_(plant.flows[flow].format),
       second_line_(
           second_line_of(plant.source_of(flow).flows, [&](FlowId id) { return plant.flows[id].format; })),
-      ssrc_(ssrc_of(plant, plant.flows[flow].node,
-                    "sender " + plant.source_of(flow).name + '\n' + plant.flows[flow].level)),
+      ssrc_(sender_ssrc(plant, flow)),
       outbox_(paced ? paced->outbox() : outbox),
       counts_(paced ? paced->counts() : counts),
       paced_(std::move(paced)) {

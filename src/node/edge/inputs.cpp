@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "node/edge/cohorts.h"
+#include "node/edge/packetizer.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
 
@@ -24,8 +25,11 @@ Binding stated_binding(const Plant& plant, const Flow& flow) {
   for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
     if (!leg || !flow.input) continue;
     const Plane plane = plane_of_port(plant.processes[flow.node], leg->address, leg->plane);
-    binding.push_back(
-        {{leg->address, leg->port, "", plane}, leg->payload_type, leg->epoch_timestamp, leg->senders});
+    binding.push_back({{leg->address, leg->port, "", plane},
+                       leg->payload_type,
+                       leg->epoch_timestamp,
+                       leg->senders,
+                       leg->barred});
   }
   return binding;
 }
@@ -47,6 +51,7 @@ void widen(Hosts& filter, const Hosts& other) {
 }  // namespace
 
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
+  note_own_senders(plant, self);
   for (const FlowId id : plant.processes[self].flows)
     plant.edition.number() == 0 ? add(plant, id) : add_or_await(plant, id);
 }
@@ -61,6 +66,7 @@ void Inputs::take_edition(const Plant& plant, ProcessId self) {
   std::erase_if(flows_, [&](const auto& each) { return plant.flows[each.first].removed; });
   std::erase_if(sources_, [&](const auto& each) { return plant.sources[each.first].removed; });
   awaited_.clear();
+  note_own_senders(plant, self);
   for (const FlowId id : plant.processes[self].flows) add_or_await(plant, id);
 }
 
@@ -125,7 +131,7 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
   foreign.stream->leave();
-  if (foreign.stream->sender_check) foreign.stream->sender_check->start_again();
+  if (auto& check = foreign.stream->sender_check; check && !foreign.binding.empty()) check->start_again();
   open(foreign, foreign.stream->flow(), binding);
 }
 
@@ -152,8 +158,12 @@ Inputs::Strangers Inputs::strangers() const {
 }
 
 void Inputs::note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict) {
-  if (ForeignStream* stream = find(flow); stream != nullptr && stream->sender_check)
-    stream->sender_check->note_verdict(sender, verdict);
+  ForeignStream* stream = find(flow);
+  if (stream == nullptr || !stream->sender_check || !stream->sender_check->note_verdict(sender, verdict))
+    return;
+  Binding legs = flows_.at(flow).binding;
+  legs.resize(std::min(legs.size(), kMaxLegs));
+  stream->reset(stream->flow(), legs);
 }
 
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
@@ -287,6 +297,24 @@ void Inputs::read_due(PlantTime now) {
   }
 }
 
+// With no group to send to, a sender's "auto" is its own host and the usual port, where any node of that host
+// may listen.
+void Inputs::note_own_senders(const Plant& plant, ProcessId self) {
+  own_ssrcs_.clear();
+  const auto is_spare = [&](FlowId flow) { return plant.flows[flow].spare; };
+  if (std::ranges::none_of(plant.processes[self].flows, is_spare)) return;
+  for (const FlowId flow : present(plant.flows)) {
+    if (plant.processes[plant.flows[flow].node].address == plant.processes[self].address)
+      own_ssrcs_.push_back(sender_ssrc(plant, flow));
+  }
+  std::ranges::sort(own_ssrcs_);
+}
+
+bool Inputs::is_plants_own(Bytes packet) const {
+  const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
+  return parts && std::ranges::binary_search(own_ssrcs_, parts->header.ssrc);
+}
+
 // Streams that share a socket each hear their own payload type, and any that none of them has.
 void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) {
   const auto [first, end] = listeners_.equal_range(socket);
@@ -296,7 +324,10 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     return parts && std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0;
   };
   const auto hears = [&](const auto& each) {
-    return each.second.senders.empty() || std::ranges::count(each.second.senders, host_of(from)) != 0;
+    const auto& [foreign, leg, rtcp, senders] = each.second;
+    return (senders.empty() || std::ranges::count(senders, host_of(from)) != 0) &&
+           (leg >= foreign->binding.size() ||
+            std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
   };
   const bool heard = std::any_of(first, end, hears);
   const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
@@ -307,6 +338,8 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived);
+    } else if (foreign->is_third_partys && is_plants_own(packet)) {
+      if (!foreign->stream->active(arrived)) foreign->stream->note_filtered(arrived, host_of(from));
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);

@@ -45,6 +45,9 @@ class Inputs {
   Admissions admissions(FlowId flow) const;
   void recall(FlowId flow, Admissions admissions);
 
+  // While its stream is that of a sender outside the plant, it hears none of the plant's own.
+  void set_third_partys(FlowId flow, bool is) { flows_.at(flow).is_third_partys = is; }
+
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
 
@@ -70,6 +73,7 @@ class Inputs {
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
+    bool is_third_partys = false;
     std::optional<Pairing> pairing;  // as it was asked for, if only with itself
   };
   struct Listener {
@@ -87,6 +91,8 @@ class Inputs {
   void unbind(Foreign& foreign);
   void leave(Foreign& foreign, bool left);
   void find_patient();
+  void note_own_senders(const Plant& plant, ProcessId self);
+  bool is_plants_own(Bytes packet) const;
   void review_cohorts(PlantTime now);
 
   Io& io_;
@@ -98,6 +104,7 @@ class Inputs {
   boost::container::flat_multimap<EdgeSocket, Listener> listeners_;
   std::vector<Foreign*> patient_;                       // audio that shares no socket
   std::map<FlowId, std::pair<Flow, Binding>> awaited_;  // until their ports are free
+  std::vector<std::uint32_t> own_ssrcs_;                // sorted
   PlantTime tried_at_;
   PlantTime cohorts_reviewed_;
   bool rebound_ = false;

@@ -13,6 +13,7 @@ struct LegAddress {
   std::uint8_t payload_type = 96;
   std::uint32_t epoch_timestamp = 0;
   Hosts senders;  // no other is heard
+  Hosts barred;   // nor any of these
 
   bool operator==(const LegAddress&) const = default;
 };

@@ -44,6 +44,11 @@ std::uint32_t ssrc_of(const Plant& plant, ProcessId node, std::string_view strea
       digest(fmt::format("{}\n{}\n{}", plant.name, plant.processes[node].address, stream)));
 }
 
+std::uint32_t sender_ssrc(const Plant& plant, FlowId flow) {
+  return ssrc_of(plant, plant.flows[flow].node,
+                 "sender " + plant.source_of(flow).name + '\n' + plant.flows[flow].level);
+}
+
 // At this rate ST 2110-21's bucket empties in under a millisecond, which a busy turn of the machine can last.
 std::optional<std::int64_t> dense_packet_rate(const Format& format) {
   constexpr std::int64_t kDense = 20'000;

@@ -44,6 +44,7 @@ std::size_t pack_data_field(Bytes frame, std::uint32_t second_line, bool second,
 // A stream keeps its SSRC for as long as its names and its node's address stay, so that receivers outlast a
 // restart. It is a digest of them, so that it is as unlikely to collide as RFC 3550's random one.
 std::uint32_t ssrc_of(const Plant& plant, ProcessId node, std::string_view stream);
+std::uint32_t sender_ssrc(const Plant& plant, FlowId flow);
 
 struct RtpNumbering {
   std::uint8_t payload_type = 0;

@@ -24,13 +24,22 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     has_news_ = true;
     return false;
   }
+  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp) return false;
+  const std::vector<Identity> own = heard_as_own();
   const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
-  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp ||
-      (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
-    return false;
-  note_verdict(sender, PortVerdict::own);
+  if (!own.empty() && std::ranges::none_of(own, is_same_host)) return false;
+  keep(known_, sender);  // but it stays a stranger, so that a verdict can stop it
   has_news_ = true;
   return true;
+}
+
+// Those that have played since the input last played another device, in this run of the node or an earlier
+// one.
+std::vector<Identity> SenderCheck::heard_as_own() const {
+  std::vector<Identity> own = known_;
+  for (auto each = former_.rbegin(); each != former_.rend() && each->stream == stream_; ++each)
+    own.push_back(each->sender);
+  return own;
 }
 
 std::vector<Identity> SenderCheck::strangers() const {
@@ -39,26 +48,32 @@ std::vector<Identity> SenderCheck::strangers() const {
   return senders;
 }
 
-void SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
+bool SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
-  if (stranger == strangers_.end()) return;
+  if (stranger == strangers_.end()) return false;
   stranger->refused = true;
-  if (verdict == PortVerdict::contested ||
-      (verdict == PortVerdict::unclaimed && (!known_.empty() || is_anothers(sender))))
-    return;
-  strangers_.erase(stranger);
-  keep(known_, sender);
+  const bool was_playing = std::erase(known_, sender) != 0;
+  // A rival's registration does not mute the sender that played before the node restarted.
+  const std::vector<Identity> own = heard_as_own();
+  const bool is_admitted = verdict == PortVerdict::own || std::ranges::count(own, sender) != 0 ||
+                           (verdict == PortVerdict::unclaimed && own.empty() && !is_anothers(sender));
+  if (is_admitted) strangers_.erase(stranger);
+  const bool plays = is_admitted || (was_playing && verdict != PortVerdict::contested);
+  if (plays) keep(known_, sender);
+  return was_playing && !plays;
 }
 
 void SenderCheck::start_again() {
   former_ = admissions();
+  // Nothing tells a named source's devices apart, and one that had its last port may now be a rival.
+  std::erase_if(former_, [](const Admission& each) { return each.stream == kUntagged; });
   known_.clear();
   strangers_.clear();
 }
 
 Admissions SenderCheck::admissions() const {
   Admissions all = former_;
-  for (const Identity& sender : known_) {
+  for (const Identity& sender : known()) {
     std::erase_if(all, [&](const Admission& each) { return each.sender == sender; });
     keep(all, {sender, stream_});
   }
@@ -69,6 +84,12 @@ bool SenderCheck::is_anothers(const Identity& sender) const {
   return std::ranges::any_of(former_, [&](const Admission& each) {
     return each.sender == sender && is_other_stream(stream_, each.stream);
   });
+}
+
+std::vector<Identity> SenderCheck::known() const {
+  std::vector<Identity> admitted = known_;
+  for (const Stranger& each : strangers_) std::erase(admitted, each.sender);
+  return admitted;
 }
 
 void SenderCheck::inherit(const std::vector<Identity>& known) {

@@ -11,6 +11,7 @@ enum class PortVerdict : std::uint8_t {
   own,        // its sender is registered for it, and no other is
   unclaimed,  // none is, so only the first sender heard may be taken for its own
   contested,
+  unread,  // another may be, but its SDP has yet to come
 };
 
 // A sender that has played, and the stream that it was last taken for.
@@ -27,13 +28,14 @@ class SenderCheck {
  public:
   bool admits(PlantTime now, const Identity& sender);
 
-  // Those that have not been admitted, and whether one is new, or has waited out its look-up, since the last
+  // Those that no verdict has admitted, and whether one is new, or has waited out its look-up, since the last
   // call.
   std::vector<Identity> strangers() const;
   bool take_news() { return std::exchange(has_news_, false); }
 
-  // One that was refused may be admitted later.
-  void note_verdict(const Identity& sender, PortVerdict verdict);
+  // One that was refused may be admitted later. Returns whether it has stopped one that played without a
+  // verdict.
+  bool note_verdict(const Identity& sender, PortVerdict verdict);
 
   // When the input is bound afresh. A sender that it admitted for one device is not the first of another:
   // a restore can bring back an earlier device on the same port, and empties the registry that would tell.
@@ -45,7 +47,7 @@ class SenderCheck {
   void recall(Admissions admissions) { former_ = std::move(admissions); }
 
   // For a hand-over. A node that forgot them would take the next stranger for the first to be heard.
-  const std::vector<Identity>& known() const { return known_; }
+  std::vector<Identity> known() const;
   void inherit(const std::vector<Identity>& known);
 
  private:
@@ -56,6 +58,7 @@ class SenderCheck {
   };
 
   bool is_anothers(const Identity& sender) const;
+  std::vector<Identity> heard_as_own() const;
 
   StreamTag stream_ = kUntagged;
   std::vector<Identity> known_;  // oldest first, as below

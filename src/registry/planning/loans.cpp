@@ -94,10 +94,9 @@ bool is_resting(const Context& context, FlowId flow) {
 }
 
 // Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.
-Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination) {
+Nanos time_to_wake(const Context& context, FlowId flow, Rate rate) {
   constexpr Nanos kToJoin = 100ms;
-  return timing::kReportPeriod + kToJoin + 3 * frame_period(destination.rate) + time_to_fill(context, flow) +
-         destination.link_offset;
+  return timing::kReportPeriod + kToJoin + 3 * frame_period(rate) + time_to_fill(context, flow);
 }
 
 Nanos time_to_fill(const Context& context, FlowId spare) {

@@ -25,7 +25,7 @@ SpareUse use_of(const Context& context, std::span<const FlowId> spares);
 // A node stops listening to a spare that nothing is routed to. So one that still has its stream is absent
 // whether or not that is running, and only a take wakes it.
 bool is_resting(const Context& context, FlowId flow);
-Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination);
+Nanos time_to_wake(const Context& context, FlowId flow, Rate rate);
 Nanos time_to_fill(const Context& context, FlowId spare);  // its input buffer and its audio delay
 
 class Loans {

@@ -88,6 +88,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
+  if (request.not_before < now + timing::kFarAhead)  // or else the time has gone back since
+    plan.relayable = std::max(plan.relayable, request.not_before);
   if (!request.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
   } else if (request.epoch && *request.epoch != context_.era().epoch) {

@@ -11,17 +11,13 @@
 namespace fabric::nmos_node {
 namespace {
 
-constexpr std::size_t kMaxFetches = 32;
+// An SDP that cannot be read is asked for again in the next round if a source could take it, and else after
+// this.
+constexpr Nanos kRestOfOthers = 10s;
 constexpr std::size_t kMaxLabelBytes = 256;
 
 bool is_named(const RegisteredSender& sender, const std::string& name) {
   return sender.id == name || sender.label == name || sender.group_name == name;
-}
-
-std::vector<SdpMedia> streams_of(const std::string& sdp) try {
-  return parse_sdp(sdp);
-} catch (const SdpError&) {
-  return {};
 }
 
 bool would_hear(const pb::Connection& connection, int index, const Process& node, const SdpMedia& stream) {
@@ -36,7 +32,11 @@ bool would_hear(const pb::Connection& connection, int index, const Process& node
 }  // namespace
 
 Adopter::Adopter(Service& service)
-    : service_(service), watch_(service, std::bind_front(&Adopter::on_round, this)) {}
+    : service_(service),
+      watch_(service, std::bind_front(&Adopter::on_round, this)),
+      manifests_(service, [this] {
+        if (!service_.strangers().empty()) watch_.look_up();
+      }) {}
 
 bool Adopter::has_work(const Plant& plant, ProcessId self) {
   return std::ranges::any_of(
@@ -74,8 +74,8 @@ bool Adopter::is_released_but_routed(const Source& source) {
 void Adopter::on_round(const SenderWatch::Senders& senders) {
   judge_strangers(senders);
   if (submitting_) return;
-  std::erase_if(manifests_,
-                [&](const auto& each) { return !each.second.fetching && !senders.contains(each.first); });
+  manifests_.forget_all_but(senders);
+  std::erase_if(complaints_, [&](const auto& each) { return !senders.contains(each.first); });
   Held held;
   for (const Source& source : service_.plant().sources) {
     if (source.sender.empty()) continue;
@@ -128,7 +128,11 @@ void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, He
 // A level keeps the sender that it has, or the one that has taken over its role. The other senders are dealt
 // out to the empty levels, in the order of their roles.
 bool Adopter::take(const Source& source, Group group, Order& order) {
-  const auto known = [&](const RegisteredSender* sender) { return sdp_of(*sender) != nullptr; };
+  const auto known = [&](const RegisteredSender* sender) {
+    const Manifests::Manifest& manifest = manifests_.of(*sender, 0s);
+    if (!manifest.failure.empty()) complain(*sender, "its manifest_href cannot be read: " + manifest.failure);
+    return !manifest.tried.empty();
+  };
   if (std::cmp_less(std::ranges::count_if(group, known), group.size())) return false;
   std::ranges::sort(group, {}, [](const RegisteredSender* sender) {
     return std::tuple(sender->role.size(), sender->role, sender->id);
@@ -157,7 +161,7 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
       if (!watch_.has_just_scanned()) continue;
     }
     complain(*left,
-             fmt::format("it fits no free level of {}; {}", source.name, manifests_[left->id].refusal));
+             fmt::format("it fits no free level of {}; {}", source.name, complaints_[left->id].refusal));
   }
   for (auto& [flow, connection] : chosen) {
     connection.set_sought(source.sender);
@@ -177,8 +181,7 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
 
 // Whether its SDP has been read, and has no stream that the input would hear.
 bool Adopter::has_moved(const RegisteredSender& sender, const pb::Connection& input) {
-  if (sdp_of(sender) == nullptr) return false;
-  const std::vector<SdpMedia>& streams = manifests_[sender.id].streams;
+  const std::vector<SdpMedia>& streams = manifests_.of(sender, 0s).streams;
   for (const SdpMedia& stream : streams) {
     for (int leg = 0; leg < input.legs_size(); ++leg) {
       if (would_hear(input, leg, service_.mirror().node(), stream)) return false;
@@ -194,8 +197,8 @@ std::vector<int> Adopter::rivalled_legs(const Source& source, const pb::Connecti
       other.id == input.peer() || (other.group == input.group() && other.role == input.role()) ||
       (source.sender != kAnySender && other.group != input.group() && is_named(other, source.sender));
   std::vector<int> legs;
-  if (is_meant || sdp_of(other) == nullptr) return legs;
-  for (const SdpMedia& stream : manifests_[other.id].streams) {
+  if (is_meant) return legs;
+  for (const SdpMedia& stream : manifests_.of(other, kRestOfOthers).streams) {
     for (int leg = 0; leg < input.legs_size(); ++leg) {
       if (would_hear(input, leg, service_.mirror().node(), stream)) legs.push_back(leg);
     }
@@ -203,19 +206,19 @@ std::vector<int> Adopter::rivalled_legs(const Source& source, const pb::Connecti
   return legs;
 }
 
-// A sender that starts or moves gets a new version, so the SDPs of the rest are fetched only if its own has
-// gone.
+// From the SDP of every active sender. One that starts or moves gets a new version, which is read again.
 edge::PortVerdict Adopter::judge_port(FlowId flow, const SenderWatch::Senders& senders) {
   const pb::Connection& input = service_.mirror().input(flow);
+  bool unread = false;
+  for (const auto& [id, other] : senders) {
+    if (!other.active || id == input.peer()) continue;
+    if (!rivalled_legs(service_.plant().source_of(flow), input, other).empty())
+      return edge::PortVerdict::contested;
+    unread = manifests_.of(other, kRestOfOthers).tried != other.version || unread;
+  }
+  if (unread) return edge::PortVerdict::unread;
   const auto own = senders.find(input.peer());
   const bool is_there = own != senders.end() && !has_moved(own->second, input);
-  const auto may_be_rival = [&](const auto& each) {
-    const RegisteredSender& other = each.second;
-    if ((is_there && !other.is_recent) || !other.active || other.id == input.peer()) return false;
-    return !rivalled_legs(service_.plant().source_of(flow), input, other).empty() ||
-           (manifests_[other.id].fetching && manifests_[other.id].tried != other.version);
-  };
-  if (std::ranges::any_of(senders, may_be_rival)) return edge::PortVerdict::contested;
   return is_there ? edge::PortVerdict::own : edge::PortVerdict::unclaimed;
 }
 
@@ -262,10 +265,10 @@ void Adopter::close_inherited_legs(const Source& source, FlowId flow, const Send
 std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sender,
                                                      const Format& format) try {
   // On the port of a stream that goes elsewhere, this node could only hear some other sender.
-  pb::Connection connection =
-      read_transport_file(manifests_[sender.id].sdp.value_or(""), format, &service_.mirror().node());
+  const std::string& sdp = manifests_.of(sender, 0s).sdp;
+  pb::Connection connection = read_transport_file(sdp, format, &service_.mirror().node());
   connection.set_enabled(true);
-  connection.set_sdp(manifests_[sender.id].sdp.value_or(""));
+  connection.set_sdp(sdp);
   connection.set_format(format_tag(format));
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);
@@ -274,36 +277,12 @@ std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sen
   check_networks(service_.plant(), connection);
   return connection;
 } catch (const api::BadRequest& error) {
-  manifests_[sender.id].refusal = error.what();
+  complaints_[sender.id].refusal = error.what();
   return std::nullopt;
 }
 
-// Null until it has been fetched, or that has failed. A failure is tried again in the next round.
-const std::string* Adopter::sdp_of(const RegisteredSender& sender) {
-  Manifest& manifest = manifests_[sender.id];
-  if (!manifest.fetching && fetching_ < kMaxFetches && manifest.version != sender.version) {
-    manifest.fetching = true;
-    ++fetching_;
-    service_.call_device(sender.manifest, {.method = "GET"},
-                         [this, &manifest, sender](const http::Result& result) {
-                           --fetching_;
-                           manifest.fetching = false;
-                           manifest.tried = sender.version;
-                           const std::string failure = failure_of(result);
-                           if (!failure.empty() || !result.response) {
-                             manifest.sdp = manifest.sdp.value_or("");
-                             return complain(sender, "its manifest_href cannot be read: " + failure);
-                           }
-                           manifest.version = sender.version;
-                           manifest.sdp = result.response->body.substr(0, kMaxSettingBytes);
-                           manifest.streams = streams_of(*manifest.sdp);
-                         });
-  }
-  return manifest.sdp ? &*manifest.sdp : nullptr;
-}
-
 void Adopter::complain(const RegisteredSender& sender, const std::string& cause) {
-  if (std::exchange(manifests_[sender.id].complained_of, sender.version) != sender.version)
+  if (std::exchange(complaints_[sender.id].logged, sender.version) != sender.version)
     spdlog::warn("the sender {} is not taken: {}", sender.id,
                  api::is_utf8(cause) ? api::quote(cause) : "its SDP is not text");
 }

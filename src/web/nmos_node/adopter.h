@@ -1,8 +1,7 @@
 // Binds the node's sources that name a `sender` to the registered senders that match, and follows their SDP.
 #pragma once
 
-#include "plant/sdp.h"
-#include "web/nmos_node/sender_watch.h"
+#include "web/nmos_node/manifests.h"
 
 namespace fabric::nmos_node {
 
@@ -23,14 +22,9 @@ class Adopter {
     std::set<std::string> senders;
   };
 
-  struct Manifest {
-    std::string version;
-    std::optional<std::string> sdp;  // empty if it could not be fetched
-    std::vector<SdpMedia> streams;   // of that
-    std::string tried;               // the version for which that was last done, or failed
-    bool fetching = false;
-    std::string refusal;        // why a level last declined it
-    std::string complained_of;  // the version that the log has been told about
+  struct Complaint {
+    std::string refusal;  // why a level last declined the sender
+    std::string logged;   // the version that the log has been told about
   };
 
   void on_round(const SenderWatch::Senders& senders);
@@ -44,7 +38,6 @@ class Adopter {
   void close_inherited_legs(const Source& source, FlowId flow, const SenderWatch::Senders& senders,
                             Order& order);
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);
-  const std::string* sdp_of(const RegisteredSender& sender);
   void complain(const RegisteredSender& sender, const std::string& cause);
   const pb::Connection& kept_by(const Source& source, FlowId flow);
   std::string group_of(const Source& source);
@@ -53,8 +46,8 @@ class Adopter {
 
   Service& service_;
   SenderWatch watch_;
-  std::map<std::string, Manifest> manifests_;  // by sender
-  std::size_t fetching_ = 0;
+  Manifests manifests_;
+  std::map<std::string, Complaint> complaints_;  // by sender
   bool submitting_ = false;
 };
 

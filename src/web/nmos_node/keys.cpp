@@ -71,7 +71,9 @@ pb::Connection input_of(const SettingPtr& setting, const Format& format) {
 Colorimetry colour_of(const pb::Connection& connection) try {
   if (connection.sdp().empty()) return {};
   const std::vector<SdpMedia> sections = parse_sdp(connection.sdp());
-  const auto picture = std::ranges::find(sections, Essence::video, essence_of);
+  const auto picture = std::ranges::find_if(sections, [](const SdpMedia& media) {
+    return essence_of(media) == Essence::video && media.address.port != 0;
+  });
   return picture != sections.end() ? colorimetry_of(*picture) : Colorimetry();
 } catch (const SdpError&) {
   return {};  // a restore can bring any text
@@ -116,9 +118,11 @@ FlowId flow_of(const Plant& plant, const pb::Connection& connection) {
 bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
                  FlowId flow, const pb::Connection& input) {
   if (flow_of(resources.plant(), connection) != flow) return false;
-  if (flow == kNoFlow || !resources.plant().flows[flow].spare) return true;
-  return connection.peer() == resources.sender_id(flow) ||
-         binding_of(connection, node) == binding_of(input, node);
+  if (flow == kNoFlow) return connection.source().empty();  // or else its source has been removed
+  if (!resources.plant().flows[flow].spare || connection.peer() == resources.sender_id(flow)) return true;
+  // One port serves any number of senders in turn.
+  return binding_of(connection, node) == binding_of(input, node) &&
+         !is_other_stream(connection.stream(), tag_of(input.SerializeAsString()));
 }
 
 Plane plane_of(const pb::Connection::Leg& leg, std::size_t index) {
@@ -140,6 +144,7 @@ edge::Binding binding_of(const pb::Connection& connection, const Process& node) 
          static_cast<std::uint8_t>(leg.has_payload_type() ? leg.payload_type() : connection.payload_type()),
          leg.has_epoch_timestamp() ? leg.epoch_timestamp() : connection.epoch_timestamp()});
     if (leg.address().empty()) binding.back().senders = hosts_of({&source, 1});
+    if (source.empty()) binding.back().barred.assign(leg.barred().begin(), leg.barred().end());
   }
   if (connection.sent_twice() && binding.size() == 1) binding.push_back(binding.front());
   return binding;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
+#include "control/digest.h"
 #include "control/input_stream.h"
 #include "plant/networks.h"
 #include "plant/units.h"
@@ -42,6 +43,7 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   }
   std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
   senders_.clear();
+  plant_inputs_.reset();
   for (End& end : ends_) {
     if (end.removed) continue;
     end.planes = planes_of(end);
@@ -50,6 +52,7 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
     for (Record& record : end.records) fit_legs(end, record.connection);
   }
   add_ends(before.plant().flows.size(), before.plant().destinations.size());
+  note_kept_groups();
   return gone;
 }
 
@@ -230,6 +233,7 @@ bool Mirror::judge(End& end, PlantTime now) {
   const FlowId before = end.flow;
   if (!view.active.empty()) end.flow = view.active[end.receiver.level];
 
+  if (!end.doubted.empty() && end.has_record(digest(end.doubted))) end.doubted.clear();
   std::vector<const Record*> past;
   end.pending.reset();
   for (const Record& record : end.records) {

@@ -35,6 +35,7 @@ struct End {
   std::vector<Record> records;
   Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
   std::optional<Record> pending;
+  std::string doubted;  // the salvo of a scheduled activation that got no verdict, and may yet be on record
   PlantTime version;
 
   LateStarts late_starts;  // of a sender's records, in this run of the node or an earlier one

@@ -96,10 +96,8 @@ void Panel::keep_staged(std::string text, const KeptFile::Done& done) {
 
 void Panel::copy_admissions() {
   if (!admission_copy_) return;
-  for (const auto& [flow, spare] : spares_) {
-    if (edge::Admissions admissions = edges_.inputs().admissions(flow); !admissions.empty())
-      admission_copy_->keep(input_key(*plant_, flow), std::move(admissions));
-  }
+  for (const auto& [flow, spare] : spares_)
+    admission_copy_->keep(input_key(*plant_, flow), edges_.inputs().admissions(flow));
 }
 
 void Panel::on_takes(DestinationId destination) {
@@ -161,6 +159,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     spares_[flow].begins =
         values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
     spares_[flow].stored.tag = tag_of(found);
+    spares_[flow].stored.is_third_partys = !latest_connection(found).peer().empty();
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -247,6 +246,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
     edges_.inputs().set_stream(flow, spare.captured.tag);
+    edges_.inputs().set_third_partys(flow, spare.captured.is_third_partys);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }
@@ -373,7 +373,8 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
     const FrameNumber frame = frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate);
     order.at = std::max(order.at.value_or(PlantTime{}), frame_start(frame, plant_->house_rate));
   }
-  if (!order.at) return agent_.submit(now, request, done);
+  if (order.immediate) request.not_before = order.at.value_or(PlantTime{});
+  if (order.immediate || !order.at) return agent_.submit(now, request, done);
   request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
 
   const auto kept = std::make_shared<SalvoRequest>(std::move(request));

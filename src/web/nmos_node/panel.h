@@ -62,8 +62,9 @@ struct Order {
   };
 
   SalvoRequest request;
-  std::optional<PlantTime> at;    // the first frame that starts then or later, and that can be made
-  std::optional<Nanos> after;     // the frame in which this time runs out, if that is later
+  std::optional<PlantTime> at;  // the first frame that starts then or later, and that can be made
+  std::optional<Nanos> after;   // the frame in which this time runs out, if that is later
+  bool immediate = false;  // so that frame is only the earliest, and it follows the takes at once before it
   std::vector<Probe> probes;      // a route is refused if its ports cannot be had
   std::vector<EdgePort> rejoins;  // groups that run already: a switch may have lost them
 };
@@ -97,6 +98,7 @@ class Panel final : private AgentWatcher {
   struct Stream {
     edge::Binding binding;
     StreamTag tag = kUntagged;
+    bool is_third_partys = false;  // it names its sender, which is not the plant's
   };
   struct Spare {
     Stream stored;

@@ -14,7 +14,10 @@ SalvoBuilder::SalvoBuilder(Service& service, std::string who)
 
 std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const Choice& choice) {
   SalvoRequest& request = order.request;
+  const std::string input = choice.input.SerializeAsString();
+  const StreamTag stream = tag_of(input);
   connection.set_salvo(request.id);
+  connection.set_stream(stream);
   request.settings.push_back({node_.name, end.key, connection.SerializeAsString()});
   if (end.is_sender()) return 0;
 
@@ -28,8 +31,6 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
 
   // A receiver is connected whether or not its stream has begun.
   request.force = request.forces_only_spares = true;
-  const std::string input = choice.input.SerializeAsString();
-  const StreamTag stream = tag_of(input);
   request.routes[route->second].tags.set(end.receiver.level, stream);
   if (!choice.stored)
     request.settings.push_back({node_.name, input_key(plant_, choice.flow), input, route->second});

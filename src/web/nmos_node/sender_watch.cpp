@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "node/edge/times.h"
 #include "plant/units.h"
 #include "web/nmos/web.h"
 
@@ -14,6 +15,7 @@ namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
 constexpr Nanos kBetweenRounds = 1s;
+constexpr Nanos kBeforeAskingAnother = edge::kLongestLookUp / 5;
 constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
 
 std::string text_in(const json::object& object, std::string_view key) {
@@ -71,36 +73,50 @@ void SenderWatch::list_replicas() {
   replicas_.clear();
   for (const ProcessId replica : service_.plant().replicas)
     replicas_.emplace_back(with.context, with.resources.url_of(replica), with.access);
-  current_ %= replicas_.size();
 }
 
-void SenderWatch::ask() {
+void SenderWatch::ask() { ask_another(std::make_shared<Question>()); }
+
+// A sender that waits for a verdict plays without one after a second, so a replica that hangs is not waited
+// for.
+void SenderWatch::ask_another(const std::shared_ptr<Question>& question) {
+  if (question->answered || question->asked >= replicas_.size()) return;
+  const std::size_t replica = (current_ + question->asked++) % replicas_.size();
+  timer_.expires_after(kBeforeAskingAnother);
+  timer_.async_wait([this, question](boost::system::error_code error) {
+    if (!error) ask_another(question);
+  });
   const std::string target =
       fmt::format("/x-nmos/query/v1.3/senders?query.downgrade=v1.0&paging.limit=500&paging.since={}",
                   cursor_.empty() ? "0:0" : cursor_);
-  replicas_[current_].send({"GET", target}, [this](const http::Result& result) {
-    const std::optional<std::uint64_t> epoch = epoch_of(result);
+  replicas_[replica].send({"GET", target}, [this, question, replica](const http::Result& result) {
+    if (question->answered) return;
     // Just after a restore, a replica can be behind the node or ahead of it. Its senders then say nothing of
     // the node's inputs.
+    const std::optional<std::uint64_t> epoch = epoch_of(result);
     const Era own = service_.mirror().era();
-    if (!result.response || !epoch || (own.lineage != 0 && own.epoch != *epoch)) {
-      current_ = (current_ + 1) % replicas_.size();
-      // A sender that waits for a verdict gets it from the next replica, if that answers.
-      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? kBetweenLookUps : kBetweenRounds);
+    if (result.response && epoch && (own.lineage == 0 || own.epoch == *epoch)) {
+      question->answered = true;
+      current_ = replica;
+      return take_answer(*result.response, *epoch);
     }
-    if (std::exchange(epoch_, *epoch) != *epoch && !cursor_.empty()) {
-      start_scan();
-      return ask();
-    }
-    if (read_page(*result.response)) return ask();
-    if (!first_versions_) {
-      first_versions_.emplace();
-      for (const auto& [id, sender] : senders_) first_versions_->emplace(id, sender.version);
-    }
-    on_round_(senders_);
-    scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-    rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
+    ++question->failed;
+    ask_another(question);
+    if (question->failed < question->asked) return;
+    question->answered = true;
+    rest(service_.strangers().empty() ? kBetweenRounds : kBeforeAskingAnother);
   });
+}
+
+void SenderWatch::take_answer(const web::Response& page, std::uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) != epoch && !cursor_.empty()) {
+    start_scan();
+    return ask();
+  }
+  if (read_page(page)) return ask();
+  on_round_(senders_);
+  scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
+  rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
 }
 
 // Returns whether more may follow.
@@ -112,11 +128,7 @@ bool SenderWatch::read_page(const web::Response& page) {
   for (const json::value& each : list.get_array()) {
     if (!each.is_object() || !text_in(each.get_object(), "transport").starts_with("urn:x-nmos:transport:rtp"))
       continue;
-    RegisteredSender sender = read_sender(each.get_object());
-    if (first_versions_) {
-      const auto first = first_versions_->find(sender.id);
-      sender.is_recent = first == first_versions_->end() || first->second != sender.version;
-    }
+    const RegisteredSender sender = read_sender(each.get_object());
     if (service_.mirror().flow_of(sender.id) == kNoFlow) senders_[sender.id] = sender;
   }
   return std::exchange(cursor_, until->second) != until->second;

@@ -14,7 +14,6 @@ struct RegisteredSender {
   std::string group;  // the same for the senders of one group, and for no others
   std::string manifest;
   bool active = true;
-  bool is_recent = false;  // it has been registered or edited since this node first read the registry
 };
 
 // Asks the Query API once a second for what has changed, and now and then for everything.
@@ -25,6 +24,7 @@ class SenderWatch {
   SenderWatch(Service& service, std::function<void(const Senders&)> on_round);
 
   void start() { ask(); }
+  void look_up();  // for a sender that waits for a verdict
 
   // For `on_round`. Only a scan shows which senders have gone.
   bool has_just_scanned() const { return rounds_ == 0; }
@@ -36,10 +36,18 @@ class SenderWatch {
   const edge::Inputs::Strangers& strangers() const { return strangers_; }
 
  private:
+  // For one page. The first replica to answer it is believed.
+  struct Question {
+    std::size_t asked = 0;
+    std::size_t failed = 0;
+    bool answered = false;
+  };
+
   void list_replicas();
   void ask();
+  void ask_another(const std::shared_ptr<Question>& question);
+  void take_answer(const web::Response& page, std::uint64_t epoch);
   bool read_page(const web::Response& page);
-  void look_up();
   void start_scan();
   void rest(Nanos time);
 
@@ -55,7 +63,6 @@ class SenderWatch {
   bool scan_next_ = false;
   Senders senders_;
   bool resting_ = false;
-  std::optional<std::map<std::string, std::string>> first_versions_;  // by id
   edge::Inputs::Strangers strangers_;
 };
 

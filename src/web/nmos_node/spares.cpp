@@ -51,6 +51,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
     connection.set_sent_twice(offered.sent_twice());
     for (int i = 0; i < std::min(offered.legs_size(), connection.legs_size()); ++i) {
       const pb::Connection::Leg& stated = offered.legs(i);
+      *connection.mutable_legs(i)->mutable_barred() = stated.barred();
       if (stated.has_payload_type()) connection.mutable_legs(i)->set_payload_type(stated.payload_type());
       if (stated.has_epoch_timestamp())
         connection.mutable_legs(i)->set_epoch_timestamp(stated.epoch_timestamp());

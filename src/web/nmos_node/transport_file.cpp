@@ -26,6 +26,8 @@ struct Copy {
 void add_copies(const SdpMedia& media, Plane plane, std::vector<Copy>& copies) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
+  if (media.barred.size() != media.address.barred.size())
+    throw SdpError("its source filter must exclude hosts by IPv4 address");
   copies.push_back({media.address, media.senders.empty() ? "" : media.senders.front(), plane});
   const bool delayed = media.senders.size() < 2;
   if (media.sent_twice)
@@ -140,6 +142,7 @@ Offer read_offer(std::string_view text, const Format& format, const Process& nod
     leg.set_enabled(!names_a_host(*copy) || copy->to.address == own);
     leg.set_port(copy->to.port);
     leg.set_source(copy->source);
+    leg.mutable_barred()->Add(copy->to.barred.begin(), copy->to.barred.end());
     if (is_multicast(copy->to.address)) leg.set_address(copy->to.address);
     if (copy->to.payload_type != offer.connection.payload_type()) leg.set_payload_type(copy->to.payload_type);
     if (copy->to.epoch_timestamp != offer.connection.epoch_timestamp())

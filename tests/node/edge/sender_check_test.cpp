@@ -37,6 +37,26 @@ TEST(SenderCheck, KeepsOutOneThatWasRefusedUntilItsOwnSenderAloneHasThePort) {
   EXPECT_TRUE(check.admits(kStart + 1h, kRestarted));
 }
 
+TEST(SenderCheck, ALateVerdictStopsARivalThatPlayedWithoutOne) {
+  SenderCheck check = knowing_its_own();
+  EXPECT_FALSE(check.admits(kStart, kRestarted));
+  EXPECT_TRUE(check.admits(kStart + kLongestLookUp, kRestarted));
+  EXPECT_EQ(check.known(), std::vector{kOwn});
+  for (const PortVerdict verdict : {PortVerdict::unread, PortVerdict::unclaimed, PortVerdict::contested}) {
+    const bool stops = verdict == PortVerdict::contested;
+    EXPECT_EQ(check.note_verdict(kRestarted, verdict), stops);
+    EXPECT_EQ(check.admits(kStart + 1h, kRestarted), !stops);
+  }
+}
+
+TEST(SenderCheck, ANamedSourcesLastDeviceIsAStrangerOnceItIsBoundAfresh) {
+  SenderCheck check = knowing_its_own();
+  check.start_again();
+  EXPECT_FALSE(check.admits(kStart, kOwn));
+  check.note_verdict(kOwn, PortVerdict::contested);
+  EXPECT_FALSE(check.admits(kStart + 1h, kOwn));
+}
+
 TEST(SenderCheck, RecallsWhichDeviceASenderLastPlayedAs) {
   constexpr StreamTag kEarlier = 10;
   constexpr StreamTag kLater = 20;

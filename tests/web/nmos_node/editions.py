@@ -14,13 +14,8 @@ from nmos_plant import with_file
 from running_plant import RunningPlant, wait_until
 
 
-class Editions(PlantTest):
+class Applying(PlantTest):
     text = ""
-
-    @classmethod
-    def edited(cls, plant: str) -> str:
-        plant = plant.replace('reg3,in,out}", b = "blue"', 'reg3,out}", b = "blue"')
-        return plant.replace("reg{1..3}", "{reg1,reg2,reg3}")
 
     def apply(self, old: str, new: str) -> None:
         file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
@@ -28,6 +23,13 @@ class Editions(PlantTest):
         file.write_text(self.text)
         command = ("apply", str(file), "--timeout", "30")
         wait_until(lambda: self.plant.fabric(*command).returncode == 0, "it is applied")
+
+
+class Editions(Applying):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        plant = plant.replace('reg3,in,out}", b = "blue"', 'reg3,out}", b = "blue"')
+        return plant.replace("reg{1..3}", "{reg1,reg2,reg3}")
 
     def test_a_sender_gets_a_leg_with_its_nodes_new_link(self) -> None:
         sender = self.sender("cam1 audio")

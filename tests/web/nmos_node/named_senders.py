@@ -1,11 +1,13 @@
 """A source that names its sender, on a node where no other source makes it read the whole registry."""
+import contextlib
 import itertools
+import socket
 import time
 import unittest
 from typing import Any
 
 from following import WithBox
-from nmos_plant import Device, free_port, packets, tone
+from nmos_plant import Device, audio_sdp, free_port, packets, tone
 from running_plant import wait_until
 from streams import VIDEO_SDP
 
@@ -95,6 +97,69 @@ class Rival(WithStranger):
         self.call("DELETE", f"resource/senders/{rival}")
         with tone(0x13, self.legs["/A"]):
             self.hear(0x13)
+
+
+class OnAir(WithStranger):
+    def setUp(self) -> None:
+        super().setUp()
+        self.own = self.add_own()
+        self.plant.take("speaker", "booth", force=True)
+
+    def never_hear(self, byte: int) -> None:
+        self.assertNotIn(byte, {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 3000)})
+
+    def crash(self) -> None:
+        file = self.plant.dir / "senders/out"
+        wait_until(lambda: file.exists() and file.read_text().count("\n") == 1, "the node has its copy")
+        self.restart("out")
+
+
+class RivalAfterCrash(OnAir):
+    def test_a_rival_stays_off_and_its_own_sender_plays_on(self) -> None:
+        with contextlib.ExitStack() as own:
+            own.enter_context(tone(0x11, self.legs["/A"]))
+            self.hear(0x11)
+            self.add_sender(self.owner, self.box, "B", "Talkback")
+            self.crash()
+            self.hear(0x11)
+            with tone(0x22, self.legs["/B"]):
+                own.close()
+                self.never_hear(0x22)
+
+
+class StrangerAfterCrash(OnAir):
+    def test_a_stranger_is_not_taken_for_the_first_to_be_heard(self) -> None:
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
+        self.call("DELETE", f"resource/senders/{self.own}")
+        self.crash()
+        with tone(0x22, self.legs["/A"]):
+            self.never_hear(0x22)
+
+
+class FrozenReplica(OnAir):
+    def test_another_gives_the_verdict(self) -> None:
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
+        self.plant.url = self.url("reg2")
+        self.add_sender(self.owner, self.box, "B", "Talkback")
+        with self.paused("reg1"):
+            self.plant.take("mon1", "cam2")  # so the others have a leader
+            with tone(0x22, self.legs["/B"]):
+                self.never_hear(0x22)
+
+
+class Crowded(OnAir):
+    def test_many_other_senders_and_a_device_that_hangs_do_not_keep_it_silent(self) -> None:
+        """One SDP a second, or one batch for each timeout, would outlast the test's patience."""
+        elsewhere = audio_sdp(("127.0.0.1", free_port()))
+        gateway = self.enterContext(Device(lambda *_: (200, elsewhere))).url
+        hung = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        for number in range(400):
+            url = f"http://127.0.0.1:{hung}" if number % 4 else gateway
+            self.add_sender(self.owner, url, f"other{number}", "")
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
 
 
 class MovedSender(WithStranger):

@@ -587,6 +587,11 @@ class Spares(Takes):
         while self.frame_in(0) < until:
             self.assertEqual(self.connect(self.second), 500)
 
+    def test_a_third_party_can_be_taken_back_to_one_that_rests(self) -> None:
+        self.cut("mic")
+        wait_until(lambda: self.plant.get("/api/v1/sources?name=spare")[0]["status"] == "absent", "it rests")
+        self.plant.take(self.speaker["id"], "spare")
+
     def test_one_keeps_its_stream_while_a_third_party_is_routed_to_it(self) -> None:
         self.cut("spare")
         self.assert_that_it_is_kept()

@@ -1,0 +1,145 @@
+"""A receiver plays the stream that it was last given, and no other, and says so."""
+import itertools
+import unittest
+import uuid
+from typing import Any
+
+from editions import Applying
+from keeping import Keeping
+from known_issue import known_issue
+from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, packets, request, rtp, sending, tone, with_file
+from running_plant import true_time, wait_until
+from streams import VIDEO_SDP
+
+CANCEL = {"activation": {"mode": None}}
+
+
+def in_seconds(seconds: int) -> dict[str, str]:
+    return {"mode": "activate_scheduled_absolute", "requested_time": f"{int(true_time()) + seconds}:0"}
+
+
+class Receiving(Keeping, Applying):
+    def join(self, destination: str, leg: tuple[str, int], sdp: str = "") -> str:
+        sender = str(uuid.uuid4())
+        patch = with_file(sdp or audio_sdp(leg), sender_id=sender, activation=NOW)
+        self.patch(self.receiver(f"{destination} audio"), patch)
+        return sender
+
+    def heard(self) -> set[int]:
+        """Every byte of the speaker's next 2 s."""
+        return {byte for each in itertools.islice(packets(self.outputs["audio"]), 2000) for byte in each[12:]}
+
+    def spare_of(self, destination: str) -> str:
+        wait_until(lambda: "spare" in str(self.plant.wanted()[destination]["audio"]), "the replica shows it")
+        return str(self.plant.wanted()[destination]["audio"])
+
+
+class OwnSenders(Receiving):
+    def ports_of(self, sender: str) -> list[int]:
+        return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
+
+    def test_a_receiver_of_a_third_party_does_not_hear_one_that_sends_to_its_port(self) -> None:
+        sender, leg = self.sender("cam1 audio"), ("127.0.0.1", 5004)
+        self.patch(sender, {"master_enable": True, "activation": NOW})
+        self.assertEqual(self.ports_of(sender)[0], 5004)
+        self.join("speaker", leg, audio_sdp(leg).replace("101", "97"))  # the plant's payload type
+        self.assertEqual(self.heard(), {0})
+        with sending(250, lambda n: [(rtp(97, n, 192 * n, bytes([0x11]) * 1152), leg)]):
+            self.hear(0x11)
+
+    def test_one_keeps_off_the_port_of_an_input_that_was_added(self) -> None:
+        sender = self.sender("cam2 audio")
+        self.assertEqual(self.ports_of(sender)[1], 5006)
+        self.apply("\nsource = [", '\nsource = [{ name = "visitor", audio = { input = 5006 } },')
+        wait_until(lambda: self.ports_of(sender)[1] == 5010, "it has moved")
+
+
+class BarredSender(Receiving):
+    def test_a_host_that_the_source_filter_excludes_is_not_heard(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x66, leg, source="127.0.0.2"):
+            self.join("speaker", leg, audio_sdp(leg, source="127.0.0.2").replace("incl", "excl"))
+            self.assertEqual(self.heard(), {0})
+            with tone(0x11, leg, source="127.0.0.3"):
+                self.hear(0x11)
+
+
+class LastActivation(Receiving):
+    def test_it_stands_though_an_earlier_take_still_waits_for_its_spare(self) -> None:
+        first, second = (("127.0.0.1", free_port()) for _ in range(2))
+        with tone(0x11, first), tone(0x22, second):
+            self.join("speaker", first)
+            spare = self.spare_of("speaker")
+            self.take("speaker", "cam1")
+            source = f"/api/v1/sources?name={spare}"
+            wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
+            self.plant.take("speaker", spare)
+            self.join("speaker", second)
+            self.hear(0x22)
+            self.assertNotIn(0x11, self.heard())
+
+
+class ActiveSender(Receiving):
+    def active(self, destination: str) -> Any:
+        return self.get(self.receiver(f"{destination} audio") + "/active")
+
+    def test_it_is_not_the_one_that_had_the_port_before(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.join("speaker", leg)
+            spare = self.spare_of("speaker")
+            self.take("speaker", "cam1")
+            self.join("single", leg)
+            self.assertEqual(self.spare_of("single"), spare)
+            self.take("speaker", spare)
+            named = self.active("speaker")["sender_id"]
+        self.assertEqual(named, self.resource("senders", f"{spare} audio")["id"])
+
+    def test_it_is_not_one_that_has_been_removed(self) -> None:
+        self.patch(self.receiver("mon1 audio"), self.to("small audio"))
+        off = {"id": "off", "routes": [{"destination": "mon1", "audio": None}]}
+        self.assertEqual(self.plant.post(off)[1]["outcome"], "accepted")
+        wait_until(lambda: not self.active("mon1")["master_enable"], "it is disconnected")
+        self.apply('{ name = "small", node = "in", video = { width = 16, height = 8 } },', "")
+        self.patch(self.receiver("mon1 video"), self.to("cam2 video"))
+        self.assertFalse(self.active("mon1")["master_enable"])
+
+    def test_the_colour_is_that_of_the_leg_in_use(self) -> None:
+        sdp = VIDEO_SDP.format(free_port()).replace("interlace", "colorimetry=BT2020; interlace")
+        off = "a=group:DUP 0 1\nm=video 0 RTP/AVP 96\nc=IN IP4 0.0.0.0\na=mid:0\n"
+        sdp = sdp.replace("m=video", off + "m=video").rstrip() + "\na=mid:1\n"
+        self.patch(self.receiver("mon2 video"), with_file(sdp, activation=NOW))
+        file = self.sender("locked video") + "/transportfile"
+        wait_until(lambda: "colorimetry=BT2020" in self.get(file), "its sender states it")
+
+    @known_issue("its picture is switched")
+    def test_known_issue_a_bulk_with_two_times_keeps_a_destination_whole(self) -> None:
+        wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it shows")
+        patches = {"audio": self.to("guest audio", in_seconds(900)), "video": self.to(None, in_seconds(990))}
+        ids = {level: self.resource("receivers", f"mon2 {level}")["id"] for level in patches}
+        bulk = [{"id": ids[level], "params": patch} for level, patch in patches.items()]
+        audio, video = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)[1]
+        self.patch(self.receiver("mon2 video"), CANCEL)
+        self.assertEqual(audio["code"], 500, audio)
+        self.assertGreaterEqual(video["code"], 400, "its picture is switched")
+
+
+class Cancels(Receiving):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return "allow_faults = true\n" + plant
+
+    def test_one_stops_an_activation_that_got_no_verdict(self) -> None:
+        receiver, patch = self.receiver("mon1 video"), self.to("cam2 video", in_seconds(3600))
+        self.patch(receiver, self.to("cam1 video"))
+        self.plant.slow_down_disks(3500, 3)
+        salvo = self.patch(receiver, patch, 504)["error"].split()[-1]
+        wait_until(lambda: request("PATCH", receiver + "/staged", CANCEL)[0] == 200, "it is cancelled")
+        self.plant.take("mon2", "cam2")  # so the log has all that it will ever have of the activation
+        status, record = self.plant.call("GET", f"/api/v1/salvos/{salvo}")
+        self.assertIn(status, (200, 404), record)
+        self.assertNotIn("accepted", [route["state"] for route in record.get("routes", [])])
+
+
+if __name__ == "__main__":
+    unittest.main()
