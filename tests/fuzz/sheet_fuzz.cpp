@@ -7,9 +7,10 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {
-    const fabric::sheet::Sheet sheet =
-        fabric::sheet::read_sheet({reinterpret_cast<const char*>(data), size},
-                                  [](std::string_view name) { return name.starts_with("mon"); });
+    const fabric::sheet::Sheet sheet = fabric::sheet::read_sheet(
+        {reinterpret_cast<const char*>(data), size},
+        [](std::string_view name) { return name.starts_with("mon"); },
+        [](std::string_view name) { return name.starts_with("cam"); });
     assert(sheet.rows.size() == sheet.routes.size());
     assert(fabric::api::parse_json(boost::json::serialize(sheet.routes)) == sheet.routes);
   } catch (const fabric::sheet::SheetError&) {
