@@ -63,7 +63,7 @@ Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& lead
 // A locked picture that is captured off the grid plays on it, and its sound goes with it.
 PlantTime LipSync::place_locked(const ForeignStream& sound, const ForeignStream& leader) {
   if (std::max(sound.started(), leader.started()) > shared_at_) shared_ = 0ns;
-  shared_ += share_step(sound, leader);
+  if (!sound.on_trial() && !leader.on_trial()) shared_ += share_step(sound, leader);
   return sound.stamped_origin() - sound.bridged() - leader.phase() + shared_;
 }
 

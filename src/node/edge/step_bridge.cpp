@@ -133,14 +133,21 @@ bool StepBridge::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return true;
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
+  if (!framed()) {
+    // Sound cannot overlap, and a sender leaves out whole packets or none. One sample is rounding.
+    if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
+      return false;
+    const bool is_part_of_a_packet = jump <= kSmallJump && piece.jump < piece.place.next - piece.place.ticks;
+    return jump < 0ns || is_part_of_a_packet || piece.earliness > jump / 2;
+  }
   // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
   // quarter. A second field may rightly be that far out.
   const bool data_goes_back = flow_->format.essence == Essence::data && jump < 0ns && !piece.second_field;
-  const Nanos share = !framed() ? 0ns : frame() / (data_goes_back ? 4 : 2);
-  if (abs(jump) <= share + (framed() && !piece.second_field ? -kRounding : kLeastStep)) return false;
+  const Nanos share = frame() / (data_goes_back ? 4 : 2);
+  if (abs(jump) <= share + (piece.second_field ? kSmallJump : -kRounding)) return false;
   if (jump > 0ns) return piece.earliness > jump / 2;
   // A picture that follows the last too soon, and comes as early as it says, is captured at another phase.
-  return !framed() || -jump > frame() - kRounding || piece.earliness < jump / 2;
+  return -jump > frame() - kRounding || piece.earliness < jump / 2;
 }
 
 // One that was sent before the last step has the old timestamps, which may put it anywhere.
@@ -162,7 +169,10 @@ std::optional<Piece> StepBridge::confirmed_by(const Piece& piece) const {
   const auto near = [&](Nanos time) { return abs(time_of(advance) - time) <= kRounding; };
   const auto agrees = [&] {
     if (!is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
-    if (!framed()) return near(time_of(stray.place.next - stray.place.ticks));
+    // Sound that is back where the stream had got to bears out no jump, however small.
+    if (!framed())
+      return near(time_of(stray.place.next - stray.place.ticks)) &&
+             (stray.jump == 0 || piece.place.ticks != stray.place.next - stray.jump);
     if (advance == 0) return !stray.ends_field || piece.second_field;
     const bool has_fields = flow_->format.interlaced || flow_->format.essence == Essence::data;
     return stray.ends_field && (near(frame()) || (has_fields && near(frame() / 2)));
@@ -201,20 +211,31 @@ bool StepBridge::follows_odd_size(const Piece& piece) const {
   return !framed() && piece.jump != 0 && piece.jump == -sequence_.odd_excess();
 }
 
-// Returns whether the step is undone: with it taken off, a packet has come sooner than the path allows.
+// Returns whether the verdict is overturned: by it, a packet has come sooner than the path allows.
 bool StepBridge::try_step(Piece& piece) {
   if (!trial_ || piece.second_field || piece.place.along != 0) return false;
-  if (trial_->usual_origin - piece.punctual_origin <= time_of(-last_bridged_) / 2) {
-    if (abs(piece.time - trial_->began) > kTrial) trial_.reset();
+  const std::int64_t pause = trial_->pause;
+  const std::int64_t missed = pause != 0 ? pause : -last_bridged_;
+  if (trial_->usual_origin - piece.punctual_origin <= time_of(missed) / 2) {
+    const bool is_small = pause != 0 && time_of(pause) <= kSmallJump;
+    if (abs(piece.time - trial_->began) > (is_small ? kSmallJumpsTrial : kTrial)) trial_.reset();
     return false;
   }
-  take_off(-std::exchange(last_bridged_, 0));
+  take_off(missed);
+  last_bridged_ = pause;
   usual_origin_ = trial_->usual_origin;
   trial_.reset();
   window_ = {};
-  last_step_ = {.at = piece.time, .measured = true};
+  last_step_ = {piece.time, time_of(pause), time_of(pause), true};
   locate(piece);
+  if (pause != 0) withheld_ = piece.place.ticks;
   return true;
+}
+
+// One late packet makes a step look like a pause, unless it would have to be too late to play.
+void StepBridge::try_pause(const Piece& piece) {
+  if (framed() || trial_ || !piece.counted || piece.jump <= 1 || follows_odd_size(piece)) return;
+  if (time_of(piece.jump) / 2 < patience(*flow_)) trial_ = {piece.time, usual_origin(), piece.jump};
 }
 
 bool StepBridge::follow(Piece& piece) {
@@ -229,7 +250,8 @@ bool StepBridge::follow(Piece& piece) {
   const Nanos jump = piece.jump == 0 ? 0ns : time_of(piece.jump);
   const bool overlaps = jump < 0ns && (!framed() || (locked() && -jump > frame() / 2));
   const bool early = piece.earliness > jump / 2;
-  const bool leaps = jump > 0ns && (framed() ? locked() && early && jump > frame() / 2 : early || !locked());
+  const bool leaps = jump > 0ns && (framed() ? locked() && early && jump > frame() / 2 : early || !locked() || jump <= kSmallJump);
+  try_pause(piece);
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
   if (overlaps || leaps) last_step_ = {piece.time, jump};
   const bool rephased = framed() && follow_phase(piece);
@@ -251,8 +273,7 @@ bool StepBridge::follow_phase(const Piece& piece) {
   if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
 
   const Nanos size = time_of(change);
-  const bool shown = !locked() || abs(size) > kLeastStep;  // as a step of the sound would be
-  const bool stepped = shown && abs(drifted_.earliness - size) < abs(drifted_.earliness);
+  const bool stepped = abs(drifted_.earliness - size) < abs(drifted_.earliness);
   if (stepped) {
     take_off(change);
     window_ = {};  // those frames seemed to come early or late by that much

@@ -105,12 +105,15 @@ class StepBridge {
   };
 
   // A step back that was counted across a gap may be a skip of the numbers, with a packet that came late.
+  // Likewise a pause of sound may be a step forward.
   struct Trial {
     PlantTime began;
     PlantTime usual_origin;  // before the gap
+    std::int64_t pause = 0;  // in ticks, if it is one
   };
 
   bool try_step(Piece& piece);
+  void try_pause(const Piece& piece);
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
   bool follow_phase(const Piece& piece);

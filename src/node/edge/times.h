@@ -14,8 +14,9 @@ inline constexpr Nanos kFarJump = 1s;
 // Senders that play from a file round their timestamps to this.
 inline constexpr Nanos kRounding = 1ms;
 
-// Smaller jumps of sound are filed by their timestamps, since arrival cannot tell them from a pause.
-inline constexpr Nanos kLeastStep = 2ms;
+// Arrival tells a smaller jump from a pause only over many packets, and never beyond doubt.
+inline constexpr Nanos kSmallJump = 2ms;
+inline constexpr Nanos kSmallJumpsTrial = 500ms;
 
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 inline constexpr Nanos kInCadence = 8ms;

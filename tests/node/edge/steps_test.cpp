@@ -230,5 +230,50 @@ TEST(SecondSender, LeavesALockedStreamProven) {
   }
 }
 
+// Each packet of sound is up to that late, and keeps its turn. The first after 2 s is as late as any.
+void jitter_sound(Studio& studio, Nanos most) {
+  SeededDraws draws(1);
+  PlantTime last;
+  bool stepped = false;
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+    const bool is_sound = sent.first == Studio::kAudio;
+    const bool is_first = is_sound && at > kBegin + 2s && !std::exchange(stepped, true);
+    if (is_sound) last = std::max(last, at + (is_first ? most : most * static_cast<int>(draws.next() % 100) / 100));
+    studio.arrivals.insert({is_sound ? last : at, std::move(sent)});
+  }
+}
+
+TEST(Step, OfAnySizeIsTakenOffThoughThePathJitters) {
+  for (const char* source : {"", kLocked}) {
+    for (const int samples : {-192, -90, -12, -3, 3, 12, 48, 90, 192, 480}) {
+      for (const Nanos jitter : {0ms, 1ms, 4ms}) {
+        for (int which = 0; which < 3; ++which) {
+          SCOPED_TRACE(testing::Message() << source << ' ' << samples << ' ' << jitter / 1ms << ' ' << which);
+          Studio studio(source);
+          send_step(studio, Nanos{1s} * samples / kSampleRate, which, {.delay = 10ms});
+          jitter_sound(studio, jitter);
+          expect_in_step_throughout(studio);
+        }
+      }
+    }
+  }
+}
+
+TEST(Pause, OfSoundIsNoStepThoughThePathJitters) {
+  for (const char* source : {"", kLocked}) {
+    for (const Nanos pause : {1ms, 2ms, 4ms, 30ms}) {
+      for (const Nanos jitter : {0ms, 1ms}) {
+        SCOPED_TRACE(testing::Message() << source << ' ' << pause / 1ms << ' ' << jitter / 1ms);
+        Studio studio(source);
+        studio.video({.until = 7s});
+        studio.audio({.until = 2s});
+        studio.audio({.from = 2s + pause, .until = 7s, .renumbered = static_cast<std::uint16_t>(-pause / 1ms)});
+        jitter_sound(studio, jitter);
+        expect_in_step_throughout(studio);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fabric::scripted

@@ -1,0 +1,17 @@
+# A small step of a sender's timestamps stayed in its lip sync, as `proven`
+
+Found by a model that tested plain RTP and had written none of it.
+
+**How it showed.** A locked sender's sound stepped forward by 12 samples, on a path with 1 ms of jitter. It played 12 samples out for good, unmarked and `proven`. With 4 ms of jitter, so did a step of 4 ms.
+
+**Cause.** A jump of 2 ms or less was never taken off. A larger one was judged by the arrival of one packet, so a late packet made it a pause, which keeps `proven`. Unlocked sound
+and a locked picture's small step had the same fault.
+
+**Fix.** Sound cannot overlap, so a jump back is a step at any size over one sample. So is a small jump of less than a packet. Any other is a pause on trial: nothing plays
+for 120 ms, or 500 ms for a small one, and one packet that comes sooner than the path allows makes it a step. A small pause also ends `proven`. A locked picture's small step is judged by arrival, as a larger one was.
+
+**Cost.** A true pause of sound is marked for that much longer.
+
+**Wrong first try.** One odd packet, 5 samples out, then passed for a step, since the next packet agreed with it to within 1 ms. A packet that is back on the old count now confirms nothing.
+
+**Tests.** `Step.OfAnySizeIsTakenOffThoughThePathJitters`, `Pause.OfSoundIsNoStepThoughThePathJitters`.
