@@ -44,6 +44,7 @@ LocalTime Successor::poll(LocalTime now) {
   if (last && step_ == Step::rehearsing) fail("the running node has called the hand-over off");
   if (last && step_ == Step::playing) {
     step_ = Step::alone;
+    node_.leave_rehearsal();
     hooks_.on_done();
   }
   if (step_ == Step::alone) return node_.poll(now);

@@ -223,7 +223,16 @@ bool Packetizer::inherit(const pb::StreamHandOver& old) {
   header_.ssrc = old.ssrc();
   numbered_ = old.sequence() != 0;  // or it has yet to send
   sequence_ = old.sequence();
+  for (Frame& frame : frames_) frame.rehearsed = true;
   return epoch_ns(due_) == old.due() && frames_.size() == old.frames();
+}
+
+void Packetizer::copy_rehearsed() {
+  for (Frame& frame : frames_) {
+    if (!frame.rehearsed) continue;
+    const auto copy = std::make_shared<std::vector<std::uint8_t>>(frame.content.begin(), frame.content.end());
+    frame = {frame.number, *copy, copy};
+  }
 }
 
 void RtpOutput::write_hand_over(pb::StreamHandOver& out) const {
@@ -273,6 +282,10 @@ bool Edges::take_up_sending(const pb::HandOverState& old) {
       level &= output.pictures()->inherit(stream->second);
   }
   return level;
+}
+
+void Edges::copy_rehearsed() {
+  for (edge::RtpOutput& output : outputs_) output.copy_rehearsed();
 }
 
 }  // namespace fabric

@@ -53,6 +53,9 @@ class Edges {
   void rehearse_sending(const pb::HandOverState& old);
   bool take_up_sending(const pb::HandOverState& old);
 
+  // The rehearsal's rings are about to go, and a slow output may still be sending a frame from them.
+  void copy_rehearsed();
+
  private:
   struct SentLevel {
     DestinationId destination = 0;

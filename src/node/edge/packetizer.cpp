@@ -120,7 +120,7 @@ void Packetizer::find_next() {
   const bool audio = format_.essence == Essence::audio;
   const std::size_t parts = this->parts();
   while (!frames_.empty()) {
-    const auto& [number, content, hold] = frames_.front();
+    const auto& [number, content, hold, rehearsed] = frames_.front();
     if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
       due_ = audio ? sample_time(next_sample_) + delay_
                    : frame_start(number + 1, format_.rate) + (delay_ - frame_period(format_.rate)) +
@@ -165,7 +165,7 @@ std::size_t Packetizer::pack(std::uint8_t* out) {
 }
 
 std::size_t Packetizer::pack_picture(const wire::VideoPacker& packer, std::uint8_t* out) {
-  const auto& [number, picture, hold] = frames_.front();
+  const auto& [number, picture, hold, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value + (segmented_ ? 0 : packer.tick_offset(part_));
   header_.marker = packer.ends_field(part_);
   return packer.pack(part_, picture, sequence_, out);
@@ -184,7 +184,7 @@ std::size_t Packetizer::pack_samples(std::uint8_t* out) {
 
 // ST 2110-40 wants a packet for every frame or field, even an empty one.
 std::size_t Packetizer::pack_data(std::uint8_t* out) {
-  const auto& [number, payload, hold] = frames_.front();
+  const auto& [number, payload, hold, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value;
   header_.marker = true;
   std::size_t size = std::max(payload.size(), wire::kAncHeaderBytes);

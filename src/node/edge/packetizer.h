@@ -89,12 +89,14 @@ class Packetizer {
   void write_hand_over(pb::StreamHandOver& out) const;
   bool inherit(const pb::StreamHandOver& old);
   void cut_like(const pb::StreamHandOver& old);
+  void copy_rehearsed();  // the frames that it held when it inherited, and has yet to send
 
  private:
   struct Frame {
     FrameNumber number;
     Bytes content;  // for audio, what is left of it
     BufferHold hold;
+    bool rehearsed = false;
   };
 
   std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);

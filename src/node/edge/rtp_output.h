@@ -32,6 +32,7 @@ class RtpOutput {
   void write_hand_over(pb::StreamHandOver& out) const;
   bool inherit(const pb::StreamHandOver& old);
   void cut_like(const pb::StreamHandOver& old) { packets_.cut_like(old); }
+  void copy_rehearsed() { packets_.copy_rehearsed(); }
 
  private:
   PlantTime next_turn() const;

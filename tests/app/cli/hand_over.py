@@ -168,6 +168,21 @@ class HandOver(unittest.TestCase):
         self.plant.up.kill()
         wait_until(lambda: not is_running(successor), "the successor ends with `up`")
 
+    def test_a_successor_outlives_the_frame_that_a_slow_output_was_sending(self) -> None:
+        # Their frames fall due half a second apart, so one always has most of a frame to send.
+        with self.file.open("a") as plant:
+            for index, offset in enumerate((250, 750)):
+                plant.write(f'[[destination]]\nname = "thumb{index}"\nnode = "gallery"\nrate = 1\nlink_offset = "{offset}ms"\n'
+                            f'audio = {{ format = "sound", output = {self.ports[3] + 2 + 2 * index} }}\n')
+        self.start()
+        sounds: list[Any] = []
+        self.in_background(record, self.ports[3], sounds)
+        wait_until(lambda: sum(any(each[0][12:]) for each in sounds[-1500:]) == 1500, "it plays")
+        done = self.restart("gallery")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        del sounds[:]
+        wait_until(lambda: len(sounds) > 3000, "the successor has sent for 3 s")
+
     def test_a_successor_may_be_slow_to_get_its_memory(self) -> None:
         self.start()
         slow = {"LD_PRELOAD": os.environ["SLOW_MEMORY"], "ASAN_OPTIONS": "verify_asan_link_order=0"}

@@ -235,5 +235,33 @@ TEST(HandOver, CutsSoundIntoTheSamePacketsWhicheverFrameItBeganWith) {
   }
 }
 
+TEST(HandOver, SendsTheRestOfASlowFrameOnceTheRehearsalsRingsAreGone) {
+  constexpr FrameNumber kFrame{1'800'000'000};
+  const PlantTime due = frame_due(kFrame, {1, 1}, 40ms);
+  EdgeBench old("1");
+  EdgeBench successor("1");
+  std::map<EdgeBench*, Packet> rings;
+  for (EdgeBench* bench : {&old, &successor}) {
+    const Bytes ring = rings[bench] = words(kSampleRate, 1, 1);
+    const OutputLevel levels[] = {{0, Mark::none, ring.first(old.plant.flows[0].format.max_frame_bytes())},
+                                  {1, Mark::none, ring},
+                                  {kNoFlow, Mark::unrouted}};
+    bench->edges.write({.frame = kFrame, .due = due, .levels = levels});
+    bench->edges.send(due + 200ms);
+    bench->io.sent.clear();
+  }
+  pb::HandOverState handed;
+  old.edges.write_hand_over(due + 200ms, handed);
+  ASSERT_TRUE(successor.edges.take_up_sending(handed));
+
+  successor.edges.copy_rehearsed();
+  std::ranges::fill(rings[&successor], 0);
+  for (EdgeBench* bench : {&old, &successor}) bench->edges.send(due + 3s);
+  for (const EdgeSocket port : {EdgeBench::kVideo, EdgeBench::kAudio}) {
+    ASSERT_FALSE(old.io.sent[port].empty());
+    EXPECT_TRUE(successor.io.sent[port] == old.io.sent[port]);
+  }
+}
+
 }  // namespace
 }  // namespace fabric::scripted
