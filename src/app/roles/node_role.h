@@ -47,7 +47,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool take_up_sending(LocalTime now,
                        const pb::HandOverState& old);  // while still off air; false if it cannot now
   void take_up_rings() { playout_.reopen_rings(*plant_, self_); }  // once on air
-  void leave_rehearsal() { edges_.copy_rehearsed(); }  // before its memory is freed
+  void leave_rehearsal() { edges_.copy_rehearsed(); }              // before its memory is freed
 
  private:
   LocalTime work(LocalTime now, bool tick) override;

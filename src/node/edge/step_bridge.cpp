@@ -250,7 +250,8 @@ bool StepBridge::follow(Piece& piece) {
   const Nanos jump = piece.jump == 0 ? 0ns : time_of(piece.jump);
   const bool overlaps = jump < 0ns && (!framed() || (locked() && -jump > frame() / 2));
   const bool early = piece.earliness > jump / 2;
-  const bool leaps = jump > 0ns && (framed() ? locked() && early && jump > frame() / 2 : early || !locked() || jump <= kSmallJump);
+  const bool leaps = jump > 0ns && (framed() ? locked() && early && jump > frame() / 2
+                                             : early || !locked() || jump <= kSmallJump);
   try_pause(piece);
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
   if (overlaps || leaps) last_step_ = {piece.time, jump};

@@ -172,7 +172,8 @@ class HandOver(unittest.TestCase):
         # Their frames fall due half a second apart, so one always has most of a frame to send.
         with self.file.open("a") as plant:
             for index, offset in enumerate((250, 750)):
-                plant.write(f'[[destination]]\nname = "thumb{index}"\nnode = "gallery"\nrate = 1\nlink_offset = "{offset}ms"\n'
+                plant.write(f'[[destination]]\nname = "thumb{index}"\nnode = "gallery"\nrate = 1\n'
+                            f'link_offset = "{offset}ms"\n'
                             f'audio = {{ format = "sound", output = {self.ports[3] + 2 + 2 * index} }}\n')
         self.start()
         sounds: list[Any] = []

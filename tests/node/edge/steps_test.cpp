@@ -238,7 +238,8 @@ void jitter_sound(Studio& studio, Nanos most) {
   for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
     const bool is_sound = sent.first == Studio::kAudio;
     const bool is_first = is_sound && at > kBegin + 2s && !std::exchange(stepped, true);
-    if (is_sound) last = std::max(last, at + (is_first ? most : most * static_cast<int>(draws.next() % 100) / 100));
+    if (is_sound)
+      last = std::max(last, at + (is_first ? most : most * static_cast<int>(draws.next() % 100) / 100));
     studio.arrivals.insert({is_sound ? last : at, std::move(sent)});
   }
 }
@@ -267,7 +268,8 @@ TEST(Pause, OfSoundIsNoStepThoughThePathJitters) {
         Studio studio(source);
         studio.video({.until = 7s});
         studio.audio({.until = 2s});
-        studio.audio({.from = 2s + pause, .until = 7s, .renumbered = static_cast<std::uint16_t>(-pause / 1ms)});
+        studio.audio(
+            {.from = 2s + pause, .until = 7s, .renumbered = static_cast<std::uint16_t>(-pause / 1ms)});
         jitter_sound(studio, jitter);
         expect_in_step_throughout(studio);
       }
