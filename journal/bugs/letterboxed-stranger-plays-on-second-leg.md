@@ -12,3 +12,5 @@ Found by a model that tested the fixes and had written none of them.
 So a packet is now kept from each eighth of the picture as well. These only add doubt, once for each picture, so bands that are alike hide nothing. See `Legs.AnotherSenderOfBurstsNeverPlaysThoughBothBeginWithOnePattern`.
 
 **Cost.** A stream with two legs copies and compares eight more packets of each picture that comes in a burst, and twice as many of one that is paced. It is still a sample: legs that differ only between those packets pass for one.
+
+**The sample is gone.** Every packet came to be compared, but by a fifth of its bytes. A model that tested NMOS then aired the wrong picture, with idents 12 pixels wide. Every byte now counts. See `Twins.EveryByteOfAPicturesPacketCounts`.

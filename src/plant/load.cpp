@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/url/parse.hpp>
 #include <fstream>
 
 #include "plant/key_depth.h"
@@ -103,9 +104,14 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   dscp.allow_only({"media", "clock"});
   plant.dscp = {dscp.integer("media", 0, 63, Dscp{}.media), dscp.integer("clock", 0, 63, Dscp{}.clock)};
   for (const std::string& url : plant.nmos_registries) {
-    if (!url.starts_with("http://") && !url.starts_with("https://"))
+    const auto parts = boost::urls::parse_uri(url);
+    if (!parts || parts->host().empty() || (parts->scheme() != "http" && parts->scheme() != "https"))
       root.fail("nmos_registries",
                 fmt::format(R"("{}" is not an address such as "http://10.1.0.5:8010")", url));
+    if (parts->encoded_path().size() > 1 || parts->has_query() ||
+        parts->has_userinfo())  // which would be left out
+      plant.edition.objections.push_back(
+          fmt::format(R"(nmos_registries: "{}" must be only a host and a port)", url));
   }
   read_processes(root, {seed, inherited.processes}, plant);
   read_links(root, {~seed, inherited.links}, plant);

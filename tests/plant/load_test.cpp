@@ -55,6 +55,7 @@ TEST(PlantFile, MistakesGiveFileLineAndCause) {
       {"source = [{name = 'a', spare = true, video.input = 5004}]", "given its address later"},
       {"source = [{name = 'a', locked_within = '1us'}]", "for foreign streams only"},
       {"nmos_registries = ['registry.local']", "is not an address such as"},
+      {"nmos_registries = ['http://10.1.0.5 :8010']", "is not an address such as"},
       {"source = [{name = 'a', video.sdp = 'absent.sdp'}]", "7: sdp: absent.sdp: No such file"},
       {"source = [{name = 'a', rate = 25}]\ndestination = [{name = 'b', route = 'a'}]",
        R"(8: route: "a" sends 32x18p25 8-bit, but "b" takes 32x18p50 8-bit)"},

@@ -11,20 +11,23 @@ namespace {
 constexpr std::size_t kMostCopies = 1 << 20;  // a little over a second of 2160p50
 constexpr int kLooksAfterGap = 8;             // packets, since the other leg may have lost the first few
 
-// It is 0 for silence and for empty data. A picture's long packets are sampled, and no payload's own part of
-// the sequence number counts.
+// It is 0 for silence and for empty data. No payload's own part of the sequence number counts.
 std::uint32_t digest_of(Essence essence, Bytes payload) {
   if (essence != Essence::audio) payload = payload.subspan(std::min(payload.size(), wire::kSequenceBytes));
-  const std::size_t stride = essence == Essence::video && payload.size() > 256 ? 40 : 8;
-  std::uint64_t digest = 0;
+  const auto mix = [](std::uint64_t& into, std::uint64_t word) {
+    into = std::rotl((into ^ word) * 0x9E37'79B9'7F4A'7C15, 29);
+  };
+  std::array<std::uint64_t, 4> lanes{};  // so that no product waits for the one before
   const auto add = [&](std::size_t at, std::size_t size) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, &payload[at], size);
-    digest = std::rotl((digest ^ word) * 0x9E37'79B9'7F4A'7C15, 29);
+    decltype(lanes) words{};
+    std::memcpy(words.data(), &payload[at], size);
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) mix(lanes[lane], words[lane]);
   };
   std::size_t at = 0;
-  for (; at + 8 <= payload.size(); at += stride) add(at, 8);
+  for (; at + sizeof lanes <= payload.size(); at += sizeof lanes) add(at, sizeof lanes);
   if (at < payload.size()) add(at, payload.size() - at);
+  std::uint64_t digest = 0;
+  for (const std::uint64_t lane : lanes) mix(digest, lane);
   return static_cast<std::uint32_t>(digest ^ digest >> 32);
 }
 

@@ -147,6 +147,7 @@ void add_events_route(Router& router, const Front& front) {
     const std::string after =
         last != call.request.headers.end() ? last->second : call.find("after").value_or("");
     web::Response response{.content_type = "text/event-stream", .headers = {{"cache-control", "no-store"}}};
+    response.headers["x-accel-buffering"] = "no";  // or nginx holds events back until its buffer is full
     response.on_stream = [feed, post, after, holder](const std::shared_ptr<web::Stream>& stream) {
       post([feed, stream, after, holder] { feed->subscribe(stream, after, holder); });
     };

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
 
+#include "host/security/certificates.h"
 #include "web/api/json_text.h"
 #include "web/http/error.h"
 
@@ -53,6 +54,8 @@ class Guard {
     }
     for (const Process& process : plant.processes) {
       if (!has(hosts_, process.address)) hosts_.push_back(process.address);
+      const std::string announced = security::local_name(process.address);
+      if (!has(announced_, announced)) announced_.push_back(announced);
     }
   }
 
@@ -80,13 +83,17 @@ class Guard {
     return authority->host_type() != urls::host_type::name || has(hosts_, authority->host());
   }
 
+  // Any neighbour can claim a DNS-SD name, so that counts only where a certificate has proved it.
   bool is_own_page(const std::string& origin, const std::string& host) const {
+    const auto authority = urls::parse_authority(host);
+    if (authority && has(announced_, authority->host()) && has({"https://" + host}, origin)) return true;
     return is_ours(host) && has({"http://" + host, "https://" + host}, origin);
   }
 
   web::Handler handler_;
   std::vector<std::string> origins_;
   std::vector<std::string> hosts_{"localhost"};
+  std::vector<std::string> announced_;
 };
 
 }  // namespace

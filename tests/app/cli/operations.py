@@ -132,6 +132,7 @@ class Events(WithPlant):
             connection.request("GET", "/api/v1/events", headers={"Last-Event-ID": after})
             text = ""
             with connection.getresponse() as reply:
+                self.assertEqual(reply.headers["X-Accel-Buffering"], "no")
                 for line in map(bytes.decode, reply):
                     if line.startswith("id: ") and done(text):
                         return text, line[4:].strip()

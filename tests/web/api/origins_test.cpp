@@ -53,6 +53,12 @@ TEST_F(Origins, RefusesAPageWhoseNameWasPointedHere) {
   EXPECT_EQ(served, 0);
 }
 
+TEST_F(Origins, ItsAnnouncedNameIsItsOwnOnlyUnderItsCertificate) {
+  const std::string host = "fabric-127-0-0-1.local:7000";
+  EXPECT_EQ(ask("POST", {{"host", host}, {"origin", "https://" + host}}, "192.0.2.7").status, 200);
+  EXPECT_EQ(ask("POST", {{"host", host}, {"origin", "http://" + host}}, "192.0.2.7").status, 403);
+}
+
 TEST_F(Origins, SharesRepliesWithAnAllowedOrigin) {
   const web::Headers headers = {{"host", "127.0.0.1:7000"}, {"origin", "https://panel.example"}};
   EXPECT_EQ(ask("OPTIONS", headers).status, 204);

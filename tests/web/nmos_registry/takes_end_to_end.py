@@ -16,6 +16,7 @@ from typing import Any
 
 import devices
 from devices import QUERY, REGISTRATION, Json, call
+from known_issue import known_issue
 from registry_end_to_end import WithBox
 from running_plant import RunningPlant, claim_ports, wait_until
 
@@ -89,6 +90,20 @@ class Waiting(Takes):
             return len(self.box.patches(self.speaker)) > 1 or "alarm" in self.row()
 
         wait_until(is_noticed, "the restart is noticed")
+
+    @known_issue("it is left on the earlier take")
+    def test_known_issue_a_device_that_a_paused_leader_switches_back_is_put_right(self) -> None:
+        """The device does as it would if that leader's patch came now."""
+        self.pass_frame_of(self.take("mic"))
+        self.says(self.speaker, self.mic["id"])
+        later = self.take("cam1")
+        self.handed_over(later)
+        self.pass_frame_of(later)
+        self.says(self.speaker, self.box.patches(self.speaker)[-1]["sender_id"])
+        before = len(self.box.patches(self.speaker))
+        self.says(self.speaker, self.mic["id"])
+        time.sleep(3)
+        self.assertGreater(len(self.box.patches(self.speaker)), before, "it is left on the earlier take")
 
     def test_a_take_fails_if_its_receiver_stays_away(self) -> None:
         salvo = self.take("mic", frame=self.frame_in(6))
