@@ -65,7 +65,7 @@ int main(int argc, char** argv) {
   // A plant's process would hold the other commands' code and options for as long as it ran.
   if (argc == 1 || std::ranges::count(fabric::kRoleNames, argv[1]) == 0) {
     add_clients(commands);
-    fabric::launch::start_log("command", false);  // standard output is for the answer
+    fabric::launch::start_command_log();  // standard output is for the answer
   }
   app.footer(kFooter);  // last, or every command would inherit it
 

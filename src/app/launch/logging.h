@@ -6,8 +6,18 @@
 
 namespace fabric::launch {
 
-// Sends this process's log to standard error.
-void start_log(const std::string& process, bool json);
+// Sends a command's log to standard error.
+void start_command_log();
+
+// The same for a plant's process, none of whose threads may wait for the reader. What is still queued is
+// written when this ends, or the process crashes. Make only one.
+class ProcessLog {
+ public:
+  ProcessLog(const std::string& process, bool json);
+  ProcessLog(const ProcessLog&) = delete;
+  ProcessLog& operator=(const ProcessLog&) = delete;
+  ~ProcessLog();
+};
 
 // Events go to standard output as JSON. As text, trouble goes to standard error.
 class Herald {

@@ -232,7 +232,7 @@ std::jthread look_out(Lookout lookout, const editions::Editions& editions,
 bool run_until_stopped(ProcessOptions options, Origin& origin) {
   const sigset_t stop_signals = block_stop_signals();
   if (!options.take_over && !console::outlast_crash(stop_signals)) return false;
-  start_log(options.name, options.plant.json);
+  const ProcessLog process_log(options.name, options.plant.json);
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
   std::shared_ptr<Plant> first = edition_before_crash(options);

@@ -32,6 +32,7 @@ void crash() {
   environment.push_back(nullptr);
 
   spdlog::warn("killed from the console");
+  spdlog::default_logger()->flush();
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   execvpe(argv[0], argv.data(), environment.data());
   spdlog::error("cannot start {} again, so it lives on: {}", argv[0], std::strerror(errno));
