@@ -13,6 +13,12 @@ namespace {
 
 constexpr std::size_t kMaxCombinations = 20'000;
 
+std::size_t bytes_in(const auto& bindings) {
+  std::size_t bytes = 0;
+  for (const auto& each : bindings) bytes += sizeof each + each.first.size() + each.second.size();
+  return bytes;
+}
+
 const toml::table& as_table(const toml::node& node, std::string_view key) {
   if (!node.is_table()) fail_at(node.source(), fmt::format("{}: expected a table", key));
   return *node.as_table();
@@ -91,8 +97,13 @@ std::vector<Fields::Bindings> Fields::combinations() const {
       fail("each", fmt::format("it gives more than {} combinations", kMaxCombinations));
     }
     std::vector<Bindings> wider;
+    std::size_t bytes = 0;
     for (const Bindings& bindings : all) {
-      for (const Bindings& item : items) wider.emplace_back(bindings).insert(item.begin(), item.end());
+      for (const Bindings& item : items) {
+        wider.emplace_back(bindings).insert(item.begin(), item.end());
+        bytes += bytes_in(wider.back());
+        if (bytes > kMaxExpandedBytes) fail("each", kExpandsTooFar);
+      }
     }
     all = std::move(wider);
   }
@@ -104,11 +115,16 @@ std::vector<Fields> Fields::entries(std::string_view kind, std::string_view defa
   if (!has(kind)) return all;
   const toml::array* array = find(kind)->as_array();
   if (!array) fail(kind, fmt::format("expected entries written as [[{}]]", kind));
+  std::size_t bytes = 0;
   for (const toml::node& node : *array) {
     Fields entry = table("defaults").table(defaults);
     entry.place_ = &node;
     entry.layers_.insert(entry.layers_.begin(), &as_table(node, kind));
-    for (Bindings& bindings : entry.combinations()) all.emplace_back(entry).bindings_ = std::move(bindings);
+    for (Bindings& bindings : entry.combinations()) {
+      bytes += bytes_in(bindings);
+      all.emplace_back(entry).bindings_ = std::move(bindings);
+    }
+    if (bytes > 2 * kMaxExpandedBytes) entry.fail("each", kExpandsTooFar);
   }
   return all;
 }
@@ -170,6 +186,7 @@ std::string Fields::text_of(const toml::node& node) const {
       continue;
     }
     text.replace(open, close - open + 1, found->second);
+    if (text.size() > kMaxExpandedBytes) fail_at(node.source(), kExpandsTooFar);
     close = open + found->second.size();
   }
   return text;
@@ -186,8 +203,11 @@ std::vector<std::string> Fields::names(std::string_view key) const {
   if (!array) return parsed(key, expand_braces);
   if (array->empty()) fail(key, "the list is empty");
   std::vector<std::string> all;
+  std::size_t bytes = 0;
   for (const toml::node& node : *array) {
-    std::ranges::move(guarded(key, [&] { return expand_braces(text_of(node)); }), std::back_inserter(all));
+    for (std::string& name : guarded(key, [&] { return expand_braces(text_of(node)); }))
+      bytes += all.emplace_back(std::move(name)).size();
+    if (bytes > kMaxExpandedBytes) fail(key, kExpandsTooFar);
     if (all.size() > kMaxFlows) fail(key, fmt::format("it gives more than {} names", kMaxFlows));
   }
   return all;

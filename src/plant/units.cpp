@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <numeric>
@@ -38,8 +39,10 @@ std::optional<std::int64_t> whole(std::string_view text) {
   return value;
 }
 
-void check_count(std::size_t count) {
+// Before any is made, since a short pattern could ask for more memory than the host has.
+void check_count(std::size_t count, std::size_t longest) {
   if (count > kMaxFlows) throw std::invalid_argument(fmt::format("it gives more than {} names", kMaxFlows));
+  if (count * longest > kMaxExpandedBytes) throw std::invalid_argument(kExpandsTooFar);
 }
 
 std::vector<std::string> choices(std::string_view inside) {
@@ -54,9 +57,9 @@ std::vector<std::string> choices(std::string_view inside) {
   if (!first || !last || *first > *last) {
     throw std::invalid_argument(fmt::format("{{{}}} is not a rising range such as {{1..8}}", inside));
   }
-  check_count(*last - *first + 1);
   std::vector<std::string> numbers;
   const std::size_t width = inside.front() == '0' ? dots : 1;
+  check_count(*last - *first + 1, width);
   for (std::int64_t n = *first; n <= *last; ++n) numbers.push_back(fmt::format("{:0{}}", n, width));
   return numbers;
 }
@@ -140,13 +143,15 @@ Rate parse_rate(std::string_view text) {
 
 std::vector<std::string> expand_braces(std::string_view pattern) {
   std::vector<std::string> names{""};
+  std::size_t longest = 0;
   for (std::size_t open = 0; (open = pattern.find('{')) != std::string_view::npos;) {
     const std::size_t close = pattern.find('}', open);
     if (close == std::string_view::npos) throw std::invalid_argument("a { is not closed");
     if (pattern.find('{', open + 1) < close)
       throw std::invalid_argument("braces cannot be nested; write the patterns as an array");
     const std::vector<std::string> endings = choices(pattern.substr(open + 1, close - open - 1));
-    check_count(names.size() * endings.size());
+    longest += open + std::ranges::max(endings, {}, &std::string::size).size();
+    check_count(names.size() * endings.size(), longest);
     std::vector<std::string> longer;
     longer.reserve(names.size() * endings.size());
     for (std::string& name : names) {
@@ -156,6 +161,7 @@ std::vector<std::string> expand_braces(std::string_view pattern) {
     names = std::move(longer);
     pattern.remove_prefix(close + 1);
   }
+  check_count(names.size(), longest + pattern.size());
   for (std::string& name : names) name += pattern;
   return names;
 }

@@ -24,4 +24,8 @@ std::vector<std::string> expand_braces(std::string_view pattern);
 std::string_view trim(std::string_view text);
 std::vector<std::string_view> split(std::string_view text, char separator);  // trims each part
 
+// The text that patterns and lists may give at once. As many names as a plant may have fit, at their longest.
+inline constexpr std::size_t kMaxExpandedBytes = 64 << 20;
+inline constexpr const char* kExpandsTooFar = "it gives more than 64 MiB of names";
+
 }  // namespace fabric
