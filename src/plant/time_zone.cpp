@@ -18,7 +18,11 @@ PlantTime from_utc(absl::Time time) { return PlantTime{Nanos{absl::ToUnixNanos(t
 struct Reading {
   PlantTime time;
   bool skipped = false;  // the clocks went forward over it, at this time
+
+  PlantTime at(Nanos of_day) const { return skipped ? time : time + of_day % 1s; }
 };
+
+constexpr Nanos kSameNight = 12h;  // two readings closer than this are a repeated hour's
 
 // In order, when the clock reads `second` on the days around `now`: twice on a day that repeats it.
 std::vector<Reading> readings(absl::TimeZone zone, std::int64_t second, PlantTime now) {
@@ -90,9 +94,21 @@ std::optional<FrameNumber> TimeZone::next_frame(TimeOfDay time, PlantTime now, R
 PlantTime TimeZone::last_time(Nanos of_day, PlantTime now) const {
   PlantTime last;
   for (const Reading& each : readings(rules().zone, of_day / 1s, now)) {
-    if (!each.skipped && each.time + of_day % 1s <= now) last = each.time + of_day % 1s;
+    if (each.at(of_day) <= now) last = each.at(of_day);
   }
   return last;
+}
+
+PlantTime TimeZone::first_time_of_last(Nanos of_day, PlantTime now) const {
+  const PlantTime last = last_time(of_day, now);
+  const PlantTime before = last_time(of_day, last - 1ns);
+  return last - before < kSameNight ? before : last;
+}
+
+PlantTime TimeZone::next_time(Nanos of_day, PlantTime time) const {
+  const std::vector<Reading> all = readings(rules().zone, of_day / 1s, time);
+  const auto next = std::ranges::find_if(all, [&](const Reading& each) { return each.at(of_day) > time; });
+  return last_time(of_day, next->time + kSameNight);
 }
 
 }  // namespace fabric

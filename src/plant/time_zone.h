@@ -38,8 +38,14 @@ class TimeZone {
   // tomorrow's. Nothing if the clocks are put forward over it.
   std::optional<FrameNumber> next_frame(TimeOfDay time, PlantTime now, Rate rate) const;
 
-  // When the clock last read this long after 00:00:00.
+  // When the clock last read this long after 00:00:00, or was put forward over that.
   PlantTime last_time(Nanos of_day, PlantTime now) const;
+
+  // The same, but the earlier of the two if the clocks went back and it was read twice.
+  PlantTime first_time_of_last(Nanos of_day, PlantTime now) const;
+
+  // When it next does so after `time`: the later of the two, if it will be read twice.
+  PlantTime next_time(Nanos of_day, PlantTime time) const;
 
  private:
   struct Rules;

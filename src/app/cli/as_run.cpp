@@ -59,8 +59,9 @@ struct AsRunCommand {
                                      limit.value_or(is_export ? kMostLines : 50));
     if (!destination.empty()) target += "&destination=" + percent_encoded(destination);
     if (!user.empty()) target += "&who=" + percent_encoded(user);
-    if (!since.empty()) target += "&since=" + past_time(replicas, "--since", since);
-    std::string before = !until.empty() ? past_time(replicas, "--until", until) : is_export ? kEndOfTime : "";
+    const Period period = read_period(replicas, since, until);
+    if (!since.empty()) target += "&since=" + period.since;
+    std::string before = until.empty() && is_export ? kEndOfTime : period.until;
     std::set<std::string> warnings;  // two answers may tell of one gap
     do {
       const boost::json::value lines =

@@ -17,4 +17,12 @@ std::string clock_time(const std::string& plant_time);
 // that long ago.
 std::string past_time(Replicas& replicas, const std::string& option, const std::string& given);
 
+// The same for --since and --until, either of which may be empty. It holds all that they could mean: the
+// whole of an hour that the clocks repeat, and up to a time of day that is still to come.
+struct Period {
+  std::string since;
+  std::string until;
+};
+Period read_period(Replicas& replicas, const std::string& since, const std::string& until);
+
 }  // namespace fabric::cli

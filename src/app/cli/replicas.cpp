@@ -192,6 +192,17 @@ http::Result Replicas::finish(const Awaited& awaited) {
   return std::move(**awaited);
 }
 
+// It does not hang up before `deadline` on a reply that is still coming, as a backup may be over a slow link.
+http::Result Replicas::fetch(web::Request request, milliseconds silence, Steady::time_point deadline) {
+  std::string body;
+  http::Result result = finish(begin(current_, std::move(request), silence, [&](std::string_view bytes) {
+    body += bytes;
+    return Steady::now() < deadline;
+  }));
+  if (result.response) result.response->body.insert(0, body);
+  return result;
+}
+
 http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
   return finish(begin(current_, std::move(request), timeout));
 }
@@ -222,7 +233,7 @@ http::Result Replicas::attempt_in_time(web::Request request, milliseconds timeou
     return hurried_ && replicas_.size() > 1 ? attempt_two(request, timeout, in_doubt)
                                             : attempt(request, timeout);
   };
-  if (request.method == "GET") return attempt(request, timeout);
+  if (request.method == "GET") return fetch(request, timeout, deadline);
   if (!plant_started_) {
     request.headers["fabric-sent"] = "";  // filled in once it is connected
     http::Result result = send();
@@ -285,17 +296,22 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
   if (const auto verdict = seeking_ ? ask_all({method, target, body}, deadline, in_doubt) : std::nullopt)
     return verdict_in(*verdict, false);
   bool reached = true;
+  bool answered = true;
   // A round in which no replica even takes the connection means that the plant is down.
   for (int round = 1; reached && left().count() > 0; ++round) {
     reached = false;
+    // If none answered in time, the work or the link is slow, and each hang-up would only start it again.
+    const bool all_slow = !std::exchange(answered, false) && !hurried_;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
-      const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
+      milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
+      if (all_slow) patience = std::max(patience, left() / static_cast<int>(replicas_.size() - tried));
       const http::Result result = attempt_in_time({method, target, body}, patience, deadline, in_doubt);
       if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       fail_if_not_kept(result);
       reached |= result.sent;
       in_doubt |= may_act(result) && method != "GET";
       if (!result.response) continue;
+      answered = true;
       if (boost::json::value answer = json_in(*result.response); has_outcome(answer))
         last = Answer{result.response->status, std::move(answer)};
     }

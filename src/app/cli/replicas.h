@@ -93,6 +93,8 @@ class Replicas {
   http::Result finish(const Awaited& awaited);
   http::Result attempt_in_time(web::Request request, std::chrono::milliseconds timeout,
                                std::chrono::steady_clock::time_point deadline, bool& in_doubt);
+  http::Result fetch(web::Request request, std::chrono::milliseconds silence,
+                     std::chrono::steady_clock::time_point deadline);
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
   std::optional<web::Response> ask_all(const web::Request& request,
                                        std::chrono::steady_clock::time_point deadline, bool& in_doubt);

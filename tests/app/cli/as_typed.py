@@ -1,9 +1,11 @@
 """A command sends what was typed, or sends nothing and names the cause. The replica here is a script."""
 import json
 import os
+import re
 import subprocess
 import time
 import unittest
+from datetime import datetime
 from typing import Any
 from urllib.parse import unquote
 
@@ -116,11 +118,54 @@ class AsTyped(unittest.TestCase):
     def test_a_reason_makes_no_line_of_its_own(self) -> None:
         self.assertEqual(self.run_fabric("why", "mon1").stdout.strip(), "a?b")
 
+    def test_a_replica_that_is_only_slow_gets_the_whole_timeout(self) -> None:
+        def slowly(*_: object) -> tuple[int, str]:
+            time.sleep(4.5)
+            return 200, '{"links": []}'
+
+        done = fabric("measure", "a", "b", "--url", serve(self, slowly), "--timeout=40")
+        self.assertEqual(done.returncode, 0, done.stderr)
+
     def test_a_delay_counts_from_before_the_sheet_is_read(self) -> None:
         self.list_takes_s = 8
         sheet = 'destination,source,notes\nmon1,cam2,"a\nb,c"\n'
         salvo = self.sent("salvo", "-", "--in=60", "--timeout=50", stdin=sheet)
         self.assertLess(salvo["frame"] / 25, self.listed_at[0] + 60 + self.list_takes_s / 2)
+
+
+class Periods(unittest.TestCase):
+    def asked(self, now: str, *options: str) -> tuple[list[str], "subprocess.CompletedProcess[str]"]:
+        """The period that `as-run` asks a plant in London for. Both it and `now` are in UTC."""
+        period: list[str] = []
+        tai = int(datetime.fromisoformat(f"2027-{now}+00:00").timestamp()) + 37
+
+        def answer(_: str, target: str, *__: object) -> tuple[int, str]:
+            for seconds in re.findall(r"(?:since|until)=(\d+)", target):
+                period.append(time.strftime("%m-%d %H:%M", time.gmtime(int(seconds) - 37)))
+            plant = {"time": f"{tai}:0", "rate": {"numerator": 25, "denominator": 1}}
+            return 200, json.dumps(plant if target == "/api/v1/plant" else [])
+
+        return period, fabric("as-run", *options, "--url", serve(self, answer, "Europe/London"))
+
+    def test_an_export_holds_the_hours_that_were_asked_for(self) -> None:
+        for now, since, until, period, says in [
+            ("01-05 22:00", "19:00:00", "21:00:00", ["01-05 19:00", "01-05 21:00"], "^$"),
+            ("01-05 18:00", "19:00:00", "21:00:00", ["01-04 19:00", "01-04 21:00"], "^$"),
+            ("01-05 20:59", "19:00:00", "21:00:00", ["01-05 19:00", "01-05 21:00"], "still to come"),
+            ("01-05 23:30", "23:00:00", "01:00:00", ["01-05 23:00", "01-06 01:00"], "still to come"),
+            ("01-06 09:00", "23:00:00", "01:00:00", ["01-05 23:00", "01-06 01:00"], "^$"),
+            ("03-28 09:00", "00:30:00", "01:00:00", ["03-28 00:30", "03-28 01:00"], "^$"),
+            ("03-28 09:00", "01:30:00", "03:00:00", ["03-28 01:00", "03-28 02:00"], "^$"),
+            ("10-31 09:00", "01:00:00", "01:30:00", ["10-31 00:00", "10-31 01:30"], "twice"),
+        ]:
+            with self.subTest(now=now, since=since):
+                asked, done = self.asked(now, "--since", since, "--until", until)
+                self.assertEqual((asked, done.returncode), (period, 0))
+                self.assertRegex(done.stderr, says)
+
+    def test_a_period_that_ends_before_it_begins_is_refused(self) -> None:
+        asked, done = self.asked("01-05 22:00", "--since", "5m", "--until", "2h")
+        self.assertEqual((asked, done.returncode), ([], 2))
 
 
 if __name__ == "__main__":

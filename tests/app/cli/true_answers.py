@@ -23,7 +23,9 @@ def fabric(*arguments: str) -> "subprocess.CompletedProcess[str]":
 
 
 def serve(
-    test: unittest.TestCase, script: Callable[[str, str, bytes, dict[str, str]], tuple[int, str]]
+    test: unittest.TestCase,
+    script: Callable[[str, str, bytes, dict[str, str]], tuple[int, str]],
+    zone: str = "UTC",
 ) -> str:
     class Handler(BaseHTTPRequestHandler):
         def answer(self) -> None:
@@ -32,6 +34,7 @@ def serve(
             status, text = script(self.command, self.path, body, headers)
             self.send_response(status)
             self.send_header("fabric-confirmed", "true")
+            self.send_header("fabric-time-zone", zone)
             self.end_headers()
             self.wfile.write(text.encode())
 
