@@ -3,6 +3,7 @@
 #include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/words.h"
+#include "web/http/query_queue.h"
 
 namespace fabric::api {
 namespace {
@@ -38,7 +39,10 @@ class AsRunLog {
                   .since = read_instant(call, "since"),
                   .until = read_instant(call, "until"),
                   .limit = read_query_limit(call, 200, kMaxLines),
-                  .only_takes = !read_query_flag(call, "all")} {}
+                  .only_takes = !read_query_flag(call, "all")} {
+    if (question_.until && question_.until < question_.since)
+      throw BadRequest(R"("until" is before "since")");
+  }
 
   web::Response operator()(const as_run::View& view, const StatusSnapshot& status) {
     const bool is_known = !name_ || choose_destination(status);
@@ -151,12 +155,15 @@ class AsRunLog {
 };
 
 // On the log's own thread, since a question may read days of it and other replies must not wait.
-void show_as_run(const Front& front, const Call& call, const web::Reply& reply) {
+void show_as_run(const http::QueryQueue& queue, const Front& front, const Call& call,
+                 const web::Reply& reply) {
   const auto log = std::make_shared<AsRunLog>(call, front.names);
   front.with_status(
-      [&registry = front.registry, log, reply](const std::shared_ptr<const StatusSnapshot>& status) {
+      [&registry = front.registry, queue, log, reply](const std::shared_ptr<const StatusSnapshot>& status) {
         const auto view = std::make_shared<const as_run::View>(registry.as_run_view());
-        view->reader([=] { reply(web::Ready{(*log)(*view, *status)}); });
+        queue.add(
+            view->reader, [=] { return (*log)(*view, *status); },
+            [reply](web::Response answer) { reply(web::Ready{std::move(answer)}); });
       });
 }
 
@@ -164,7 +171,7 @@ void show_as_run(const Front& front, const Call& call, const web::Reply& reply) 
 
 void add_as_run_route(Router& router, const Front& front) {
   front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "until", "all", "limit"}},
-            show_as_run);
+            std::bind_front(show_as_run, http::QueryQueue()));
 }
 
 }  // namespace fabric::api

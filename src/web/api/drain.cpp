@@ -16,6 +16,12 @@ constexpr Nanos kTimeToNotice = 700ms;
 
 using Judged = std::function<void(const StatusSnapshot&, const diagnosis::Harm&)>;
 
+// Finding the harm takes too long for the machine's thread.
+struct DrainCase {
+  std::shared_ptr<const StatusSnapshot> status;
+  std::function<diagnosis::Harm()> find_harm;
+};
+
 ProcessId process_in(const Call& call, const Plant& plant) {
   const std::string& name = call.arguments.at("name");
   const auto found = plant.process_ids.find(name);
@@ -24,7 +30,8 @@ ProcessId process_in(const Call& call, const Plant& plant) {
   return found->second;
 }
 
-void judge(const Front& front, ProcessId process, const web::Reply& reply, const Judged& then) {
+void with_case(const Front& front, ProcessId process, const web::Reply& reply,
+               const std::function<void(const DrainCase&)>& then) {
   front.with_whole_status([front, process, reply, then](auto status) {
     if (status->contents().overtaken) {
       web::Response stale = http::error_response(503, "the plant has just been changed; ask again");
@@ -40,29 +47,36 @@ void judge(const Front& front, ProcessId process, const web::Reply& reply, const
                                     ? ""
                                     : front.sender_on_air(plant, plant.processes[process].flows,
                                                           front.registry.settings(process), status->time());
-    front.in_background(
-        [names = front.names, process, then, status, sending, annals = front.registry.annals()] {
-          const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
-          diagnosis::Harm harm = diagnosis::judge_drain(names->plant(), *status, links_up, process);
-          if (harm.objection.empty()) harm.objection = sending;
-          then(*status, harm);
-        });
+    then({status, [names = front.names, process, status, sending, annals = front.registry.annals()] {
+            const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
+            diagnosis::Harm harm = diagnosis::judge_drain(names->plant(), *status, links_up, process);
+            if (harm.objection.empty()) harm.objection = sending;
+            return harm;
+          }});
   });
 }
 
+void judge(const Front& front, ProcessId process, const web::Reply& reply, const Judged& then) {
+  with_case(front, process, reply, [post = front.in_background, then](const DrainCase& asked) {
+    post([=] { then(*asked.status, asked.find_harm()); });
+  });
+}
+
+web::Response write_case(ProcessId process, const DrainCase& asked) {
+  const diagnosis::Harm harm = asked.find_harm();
+  JsonText json;
+  json.open('{').key("drain").plain(word(asked.status->process(process).drain));
+  json.key("possible").flag(harm.objection.empty());
+  if (!harm.objection.empty()) json.key("reason").text(harm.objection);
+  json.key("unprotected").number(static_cast<std::int64_t>(harm.unprotected));
+  return finish(json.close('}'), *asked.status);
+}
+
+// It is judged among the other queries. On the thread of changes and events, a viewer could hold those up.
 void show(const Front& front, const Call& call, const web::Reply& reply) {
   const ProcessId process = process_in(call, front.names->plant());
-  judge(front, process, reply, [process, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
-    JsonText json;
-    json.open('{')
-        .key("drain")
-        .plain(word(status.process(process).drain))
-        .key("possible")
-        .flag(harm.objection.empty());
-    if (!harm.objection.empty()) json.key("reason").text(harm.objection);
-    json.key("unprotected").number(static_cast<std::int64_t>(harm.unprotected));
-    reply(web::Ready{finish(json.close('}'), status)});
-  });
+  with_case(front, process, reply,
+            [=](const DrainCase& asked) { reply([=] { return write_case(process, asked); }); });
 }
 
 // While the drain waited to be judged. The time may have been set back, and the replica may have been behind.

@@ -1,19 +1,11 @@
 #include "web/http/service.h"
 
 #include "host/runtime/priority.h"
-#include "web/http/error.h"
 
 namespace fabric::http {
 namespace {
 
 constexpr std::size_t kQueryThreads = 2;
-
-web::Response too_busy() {
-  web::Response response = http::error_response(503, "too many queries are waiting; ask again shortly");
-  response.headers["access-control-allow-origin"] = "*";  // so that another replica's console can read why
-  response.headers["retry-after"] = "1";
-  return response;
-}
 
 }  // namespace
 
@@ -46,18 +38,16 @@ void Service::unless_stopped(const std::function<void(const web::Handler&)>& cal
 }
 
 void Service::build_query(std::function<web::Response()> build, std::function<void(web::Response)> done) {
-  if (queued_queries_ >= limits_.queued_queries) return done(too_busy());
-  const auto deadline = std::chrono::steady_clock::now() + limits_.query_wait;
-
-  const std::lock_guard lock(mutex_);
-  if (stopped_) return;
-  if (!query_pool_) query_pool_.emplace(kQueryThreads);
-  ++queued_queries_;
-  boost::asio::post(*query_pool_, [this, deadline, build = std::move(build), done = std::move(done)] {
-    runtime::run_in_background();
-    --queued_queries_;
-    done(std::chrono::steady_clock::now() > deadline ? too_busy() : build_safely(build));
-  });
+  const auto post = [this](std::function<void()> task) {
+    const std::lock_guard lock(mutex_);
+    if (stopped_) return;
+    if (!query_pool_) query_pool_.emplace(kQueryThreads);
+    boost::asio::post(*query_pool_, [task = std::move(task)] {
+      runtime::run_in_background();
+      task();
+    });
+  };
+  queries_.add(post, std::move(build), std::move(done));
 }
 
 void Service::stop() {
@@ -78,14 +68,6 @@ void Service::stop() {
   }
   query_pool_.reset();
   handshakes_.stop();
-}
-
-web::Response build_safely(const std::function<web::Response()>& build) {
-  try {
-    return build();
-  } catch (const std::exception& error) {
-    return error_response(500, error.what());
-  }
 }
 
 }  // namespace fabric::http

@@ -15,6 +15,7 @@
 #include "host/security/socket.h"
 #include "web/http/handshakes.h"
 #include "web/http/idlers.h"
+#include "web/http/query_queue.h"
 #include "web/http/quota.h"
 #include "web/http/rate_limit.h"
 #include "web/http/server.h"
@@ -115,10 +116,7 @@ class Service {
   bool stopped_ = false;
   std::unordered_map<const Connection*, std::weak_ptr<Connection>> connections_;
   std::optional<boost::asio::thread_pool> query_pool_;  // started by the first query: most processes get none
-  std::atomic<std::size_t> queued_queries_ = 0;
+  QueryQueue queries_{limits_};
 };
-
-// A builder that throws answers 500.
-web::Response build_safely(const std::function<web::Response()>& build);
 
 }  // namespace fabric::http

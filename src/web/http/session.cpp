@@ -26,6 +26,7 @@ using boost::system::error_code;
 constexpr std::size_t kReadBytes = 64 << 10;
 constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
 constexpr char kTlsHandshake = 22;             // the type of a client's first record
+constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -53,6 +54,11 @@ std::chrono::steady_clock::time_point last_received(int descriptor) {
   ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   const Nanos age = std::chrono::milliseconds(info.tcpi_last_data_recv);
   return std::chrono::steady_clock::now() - (info.tcpi_state == TCP_CLOSE ? timing::kRequestLife : age);
+}
+
+// Its body or its reply may be a backup, or as large.
+bool may_be_huge(const BeastRequest& request) {
+  return request.target().starts_with("/api/v1/admin/") || request.target() == kLargeSalvosPath;
 }
 
 bool changes_plant(const web::Request& request) {
@@ -186,8 +192,7 @@ class Session : public Connection {
 
   void on_header(error_code error, std::size_t) {
     const BeastRequest& head = parser_->get();
-    if (!head.target().starts_with("/api/v1/admin/") && head.target() != kLargeSalvosPath)
-      body_limit_ = limits_.body_bytes;
+    if (!may_be_huge(head)) body_limit_ = limits_.body_bytes;
     parser_->body_limit(body_limit_);
     if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
     if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
@@ -201,9 +206,16 @@ class Session : public Connection {
     if (parser_->is_done()) return on_request(error, 0);
     note_waiting();  // an upload goes behind those that have sent nothing
     if (!admit_body(parser_->content_length().value_or(0))) return;
+    if (in_transit_ && may_be_huge(head))
+      set_deadline(time_to_move(head, parser_->content_length().value_or(0)), &Session::interrupt_read);
     if (head.version() < 11 || !beast::iequals(head[beast::http::field::expect], "100-continue"))
       return read_body({}, 0);
     asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
+  }
+
+  std::chrono::milliseconds time_to_move(const BeastRequest& request, std::size_t bytes) const {
+    return limits_.transfer +
+           std::chrono::seconds(may_be_huge(request) ? bytes / kSlowLinkBytesPerSecond : 0);
   }
 
   bool has_room(Quota& quota, std::size_t bytes) {
@@ -329,7 +341,7 @@ class Session : public Connection {
       response_.content_length(response.body.size());
       if (!head_) response_.body() = std::move(response.body);
     }
-    set_deadline(limits_.transfer, &Session::disconnect);
+    set_deadline(time_to_move(request_, response_.body().size()), &Session::disconnect);
     beast::http::async_write(socket_, response_, then(&Session::on_written));
   }
 

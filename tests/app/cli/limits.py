@@ -4,10 +4,40 @@ import ssl
 import subprocess
 import tempfile
 import unittest
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from running_plant import FABRIC, PATIENCE_S, PLANT_FILE, RunningPlant, wait_until
+
+
+def plant_with(test: unittest.TestCase, names: str, more: str = "") -> RunningPlant:
+    """The usual plant, and these destinations, which take only data and little of it."""
+    file = Path(test.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+    light = "video = false, audio = false, rate = 1"
+    text = PLANT_FILE.read_text().replace("\nsource = [", f"\nsource = [{{ name = 'slow', {light} }}, ")
+    many = f"{{ name = '{names}', {light}{more} }}, "
+    file.write_text(text.replace("\ndestination = [", "\ndestination = [" + many))
+    plant = RunningPlant(file)
+    test.addCleanup(plant.stop)
+    return plant
+
+
+class Queries(unittest.TestCase):
+    def test_questions_about_drains_and_the_as_run_log_do_not_queue_without_limit(self) -> None:
+        plant = plant_with(self, "wall{1..1000}", ", route = 'slow'")
+
+        def some_are_refused(target: str) -> bool:
+            with ExitStack() as held:
+                address = ("127.0.0.1", urlsplit(plant.url).port or 0)
+                links = [held.enter_context(socket.create_connection(address)) for _ in range(500)]
+                for link in links:
+                    link.sendall(f"GET /api/v1/{target} HTTP/1.0\r\n\r\n".encode())
+                replies = [link.makefile("rb").read() for link in links]
+            return any(b"too many queries" in reply for reply in replies)
+
+        for target in ("nodes/hub/drain", "as-run?all=true&limit=100000"):
+            wait_until(lambda: some_are_refused(target), f"a burst of {target} meets the limit")
 
 
 class Uploads(unittest.TestCase):
@@ -35,12 +65,7 @@ class Uploads(unittest.TestCase):
 class Exports(unittest.TestCase):
     def test_one_that_is_larger_than_an_ordinary_body_is_put_back(self) -> None:
         """Long names make it so with few destinations."""
-        file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
-        quotes = '"' * 90  # each takes two bytes in JSON
-        many = f"{{ name = '{quotes}{{1..21000}}', video = false, audio = false, rate = 1 }}, "
-        file.write_text(PLANT_FILE.read_text().replace("\ndestination = [", "\ndestination = [" + many))
-        plant = RunningPlant(file)
-        self.addCleanup(plant.stop)
+        plant = plant_with(self, '"' * 90 + "{1..21000}")  # each mark takes two bytes in JSON
         export = plant.fabric("export", "--timeout=50")
         self.assertEqual(export.returncode, 0, export.stderr)
 

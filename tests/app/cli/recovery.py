@@ -85,6 +85,18 @@ class Recovery(unittest.TestCase):
             file.write(" " * (40 << 20))
         self.run_fabric(0, "restore", self.backup, says="Nothing has changed")
 
+    def test_a_replica_whose_write_ahead_file_is_cut_short_is_repaired(self) -> None:
+        self.take("first", "mon1", "cam2")
+        self.wait_for_all()
+        self.kill("reg3")
+        folder = Path(self.plant.processes["reg3"]["data_dir"])
+        os.truncate(folder / "log.sqlite-wal", 5000)
+        self.start("reg3")
+        self.wait_for_all()
+        self.assertTrue((folder / "corrupt.sqlite").exists())
+        self.plant.url = self.plant.processes["reg3"]["url"]
+        self.assertEqual(self.plant.get("/api/v1/salvos/first")["outcome"], "accepted")
+
     def test_a_dead_replica_is_replaced_by_an_empty_one(self) -> None:
         self.wait_for_all()
         self.kill("reg3", wipe=True)
