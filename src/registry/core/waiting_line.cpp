@@ -55,7 +55,7 @@ void WaitingLine::add(ForwardedRequest forwarded, const SalvoRequest& resolved, 
   if (forwarded_requests_.size() == kMostWaiting) return;
   if (awaits == Awaits::reading) places_[digest(resolved.id)] = forwarded_requests_.size();
   awaits_node_ = awaits_node_ || awaits == Awaits::node;
-  if (!forwarded.lined_up || ((awaits == Awaits::entry || awaits == Awaits::save) && !awaits_node_))
+  if (!forwarded.lined_up || ((awaits == Awaits::entry || awaits == Awaits::routes) && !awaits_node_))
     forwarded.lined_up = now;
   forwarded_requests_.push_back(forwarded);
   calls_.insert(forwarded.call);
@@ -67,7 +67,7 @@ void WaitingLine::add(ForwardedRequest forwarded, const SalvoRequest& resolved, 
     users_.insert(digest(user_of(resolved.who)));
   }
   const bool is_fire = verb_of(resolved.intent) == Verb::fire;
-  const bool is_reread = awaits == Awaits::save || awaits == Awaits::reading ||
+  const bool is_reread = awaits == Awaits::routes || awaits == Awaits::reading ||
                          (is_fire && edited_.contains(concern_of(subject_of(resolved.intent))));
   if (is_reread) rereading_.insert(forwarded.via);
   if (is_undo(resolved) || is_reread || (is_fire && awaits == Awaits::entry))

@@ -10,8 +10,9 @@ namespace fabric::registry {
 
 class WaitingLine {
  public:
-  // A fire awaits a `save` of its salvo, and then is out of date, and holds a place for a new `reading`.
-  enum class Awaits : std::uint8_t { entry, node, save, reading };
+  // A fire or an undo may await the entry that decides its `routes`, and so concern any destination. A fire
+  // is then out of date, and holds a place for a new `reading`.
+  enum class Awaits : std::uint8_t { entry, node, routes, reading };
 
   bool empty() const { return forwarded_requests_.empty(); }
   bool has(const ForwardedRequest& forwarded) const;

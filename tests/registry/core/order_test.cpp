@@ -73,6 +73,19 @@ TEST_F(Order, AnUndoThatWaitsIsNotOvertakenByItsUsersNextTake) {
   EXPECT_EQ(playing("mon2"), "cam3 cam3");
 }
 
+TEST_F(Order, AnUndoThatWaitsForItsSalvosEntryIsNotOvertakenByAnothersTake) {
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 15ms});
+  post(by("ada", {route("mon1", "cam2")}));
+  run(1ms);
+  post(by("ada", {}, ask::Undo{}));
+  run(1ms);
+  RouteRequest sound = route("mon1", "cam3");
+  sound.flows[0] = kKeepFlow;
+  post(by("bob", {sound}));
+  run(2s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam3");
+}
+
 TEST_F(Order, AnUndoAtADeadNodeHoldsUpNoLock) {
   for (const Nanos dead_for : {300ms, 3000ms}) {
     take("cam2", 100ms);
