@@ -69,26 +69,36 @@ Salvage salvage(Context& context, const Restored* restored) {
   return salvaged;
 }
 
-// Third parties' takes are on no timeline. A device may hold a nearer one already.
-void cancel_relayed(const Context& context, State& state) {
+// Third parties' takes are on no timeline. A device may hold a near one already, and the rest of its salvo
+// must then cut with it. Returns those salvos.
+std::set<SalvoKey> cancel_relayed(const Context& context, State& state) {
+  std::set<SalvoKey> handed_over;
   const History::Records records = state.freeze_records();
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const SalvoResult& salvo = records[at]->result;
-    if (salvo.time <= context.time() + timing::kRelayLead ||
+    if (salvo.time <= context.time() ||
         std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) == 0)
       continue;
+    if (is_handed_over(salvo, context.time())) {
+      handed_over.insert(records[at]->key);
+      continue;
+    }
     pb::Entry entry = new_entry(context);
     entry.mutable_cancel()->set_key(records[at]->key);
     entry.mutable_cancel()->set_who("a restore");
     state.apply(entry);
   }
+  return handed_over;
 }
 
 // A replica that has just come into service vouches for no frame whose flows should have been joined by then.
-SalvoResult salvo_of(const Context& context, const Restored& restored) {
+// It follows the salvos that are `spared`.
+SalvoResult salvo_of(const Context& context, const State& state, const Restored& restored,
+                     const std::set<SalvoKey>& spared) {
+  PlantTime after = context.time() + kTimeToBeginEpoch + longest_prefetch(context.plant);
+  for (const SalvoKey key : spared) after = std::max(after, state.history().record(key)->result.time);
   const Rate house = context.plant.house_rate;
-  const FrameNumber frame =
-      frame_at(context.time() + kTimeToBeginEpoch + longest_prefetch(context.plant), house) + 1;
+  const FrameNumber frame = frame_at(after, house) + 1;
   return {.id = restore_id(context.time()),
           .outcome = Outcome::accepted,
           .frame = frame,
@@ -97,8 +107,8 @@ SalvoResult salvo_of(const Context& context, const Restored& restored) {
           .asked = context.time()};
 }
 
-void restore_routes(const Context& context, State& state, const Restored& restored) {
-  const SalvoResult salvo = salvo_of(context, restored);
+void restore_routes(const Context& context, State& state, const Restored& restored, const SalvoResult& salvo,
+                    const std::set<SalvoKey>& spared) {
   for (const auto& [id, lock] : restored.overridden) state.note_override(salvo, {.destination = id}, *lock);
   for (const auto& [name, lock] : restored.overridden_third_parties)
     state.note_override(salvo, {.name = name}, lock);
@@ -110,7 +120,7 @@ void restore_routes(const Context& context, State& state, const Restored& restor
   encode_heading({.result = salvo}, *restore.mutable_salvo());
   restore.set_overrides(restored.overrides);
   restore.set_has_settings(restored.settings.has_value());
-  state.restore_routes(std::move(restore), std::move(routes), restored.left);
+  state.restore_routes(std::move(restore), std::move(routes), restored.left, spared);
 }
 
 void restore_locks(State& state, const Restored& restored) {
@@ -146,7 +156,7 @@ void date_sender(Settings& settings, const pb::Setting& old, PlantTime now, Revi
 }
 
 // A spare keeps its present stream for as long as it can: the restored one need only be there for the cut.
-void date_input(const Context& context, const Restored& restored, const Settings& before,
+void date_input(const Context& context, const Restored& restored, PlantTime cut, const Settings& before,
                 pb::Setting& input) {
   const SettingPtr old = find_setting(before.of(input.node()).by_key, input.key());
   if (!old || old->values().empty() || input.values().empty()) return;
@@ -166,17 +176,17 @@ void date_input(const Context& context, const Restored& restored, const Settings
           lead, destination.link_offset + 2 * frame_period(destination.rate) + time_to_fill(context, flow));
     }
   }
-  value.set_begins(epoch_ns(std::max(context.time(), salvo_of(context, restored).time - lead)));
+  value.set_begins(epoch_ns(std::max(context.time(), cut - lead)));
   value.set_asked(value.begins());
 }
 
-void replace_settings(const Context& context, State& state, const Restored& restored) {
+void replace_settings(const Context& context, State& state, const Restored& restored, PlantTime cut) {
   const PlantTime now = context.time();
   state.skip_revision();
   Settings settings;
   for (pb::Setting setting : *restored.settings) {
     setting.set_revision(state.revision());
-    if (is_input(setting)) date_input(context, restored, state.settings(), setting);
+    if (is_input(setting)) date_input(context, restored, cut, state.settings(), setting);
     settings.put(std::move(setting));
   }
   for (const SettingPtr& old : state.settings().all()) {
@@ -246,10 +256,11 @@ Salvaged held_routes(Context& context, const Restored* restored) {
 log::Epoch start_epoch(Context& context, const Restored* restored) {
   auto [state, sittings] = salvage(context, restored);
   if (restored != nullptr) {
-    cancel_relayed(context, state);
+    const std::set<SalvoKey> spared = cancel_relayed(context, state);
+    const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
-    if (restored->settings) replace_settings(context, state, *restored);
-    restore_routes(context, state, *restored);
+    if (restored->settings) replace_settings(context, state, *restored, salvo.time);
+    restore_routes(context, state, *restored, salvo, spared);
     if (restored->locks) restore_locks(state, *restored);
   }
 

@@ -26,6 +26,16 @@ LogEnd Raft::history_end() const {
   return new_epoch_ ? new_epoch_->replaced : LogEnd{local_.ballot().epoch, local_.last_term(), local_.last()};
 }
 
+void Raft::hold_others(bool hold) {
+  holding_others_ = hold;
+  for (auto& [id, other] : peers_) other.greet_at = now_;
+}
+
+bool Raft::is_held() const {
+  return std::ranges::any_of(
+      peers_, [&](const auto& each) { return each.second.holds_until > now_ && !each.second.hung_up; });
+}
+
 Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
   tick(now);
   // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
@@ -50,6 +60,7 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   for (auto& [id, other] : peers_) {
     other.unproven = true;
     other.consent.reset();
+    other.holds_until.reset();
   }
   lead(Mandate::forced);
   return epoch;

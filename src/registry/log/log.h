@@ -101,8 +101,9 @@ class Log {
   virtual LocalTime poll(LocalTime now) = 0;
 
   // Returns the index that the entry will have if it commits. Nothing means that it was refused and
-  // `on_fate` is not called: this replica is not leading, the entry is empty or begins with a zero, or
-  // too many wait. One over kMaxEntryBytes is stored in parts, and has the index of the last.
+  // `on_fate` is not called: this replica is not leading, the entry is empty or begins with a zero, too
+  // many wait, or another is starting an epoch. One over kMaxEntryBytes is stored in parts, and has the index
+  // of the last.
   virtual std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate = {}) = 0;
 
   // On any replica: calls back with true once everything committed before this call is applied here,
@@ -125,6 +126,10 @@ class Log {
   // better, because this one's host or disk keeps holding it up.
   virtual bool hears(Replica id) const = 0;
   virtual std::optional<Replica> swifter() const = 0;
+
+  // Before `start_epoch`: asks the others to refuse proposals, which the epoch would set aside. They do until
+  // this replica says otherwise or hangs up, or its time to write the epoch is over.
+  virtual void hold_others(bool hold) = 0;
 
   // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
   // set their history aside when they hear of it. It keeps its log, as for an election, or starts from

@@ -117,6 +117,8 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     from.stamp = message.stamp();
     from.unproven = message.unproven();
     from.damaged = message.damaged();
+    from.holds_until =
+        message.hold() ? std::optional(now_ + kTimeToWriteEpoch + timing_.absent) : std::nullopt;
     from.will_vote = message.will_vote() && message.term() == term();
   }
   const bool current = same_epoch && message.term() == term() && message.to_nonce() == nonce_;
@@ -178,6 +180,7 @@ pb::Message Raft::message_to(Peer& to) {
   if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
   const bool prevails = to.stranger && role_ == Role::leader && has_quorum(now_, timing_.election);
   message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);
+  message.set_hold(holding_others_);
   message.set_unannounced(new_epoch_ && !new_epoch_->announced);
   if (to.unannounced) {
     encode(history_end(), *message.mutable_standing()->mutable_end());
@@ -206,7 +209,7 @@ bool Raft::has_quorum(LocalTime now, Nanos within) const {
 
 std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
   tick(now);
-  if (!leading() || is_own(data) || local_.last() - commit_ >= kMaxWaitingEntries ||
+  if (!leading() || is_held() || is_own(data) || local_.last() - commit_ >= kMaxWaitingEntries ||
       local_.bytes_between(commit_, local_.last()) >= kMaxWaitingBytes) {
     return std::nullopt;
   }

@@ -28,6 +28,7 @@ class Raft final : public Log {
   bool transfer(LocalTime now, std::optional<Replica> to) override;
   bool hears(Replica id) const override;
   std::optional<Replica> swifter() const override;
+  void hold_others(bool hold) override;
   Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) override;
 
   std::vector<std::shared_ptr<const std::string>> unapplied() const override;
@@ -104,6 +105,7 @@ class Raft final : public Log {
     bool stranger = false;
     bool unannounced = false;  // its epoch is, so it is told our standing
     std::optional<Consent> consent;
+    std::optional<LocalTime> holds_until;  // it is starting an epoch
     std::optional<Notice> notice;
     bool will_vote = false;
     bool voted = false;
@@ -134,6 +136,7 @@ class Raft final : public Log {
   void start_empty();
   void join_epoch(Ballot ballot);
   LogEnd history_end() const;
+  bool is_held() const;
   void recall_new_epoch();
   void resume_old_epoch();
   void hear_standing(Peer& from, const pb::Message& message);
@@ -213,6 +216,7 @@ class Raft final : public Log {
   mutable LineageWatch lineage_;
   bool lineage_compared_ = false;
   Epoch highest_epoch_ = 0;  // of those that it has heard of and not joined
+  bool holding_others_ = false;
   std::optional<NewEpoch> new_epoch_;
   Index commit_before_epoch_ = 0;
   Waiters waiters_;

@@ -44,9 +44,9 @@ class State {
   // Any user may have sent a later one that is lost, and an undo must not pass over that.
   void forget_last_salvos() { history_.forget_lasts(); }
   void note_relocked(std::span<const DestinationId> destinations);
-  // Cancels every take that waits, and puts these routes on by one salvo.
+  // Cancels every take that waits, but those of the `spared` salvos, and puts these routes on by one salvo.
   void restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
-                      const std::set<DestinationId>& left);
+                      const std::set<DestinationId>& left, const std::set<SalvoKey>& spared = {});
 
   void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);

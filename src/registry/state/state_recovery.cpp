@@ -47,7 +47,7 @@ Record& State::put_heading(const pb::Record& heading) {
 }
 
 void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
-                           const std::set<DestinationId>& left) {
+                           const std::set<DestinationId>& left, const std::set<SalvoKey>& spared) {
   const Record& salvo = put_heading(restore.salvo());
   restore.mutable_salvo()->set_entry(salvo.entry);
   const TagsByKey inputs = input_tags();
@@ -55,7 +55,7 @@ void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequ
   tag_routes(inputs, tagged);
   const TagsByFlow streams = by_flow(inputs, catalog());
   for (RouteRequest& route : routes) fill_in(route.tags, {route.flows.begin(), route.flows.end()}, streams);
-  takes().restore(salvo.key, routes);
+  takes().restore(salvo.key, routes, spared);
   history_.note_last(salvo);
   restore.set_unsent(true);
   for (auto& [name, node] : unadopted_) {

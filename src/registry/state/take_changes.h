@@ -23,7 +23,7 @@ class TakeChanges {
 
   // In take_adoption.cpp. The salvos are on record already.
   Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
-  void restore(SalvoKey key, std::span<const RouteRequest> routes);
+  void restore(SalvoKey key, std::span<const RouteRequest> routes, const std::set<SalvoKey>& spared);
   Changed put_off(SalvoKey restore, FrameNumber frame, PlantTime time);  // of which no node has heard
 
   // In take_stops.cpp.
@@ -47,7 +47,8 @@ class TakeChanges {
   void end_yielding(DestinationId destination, const Flows& played);
   Changed commit();
 
-  void cancel_for(const Record& restore, DestinationId destination, bool is_left);
+  void cancel_for(const Record& restore, DestinationId destination, bool is_left,
+                  const std::set<SalvoKey>& spared = {});
   void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);
   void stop_take(DestinationId destination, SalvoKey key, const std::string& cause, bool near);
 

@@ -6,6 +6,8 @@
 #include <charconv>
 
 #include "plant/describe.h"
+#include "plant/load.h"
+#include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
 #include "web/api/router.h"
@@ -51,6 +53,43 @@ std::uint64_t read_lineage(const boost::json::value& value) {
   return lineage;
 }
 
+// The plant that was backed up, if the backup holds it and it is not the one that runs.
+std::optional<Plant> other_plant_in(const boost::json::object& backup, const Plant& running) {
+  const auto* given = backup.if_contains("plant_file");
+  if (given == nullptr) return std::nullopt;
+  const Field file(*given, "plant_file");
+  PlantText text{"the backup's plant file", std::string(file["toml"].text())};
+  for (const auto& [name, content] : file["files"].object())
+    text.files[name] = Field(content, "plant_file.files").text();
+  if (text.toml == running.edition.text.toml) return std::nullopt;
+  try {
+    return parse_plant(text, 0, {.name = running.name});
+  } catch (const PlantError&) {
+    return std::nullopt;  // an earlier release may have allowed it, and the routes still count
+  }
+}
+
+// A route that names only a source means the levels that the source had then. One that it has lost makes the
+// route a misfit, and one that it has gained stays off air.
+boost::json::value with_levels_of_then(boost::json::value routes, const Plant& then, const Names& names) {
+  if (!routes.is_array()) return routes;
+  for (boost::json::value& route : routes.get_array()) {
+    const auto name = [&](std::string_view key) {
+      const auto* value = route.is_object() ? route.get_object().if_contains(key) : nullptr;
+      return value != nullptr && value->is_string() ? std::string(value->get_string()) : std::string();
+    };
+    const auto destination = names.destinations().find(name("destination"));
+    const auto source = then.source_ids.find(name("source"));
+    if (!destination || source == then.source_ids.end()) continue;
+    for (const std::string& level : names.levels_of(*destination)) {
+      const bool had_it = flow_on_level(then, source->second, level) != kNoFlow;
+      route.get_object().emplace(
+          level, had_it ? boost::json::value(name("source") + ':' + level) : boost::json::value());
+    }
+  }
+  return routes;
+}
+
 }  // namespace
 
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows) {
@@ -92,9 +131,12 @@ Backup read_backup(std::string_view body, const Names& names) {
   }
   Backup backup;
   if (const auto* lineage = object->if_contains("lineage")) backup.rest.lineage = read_lineage(*lineage);
+  boost::json::value routes = object->at("routes");
+  if (const auto then = other_plant_in(*object, names.plant()))
+    routes = with_levels_of_then(std::move(routes), *then, names);
   // It has a route for every destination, so only its size limits them.
   for (RouteRequest& route :
-       read_routes(with_lacking_levels_cleared(object->at("routes"), names), names, body.size())) {
+       read_routes(with_lacking_levels_cleared(std::move(routes), names), names, body.size())) {
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {
       backup.routes.push_back(std::move(route));

@@ -100,6 +100,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   void begin(const Call& call, Plan asked) {
     read_sender(call.request, asked.sender);
     io_.post([self = shared_from_this(), plan = std::make_shared<Plan>(std::move(asked))](LocalTime now) {
+      if (plan->confirm) self->registry_.log().hold_others(true);
       self->registry_.fetch_holdings(now);
       self->await_holdings(plan, now + kTimeToFetch);
     });
@@ -112,6 +113,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return self->registry_.after(now, timing::kReportPeriod,
                                      [self, plan, until](LocalTime) { self->await_holdings(plan, until); });
       }
+      // If it starts an epoch, the others hear no more from it until that is written.
+      if (plan->confirm) self->registry_.log().hold_others(false);
       plan->status = std::move(status);
       plan->before = self->registry_.log().status();
       self->decide(now, plan);

@@ -1,4 +1,4 @@
-// A restore whose replica's disk is full, in virtual time.
+// A restore whose replica's disk is full or slow, in virtual time.
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -26,6 +26,34 @@ TEST_F(FailedRestore, SaysSoAndNeverHappens) {
   const std::string as_run = serialize(await(send(full, "GET", "/api/v1/as-run")));
   EXPECT_THAT(as_run, testing::HasSubstr("\"cue\""));
   EXPECT_THAT(as_run, testing::Not(testing::HasSubstr("restore")));
+}
+
+TEST_F(FailedRestore, NothingIsConfirmedWhileItIsWrittenThatItThenSetsAside) {
+  const json::value backup = get("/api/v1/admin/backup");
+  for (const bool leads : {true, false}) {
+    for (const Nanos stall : {Nanos(1500ms), 2 * log::kTimeToWriteEpoch}) {
+      const ProcessId slow = leads ? leader() : follower();
+      const ProcessId other = leads ? follower() : leader();
+      const std::string epoch = serialize(get("/api/v1/admin/log").at("epoch"));
+      sim.inject({.kind = FaultKind::disk_slow,
+                  .start = sim.now(),
+                  .end = sim.now() + 100ms,
+                  .targets = {slow},
+                  .amount = stall});
+      const Reply restored = send(slow, "POST", "/api/v1/admin/restore?confirm=" + epoch, backup);
+      std::vector<std::string> confirmed;
+      for (const TrueTime end = sim.now() + stall; sim.now() + 500ms < end;) {
+        run(500ms);
+        const json::value reply = await(take(other, "mon1", "cam2"));
+        if (reply.at("outcome") == "accepted") confirmed.emplace_back(reply.at("id").as_string());
+      }
+      run(5s);
+      EXPECT_EQ(verdict(await(restored)), stall < log::kTimeToWriteEpoch ? "\"accepted\"" : "\"unknown\"");
+      EXPECT_THAT(confirmed, testing::Not(testing::IsEmpty()));
+      for (const std::string& id : confirmed) EXPECT_EQ(lookup(id)->outcome, Outcome::accepted);
+      EXPECT_EQ(playing("mon1"), "cam2 cam2");
+    }
+  }
 }
 
 }  // namespace

@@ -156,6 +156,31 @@ TEST_F(RestoreOfTwoSites, ReadsABackupOfMoreRoutesThanASalvoMayHave) {
   EXPECT_EQ(verdict(await(send(leader(), "POST", "/api/v1/admin/restore", backup))), "\"preview\"");
 }
 
+class RestoreAfterAChange : public Apply {
+ protected:
+  RestoreAfterAChange()
+      : Apply(R"(
+    source = [{ name = "loses" }, { name = "gains", audio = false }, { name = "cam" }]
+    destination = [{ name = "mon1", node = "out1", route = "loses" }, { name = "mon2", node = "out1", route = "gains" }]
+  )") {}
+};
+
+TEST_F(RestoreAfterAChange, ARouteMeansTheLevelsThatItsSourceHadThen) {
+  const json::value backup = get("/api/v1/admin/backup");
+  ASSERT_EQ(submit({.id = "away", .routes = {route("mon1", "cam"), route("mon2", "cam")}})->outcome,
+            Outcome::accepted);
+  run(1s);
+  ASSERT_EQ(apply({{", audio = false", ""}, {R"("loses" })", R"("loses", video = false })"}}),
+            "\"accepted\"");
+  run(2s);
+  const json::value plan = await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0", backup));
+  EXPECT_THAT(serialize(plan.at("skipped")), testing::HasSubstr("mon1: "));
+  run(3s);
+  EXPECT_EQ(shown("mon1"), "live \"cam\"");
+  EXPECT_EQ(get("/api/v1/destinations/mon2").at("active"),
+            json::parse(R"({"video": "gains", "audio": null})"));
+}
+
 TEST_F(ForcedRecovery, AnUndoDoesNotPassOverASalvoThatTheLogHadLost) {
   cut(first, "mon2", "cam3");
   lose_survivor();

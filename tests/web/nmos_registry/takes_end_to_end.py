@@ -276,6 +276,22 @@ class Waiting(Takes):
         wait_until(lambda: self.plant.call("GET", "/api/v1/salvos/cue")[0] == 200, "it has a quorum again")
         self.assertEqual(self.state_of(salvo), "cancelled")
 
+    def test_a_restore_does_not_split_a_cue_that_the_device_already_holds(self) -> None:
+        backup = self.plant.dir / "backup.json"
+        wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
+        restore = f"/api/v1/admin/restore?confirm={self.plant.get('/api/v1/admin/log')['epoch']}"
+        salvo = self.take("mic", frame=self.frame_in(4), require="all")
+        self.assertEqual(salvo["outcome"], "accepted")
+        self.handed_over(salvo)
+        self.assertEqual(self.plant.call("POST", restore, backup.read_text())[0], 201)
+
+        def own_take() -> str:
+            status, found = self.plant.call("GET", f"/api/v1/history/{salvo['id']}")
+            return str(found["routes"][1]["result"]) if status == 200 else ""
+
+        self.pass_frame_of(salvo)
+        wait_until(lambda: own_take() == "cut", "the plant's own take has cut with the device's")
+
     def test_a_restore_leaves_a_locked_receiver_the_sender_that_it_plays(self) -> None:
         backup = self.plant.dir / "backup.json"
         wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
