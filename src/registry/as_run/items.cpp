@@ -25,7 +25,9 @@ auto identity_of(const Item& item) {
 
 auto place_of(const Item& item) { return std::tuple(item.time(), turn_of(item), item.entry(), item.place()); }
 
+// What played wins, since a forced recovery may lose the cancel of a take that then airs.
 int certainty_of(const Item& item) {
+  if (has_played(item)) return 3;
   const auto progress = static_cast<Progress>(item.lines(0).progress());
   return progress == Progress::relayed ? 0 : progress == Progress::unconfirmed ? 1 : 2;
 }
@@ -35,6 +37,14 @@ Term term_of(Term kind, std::string_view name) {
 }
 
 }  // namespace
+
+bool has_played(const Item& item) {
+  return item.kind() != Item::TAKE || std::ranges::any_of(item.lines(), [](const Item::Line& line) {
+           const auto progress = static_cast<Progress>(line.progress());
+           return progress == Progress::cut || progress == Progress::resumed ||
+                  progress == Progress::reverted;
+         });
+}
 
 bool is_before(const Item& one, const Item& other) {
   return one.time() != other.time() ? one.time() < other.time() : identity_of(one) < identity_of(other);

@@ -15,6 +15,8 @@ inline constexpr const char* kNotKnown = "(unknown)";  // in place of a source
 inline PlantTime time_of(const Item& item) { return PlantTime{Nanos{item.time()}}; }
 inline Second second_of(PlantTime time) { return std::max<Second>(epoch_ns(time) / kNanosPerSecond, 0); }
 
+bool has_played(const Item& item);  // as all have but takes
+
 // By time. Two items of which neither is before the other tell of the same thing.
 bool is_before(const Item& one, const Item& other);
 

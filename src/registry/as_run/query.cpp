@@ -10,14 +10,6 @@ namespace {
 
 PlantTime at(std::int64_t nanos) { return PlantTime{Nanos{nanos}}; }
 
-bool has_played(const Item& item) {
-  return item.kind() != Item::TAKE || std::ranges::any_of(item.lines(), [](const Item::Line& line) {
-           const auto progress = static_cast<Progress>(line.progress());
-           return progress == Progress::cut || progress == Progress::resumed ||
-                  progress == Progress::reverted;
-         });
-}
-
 // The items nearest to the present, on one side of it.
 class Nearest {
  public:

@@ -6,7 +6,10 @@
 #include <fstream>
 
 #include "host/store/as_run_store.h"
+#include "host/store/database.h"
+#include "registry/evidence/status.h"
 #include "registry/log/storage.h"
+#include "tests/known_issue.h"
 
 namespace fabric::as_run {
 namespace {
@@ -128,6 +131,41 @@ TEST_F(StoredLog, AnotherIsGivenAllThatItLacksButADamagedSecond) {
   EXPECT_GT(pages, 2);
   EXPECT_EQ(held, Spans(seconds(0, 200)) - seconds(50, 51));
   EXPECT_EQ(stored(*other.storage).size(), 89U * 600);
+}
+
+TEST(Items, ATakeThatAiredSupersedesItsLostCancel) {
+  Items items(2);
+  items[0].add_lines()->set_progress(static_cast<std::uint32_t>(Progress::cancelled));
+  items[1].add_lines()->set_progress(static_cast<std::uint32_t>(Progress::cut));
+  put_in_order(items);
+  ASSERT_EQ(items.size(), 1U);
+  EXPECT_EQ(items[0].lines(0).progress(), static_cast<std::uint32_t>(Progress::cut));
+}
+
+TEST_F(StoredLog, KnownIssueLinesInAGapAreNeverCopied) {
+  const test::KnownIssue issue("stored(*other.storage)");
+  write({{5, "a"}, {15, "a"}}, seconds(0, 10));
+  const Options other;
+  Spans held;
+  for (int ask = 0; ask < 5; ++ask) {
+    const auto page = Archive(options_).page_for(held);
+    if (page.has_span()) held += decode_spans(Archive(other).take_page(page).covered());
+  }
+  EXPECT_THAT(stored(*other.storage), ElementsAre(15, 5));
+}
+
+TEST_F(StoredLog, KnownIssueDamagedTermsHideLinesUnnoticed) {
+  const test::KnownIssue issue("found_or_noticed");
+  write({{5, "a"}}, seconds(0, 10));
+  reopen();
+  store::Database(folder_ / "as-run.sqlite").run("UPDATE blocks SET terms = zeroblob(4)");
+  bool found_or_noticed = false;
+  try {
+    found_or_noticed = options_.storage->find({0, 2 * kStart, true, {destination_term("a")}}).has_value();
+  } catch (const log::StorageError&) {
+    found_or_noticed = true;
+  }
+  EXPECT_TRUE(found_or_noticed);
 }
 
 }  // namespace

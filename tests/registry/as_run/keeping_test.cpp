@@ -6,6 +6,7 @@
 
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
+#include "tests/known_issue.h"
 
 namespace fabric::lab {
 namespace {
@@ -339,6 +340,56 @@ TEST_F(KeptLog, PagesJoinUpWithNothingLostOrRepeated) {
       line.at("result") == "more" ? void(until = line.at("time").as_string()) : joined.push_back(line);
   }
   EXPECT_EQ(json::serialize(joined), json::serialize(whole));
+}
+
+TEST_F(KeptLog, KnownIssueAFileThatIsSetAsideTakesItsLastLinesWithIt) {
+  const test::KnownIssue issue(R"(all("reg3"))");
+  take("late", "cam2");
+  wait(1500ms);
+  disk("reg3") = {};
+  wait(25s);
+  EXPECT_THAT(all("reg3"), Contains(testing::AnyOf("late cut cam2", "missing")));
+}
+
+TEST_F(KeptLog, KnownIssueAShortPowerCutLeavesNoLine) {
+  const test::KnownIssue issue("of_the_outage");
+  for (Nanos off = 2400ms; off < 4s; off += 200ms) {
+    const std::string since = now();
+    for (const char* process : {"out", "reg1", "reg2"}) kill(process);
+    wait(off);
+    for (const char* process : {"out", "reg1", "reg2"}) start(process);
+    wait(10s);
+    const Lines of_the_outage = lines("all=true&since=" + since, "reg3");
+    EXPECT_THAT(of_the_outage, Contains(testing::AnyOf("unheard", "missing")));
+  }
+}
+
+TEST_F(KeptLog, KnownIssueAReplicaThatStartsEntersADeadNodeAgain) {
+  const test::KnownIssue issue(R"(all("reg3"))");
+  kill("out");
+  wait(8s);
+  kill("reg3");
+  start("reg3");
+  wait(10s);
+  ASSERT_THAT(all(), ElementsAre("unheard"));
+  EXPECT_THAT(all("reg3"), ElementsAre("unheard"));
+}
+
+TEST_F(KeptLog, KnownIssueADamagedBlockIsNeverMended) {
+  const test::KnownIssue issue(R"(all("reg3"))");
+  wait(5s);
+  disk("reg3").write({{as_run::Block{std::stoll(began_) + 1, {}, "not a block"}}}, disk("reg3").ledger(), 0);
+  all("reg3");
+  wait(25s);
+  EXPECT_THAT(all("reg3"), Not(Contains("missing")));
+}
+
+TEST_F(KeptLog, KnownIssueARestoreLeavesAGapForGood) {
+  const test::KnownIssue issue("all()");
+  const std::string backup = request("reg1", "GET", "/api/v1/admin/backup").body;
+  ASSERT_EQ(request("reg1", "POST", "/api/v1/admin/restore?confirm=0", backup).status, 201);
+  wait(20s);
+  EXPECT_THAT(all(), Not(Contains("missing")));
 }
 
 }  // namespace

@@ -1,0 +1,41 @@
+// The as-run log of a plant whose registry is recovered from a replica that had fallen behind.
+#include "tests/known_issue.h"
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+class RecoveredLog : public Apply {
+ protected:
+  RecoveredLog()
+      : Apply(R"(
+    source = [{ name = "cam{1..3}" }]
+    destination = [{ name = "mon1", node = "out1", route = "cam1", link_offset = "50ms" }]
+  )") {}
+};
+
+TEST_F(RecoveredLog, KnownIssueListsATakeTwice) {
+  const KnownIssue issue("lines_of_the_cue");
+  const ProcessId stale = follower();
+  const ProcessId other = leader();
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(2s), .routes = {route("mon1", "cam2")}})->outcome,
+            Outcome::accepted);
+  tap = [&](ProcessId from, ProcessId to, std::string_view) {
+    const auto is_replica = [&](ProcessId id) { return std::ranges::count(plant.replicas, id) != 0; };
+    return !is_replica(from) || !is_replica(to) || (from == stale) == (to == stale);
+  };
+  run(3s);
+  ASSERT_EQ(verdict(await(take(other, "mon1", "cam3"))), "\"accepted\"");
+  run(5s);
+  ASSERT_EQ(verdict(await(send(stale, "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  tap = nullptr;
+  run(10s);
+  const json::value lines = await(send(other, "GET", "/api/v1/as-run"));
+  const auto lines_of_the_cue = std::ranges::count_if(lines.as_array(), [](const json::value& line) {
+    return line.at("salvo") == "cue" && line.at("level") == "video";
+  });
+  EXPECT_LT(lines_of_the_cue, 2);
+}
+
+}  // namespace
+}  // namespace fabric::test
