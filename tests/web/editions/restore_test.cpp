@@ -45,7 +45,7 @@ TEST_F(Restore, MayFillALinkButReplacesWhatFillsItOnlyAsASalvoCould) {
   EXPECT_EQ(playing("mon2"), "cam2");
 }
 
-constexpr std::string_view kTwoSites = R"(
+constexpr std::string_view kHomeAndVenue = R"(
   house_rate = 25
   allow_faults = true
   formats.small = { width = 32, height = 18 }
@@ -65,7 +65,7 @@ constexpr std::string_view kEndsOfTwoSites = R"(
 
 class RestoreOfTwoSites : public Apply {
  protected:
-  RestoreOfTwoSites() : Apply(kEndsOfTwoSites, kTwoSites) {
+  RestoreOfTwoSites() : Apply(kEndsOfTwoSites, kHomeAndVenue) {
     run(5s);
     backup = get("/api/v1/admin/backup");
   }
