@@ -148,6 +148,8 @@ class StampSpan {
   void captured_by(PlantTime time) { captured_by_ = time; }
 
   ProcessId clock() const { return clock_; }
+  bool assumed() const { return claim_ >> 63 != 0; }
+  Cohort cohort() const;
 
   // Whether every packet of both is from one pass of one node's clock.
   bool shares_clock(const StampSpan& other) const {
@@ -166,7 +168,6 @@ class StampSpan {
   enum class Sources : std::uint8_t { none, one, several };
 
   void merge(std::uint64_t claim);
-  Cohort cohort() const;
 
   std::uint64_t claim_ = 0;  // as in a stamp, and true of every packet in the first one's tenure
   std::optional<std::uint64_t> other_tenure_;  // and of the rest

@@ -149,7 +149,7 @@ struct Flow {
   std::vector<ProcessId> via;          // routers to pass through: in each plane, the first that it can reach
   std::optional<EdgeAddress> second_input;  // the blue leg of `input` (ST 2022-7)
   Colorimetry colour = {};
-  bool sync_by_arrival = true;  // or else it is marked beside a picture that nothing else relates it to
+  bool sync_by_arrival = false;  // or else it is marked beside a picture that nothing else relates it to
 
   bool operator==(const Flow&) const = default;
 };

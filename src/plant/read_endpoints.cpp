@@ -142,7 +142,7 @@ class EndpointReader {
     if (flow.spare && flow.input) entry.fail(level.name, "a spare input is given its address later");
     if (entry.has("sender") && level.fields.has("node"))
       level.fields.fail("node", "the levels of a source with a sender share its node");
-    flow.sync_by_arrival = entry.flag("sync_by_arrival", true);
+    flow.sync_by_arrival = entry.flag("sync_by_arrival", false);
     if (locked) {
       if (!flow.spare && !flow.input) entry.fail("locked_within", "it is for foreign streams only");
       flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);

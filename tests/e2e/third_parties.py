@@ -24,9 +24,10 @@ FFMPEG_SENDER = """ffmpeg -nostdin -v error -sdp_file ffmpeg.sdp
         -f rtp rtp://127.0.0.1:{ports[1]}?pkt_size=300&localaddr=127.0.0.1"""
 GSTREAMER_SENDER = """gst-launch-1.0 -q
     filesrc location=gstreamer.video ! rawvideoparse format=uyvy width=64 height=36 framerate=25/1
-        ! rtpvrawpay pt=96 mtu=1452 ! udpsink host=127.0.0.1 port={ports[2]} bind-address=127.0.0.1
+        ! rtpvrawpay pt=96 mtu=1452 timestamp-offset=0
+        ! udpsink host=127.0.0.1 port={ports[2]} bind-address=127.0.0.1
     filesrc location=gstreamer.audio blocksize=288 ! rawaudioparse pcm-format=s24be sample-rate=48000
-        ! rtpL24pay pt=97 min-ptime=1000000 max-ptime=1000000
+        ! rtpL24pay pt=97 min-ptime=1000000 max-ptime=1000000 timestamp-offset=0
         ! udpsink host=127.0.0.1 port={ports[3]} bind-address=127.0.0.1"""
 GSTREAMER_SDP = """v=0
 c=IN IP4 127.0.0.1
@@ -114,7 +115,7 @@ class ThirdParties(unittest.TestCase):
         wait_until(lambda: self.tap.newest > cut + CHECKED_FRAMES + 1, "the cut is out")
 
         self.assertLessEqual(abs(self.sound_lead("ffmpeg", range(cut - CHECKED_FRAMES, cut))), 1)
-        self.sound_lead("gstreamer", range(cut, cut + CHECKED_FRAMES))  # it sends no reports to align by
+        self.assertLessEqual(abs(self.sound_lead("gstreamer", range(cut, cut + CHECKED_FRAMES))), 1)
         around = range(cut - CHECKED_FRAMES, cut + CHECKED_FRAMES)
         for name in DESTINATIONS[:2]:
             for level, expected in [("video", self.tap.picture(around)), ("audio", self.tap.sound(around))]:

@@ -9,14 +9,14 @@ namespace fabric::cli {
 namespace {
 
 constexpr std::string_view kKinds[] = {"cut_off",   "first_route",  "no_path", "link_offset",
-                                       "real_link", "single_point", "reach"};
+                                       "real_link", "single_point", "reach",   "lip_sync"};
 
 enum class Severity : std::uint8_t { note, warning, error };
 constexpr std::string_view kSeverities[] = {"note", "warning", "error"};
 
 // A plant may be built with one of something on purpose, and a tight monitor is not meant for far sources.
 Severity severity_of(const Finding& finding) {
-  if (finding.kind == Finding::Kind::reach) return Severity::note;
+  if (finding.kind == Finding::Kind::reach || finding.kind == Finding::Kind::lip_sync) return Severity::note;
   return finding.kind == Finding::Kind::single_point ? Severity::warning : Severity::error;
 }
 

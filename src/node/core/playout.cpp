@@ -5,6 +5,7 @@
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
+#include "plant/in_step.h"
 
 namespace fabric {
 namespace {
@@ -63,6 +64,7 @@ Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
 
 // An output's position is that of its place in the rings, so one that is removed only leaves its group.
 void Playout::take_edition(const Plant& plant, ProcessId self) {
+  plant_ = &plant;
   const auto removed = [&](std::size_t index) { return plant.destinations[outputs_[index].id].removed; };
   for (Group& group : groups_) {
     for (const std::size_t index : group.members) {
@@ -383,13 +385,20 @@ Alignment Playout::align(const Group& group, bool last_chance) {
       if (other == i) break;
       if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
       if (agreement == Agreement::too_wide) mark = Mark::clock_bound;
-      if (parts_[i].stamps.is_out_of_step_with(parts_[other].stamps) &&
-          levels_[i].flow != levels_[other].flow)
-        mark = Mark::out_of_step;
+      if (!are_in_step(other, i)) mark = Mark::out_of_step;
     }
     if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
   }
   return alignment;
+}
+
+bool Playout::are_in_step(std::size_t earlier, std::size_t later) const {
+  const StampSpan& first = parts_[earlier].stamps;
+  const StampSpan& second = parts_[later].stamps;
+  if ((!first.assumed() && !second.assumed()) || levels_[earlier].flow == levels_[later].flow) return true;
+  return !first.is_out_of_step_with(second) &&
+         is_vouched_for(*plant_, {levels_[earlier].flow, first.cohort()},
+                        {levels_[later].flow, second.cohort()}, first.shares_clock(second));
 }
 
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of

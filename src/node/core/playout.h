@@ -110,10 +110,12 @@ class Playout {
   bool gather(LocalTime now, const Switcher& switcher, Group& group, const Settled& settled,
               bool last_chance);
   Alignment align(const Group& group, bool last_chance);
+  bool are_in_step(std::size_t earlier, std::size_t later) const;  // two levels, as far as their inputs go
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
   void note_needs(PlantTime now, std::size_t index, const Group& group);
   void write(std::size_t index, const Group& group, const OutputFrame& frame);
 
+  const Plant* plant_ = nullptr;
   Io& io_;
   const Clock& clock_;
   Feeds& feeds_;

@@ -14,8 +14,10 @@ bool is_data(const Spare& spare) { return spare.stream->flow().format.essence ==
 
 Cohort kept_by(const Spare& spare) {
   const Placement& placement = spare.stream->placement();
-  return placement.has_left_cohort() ? Cohort{} : placement.cohort();
+  return placement.has_left_cohort() || placement.cohort().is_unsorted() ? Cohort{} : placement.cohort();
 }
+
+bool has_rank(Cohort cohort) { return cohort.is_overflow() || cohort.rank != Cohort::kAnyRank; }
 
 // Data comes last, since it is in step with anything within half a frame.
 auto precedence(const Spare& spare) {
@@ -26,7 +28,9 @@ auto precedence(const Spare& spare) {
 std::optional<LipSync::Gap> gap_between(const Spare& one, const Spare& other) {
   if (one.stream == other.stream || !wait_alike(one.stream->flow(), other.stream->flow()))
     return std::nullopt;
-  return LipSync::gap(*one.stream, *other.stream, one.stepped - other.stepped);
+  const auto gap = LipSync::gap(*one.stream, *other.stream, one.stepped - other.stepped);
+  // What placed two together holds while they run on, though a step has since hidden it.
+  return !gap && one.leader == other.leader && one.shown && other.shown ? LipSync::Gap{} : gap;
 }
 
 // For two of one family, though only others relate them.
@@ -92,11 +96,15 @@ void find_mixed(std::span<Spare> spares) {
 
 // Of that family, or of a new one.
 Cohort unused(const std::set<Cohort>& used, std::uint8_t family) {
-  for (Cohort next{family}; family != 0 && next.rank < 1 << Cohort::kRankBits; ++next.rank) {
+  for (Cohort next{family, Cohort::kAnyRank + 1}; family != 0 && next.rank < 1 << Cohort::kRankBits;
+       ++next.rank) {
     if (!used.contains(next)) return next;
   }
-  for (Cohort next{1}; family == 0 && next.family < 1 << Cohort::kFamilyBits; ++next.family) {
-    if (!next.is_overflow() && std::ranges::count(used, next.family, &Cohort::family) == 0) return next;
+  for (Cohort next{1, Cohort::kAnyRank + 1}; family == 0 && next.family < 1 << Cohort::kFamilyBits;
+       ++next.family) {
+    if (!next.is_overflow() && !next.is_unsorted() &&
+        std::ranges::count(used, next.family, &Cohort::family) == 0)
+      return next;
   }
   Cohort next{Cohort::kFirstOverflow};
   while (next != Cohort::last_resort() && used.contains(next)) next = Cohort::unpack(next.packed() + 1);
@@ -109,7 +117,7 @@ const Spare* find_match(const Spare& spare, std::span<const Spare> sorted) {
   std::vector<const Spare*> indirect;
   std::set<Cohort> apart;
   for (const Spare& other : sorted) {
-    if (other.head != spare.head || other.cohort.family == 0 || other.cohort == Cohort::last_resort())
+    if (other.head != spare.head || !has_rank(other.cohort) || other.cohort == Cohort::last_resort())
       continue;
     if ((spare.mixed || other.mixed) && other.leader != spare.leader) continue;
     const std::optional<LipSync::Gap> gap = gap_between(spare, other);
@@ -139,18 +147,23 @@ bool is_alone(const Spare& spare, std::span<const Spare> spares) {
 Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<Cohort>& used) {
   const Spare& spare = spares[index];
   const std::span sorted = spares.first(index);
-  if (std::ranges::count(spares, spare.head, &Spare::head) == 1) return {};
-  // Data may be in step with streams of several ranks, so it has none unless that keeps it from one.
-  const auto is_apart = [&](const Spare& other) {
-    const std::optional<LipSync::Gap> gap = gap_between(spare, other);
-    return gap && !is_in_step(spare, *gap);
-  };
-  if (is_data(spare) && std::ranges::none_of(spares, is_apart)) return {};
-  if (const Spare* match = find_match(spare, sorted)) return match->cohort;
+  if (std::ranges::count(spares, spare.head, &Spare::head) == 1) {
+    // With no cohort, a locked stream would pass for one that plays at its own time.
+    const Flow& flow = spare.stream->flow();
+    return flow.locked_within ? Cohort::in_own_source(static_cast<std::size_t>(flow.format.essence))
+                              : Cohort{};
+  }
   std::uint8_t family = 0;
   for (const Spare& other : sorted) {
     if (family == 0 && other.head == spare.head && !other.cohort.is_overflow()) family = other.cohort.family;
   }
+  // Data may be in step with streams of several ranks, so it has none unless that keeps it from one.
+  const auto is_apart = [&](const Spare& other) {
+    return other.head == spare.head && !is_in_step(spare, gap_in_family(spare, other));
+  };
+  if (is_data(spare) && family != 0 && std::ranges::none_of(spares, is_apart))
+    return {family, Cohort::kAnyRank};
+  if (const Spare* match = find_match(spare, sorted)) return match->cohort;
   const Cohort kept = kept_by(spare);
   const auto has_taken_it = [&](const Spare& other) {
     return family == 0 && !kept.is_overflow() ? other.cohort.family == kept.family : other.cohort == kept;
@@ -158,7 +171,8 @@ Cohort choose(std::span<const Spare> spares, std::size_t index, const std::set<C
   const bool fits = kept.is_overflow() ? kept != Cohort::last_resort()
                     : family == 0      ? kept.family != 0
                                        : kept.family == family;
-  const Cohort own = fits && std::ranges::none_of(sorted, has_taken_it) ? kept : unused(used, family);
+  const Cohort own =
+      fits && has_rank(kept) && std::ranges::none_of(sorted, has_taken_it) ? kept : unused(used, family);
   // Numbers that may run out are left to those that have to be told from each other.
   const bool is_scarce = own.is_overflow() && spares.size() > Cohort::kOverflows;
   return is_scarce && is_alone(spare, spares) ? Cohort::last_resort() : own;

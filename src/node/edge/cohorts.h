@@ -9,6 +9,7 @@ namespace fabric::edge {
 struct Spare {
   ForeignStream* stream = nullptr;
   const ForeignStream* leader = nullptr;  // against which it is placed, or itself
+  bool shown = true;                      // more than arrival places it so
   Cohort cohort{};
   std::size_t head = 0;  // of its family, while they are sorted
   Nanos later{0};        // how much later than that head it plays

@@ -151,25 +151,37 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   sync.set_leader_phase(leader_phase_.count());
   sync.set_shared(shared_.count());
   sync.set_disputed(disputed_);
+  sync.set_two_clocks(two_clocks_);
+  sync.set_usual(usual_.count());
 }
 
 void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
-  basis_ = std::max(basis_, static_cast<Basis>(old.lip_sync().basis()));
+  basis_ = static_cast<Basis>(old.lip_sync().basis());
+  two_clocks_ = old.lip_sync().two_clocks();
+  if (two_clocks_) usual_ = Nanos{old.lip_sync().usual()};
   leader_phase_ = Nanos{old.lip_sync().leader_phase()};
   shared_ = Nanos{old.lip_sync().shared()};
   shared_at_ = now;
   disputed_ = old.lip_sync().disputed();
 }
 
-LipSync& ForeignSource::sync_of(const ForeignStream& stream) {
-  return std::ranges::find(members_, &stream, &Member::stream)->sync;
+void ForeignSource::write_hand_over(const ForeignStream& stream, pb::InputHandOver& out) const {
+  const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
+  member.sync.write_hand_over(out);
+  if (member.apart) out.mutable_lip_sync()->set_apart(member.apart->count());
+}
+
+void ForeignSource::inherit(PlantTime now, const ForeignStream& stream, const pb::InputHandOver& old) {
+  Member& member = *std::ranges::find(members_, &stream, &Member::stream);
+  member.sync.inherit(now, old);
+  member.apart = old.lip_sync().has_apart() ? std::optional(Nanos{old.lip_sync().apart()}) : std::nullopt;
 }
 
 void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
   for (const auto& [flow, foreign] : flows_) {
     pb::InputHandOver& input = *out.add_inputs();
     input.set_flow(flow);
-    foreign.source->sync_of(*foreign.stream).write_hand_over(input);
+    foreign.source->write_hand_over(*foreign.stream, input);
     input.set_cohort(foreign.stream->placement().cohort().packed());
     if (foreign.pairing) {
       pb::InputHandOver::Pairing& pairing = *input.mutable_pairing();
@@ -189,11 +201,11 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
     const Foreign& foreign = found->second;
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
-    foreign.source->sync_of(*foreign.stream).inherit(now, input);
+    foreign.source->inherit(now, *foreign.stream, input);
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
-    if (input.lip_sync().disputed()) foreign.stream->hold_back(now, InputFault::jumped);
-    foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
+    if (foreign.pairing) foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }
+  for (auto& [id, source] : sources_) source.name_cohorts(now);
   return misplaced;
 }
 

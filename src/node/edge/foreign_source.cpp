@@ -9,6 +9,19 @@ namespace {
 // Long enough that a sender's stall and catching up do not look like drift.
 constexpr Nanos kWindow = 500ms;
 
+PlantTime first_frame(const ForeignStream& stream) { return stream.origin() + stream.phase(); }
+
+// `index` is the leader's among its source's streams.
+Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
+  if (leader.plays_at_own_time()) return {};
+  const Rate rate = leader.flow().format.rate;
+  const PlantTime delay{leader.origin() + leader.waits() - (leader.stamped_origin() - leader.bridged())};
+  const FrameNumber frames = frame_at(delay + frame_period(rate) / 2, rate);
+  const bool is_whole = abs(delay - frame_start(frames, rate)) <= 1s / double{kVideoClockRate};
+  return is_whole && frames.value >= 0 && frames.value < Cohort::kDelays ? Cohort::delayed_by(frames.value)
+                                                                         : Cohort::in_own_source(index);
+}
+
 }  // namespace
 
 void ForeignSource::add(ForeignStream& stream, bool leads) {
@@ -18,7 +31,9 @@ void ForeignSource::add(ForeignStream& stream, bool leads) {
 
 void ForeignSource::remove(const ForeignStream& stream) {
   std::erase_if(members_, [&](const Member& each) { return each.stream == &stream; });
-  if (!members_.empty() && std::ranges::none_of(members_, &Member::apart)) members_.front().stream->release();
+  if (!members_.empty() &&
+      std::ranges::none_of(members_, [](const Member& each) { return each.apart && !each.given_up; }))
+    members_.front().stream->release();
 }
 
 void ForeignSource::shield(const ForeignStream& stream, bool shielded, bool leader_too) {
@@ -27,17 +42,34 @@ void ForeignSource::shield(const ForeignStream& stream, bool shielded, bool lead
   member.leader_too = leader_too;
 }
 
-const ForeignStream& ForeignSource::placed_by(PlantTime now, const ForeignStream& stream) const {
+ForeignSource::Placed ForeignSource::place_of(PlantTime now, const ForeignStream& stream) const {
   const ForeignStream* leader = this->leader(now);
-  return leader != nullptr && std::ranges::find(members_, &stream, &Member::stream)->placed ? *leader
-                                                                                            : stream;
+  const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
+  if (leader == nullptr || leader == &stream || !member.placed) return {&stream};
+  if (stream.flow().locked_within) return {leader};
+  if (member.apart || member.sync.is_disputed()) return {leader, Standing::astray};
+  return {leader, member.sync.is_by_arrival() ? Standing::by_arrival : Standing::shown};
+}
+
+// A stream that has stopped keeps its cohort, for what its buffer still holds.
+void ForeignSource::name_cohorts(PlantTime now) {
+  for (const Member& member : members_) {
+    if (!member.stream->active(now)) continue;
+    const auto [leader, standing] = place_of(now, *member.stream);
+    const std::size_t index = std::ranges::find(members_, leader, &Member::stream) - members_.begin();
+    member.stream->set_cohort(now, standing == Standing::shown    ? cohort_led_by(*leader, index)
+                                   : standing == Standing::astray ? Cohort::last_resort()
+                                                                  : Cohort{});
+  }
 }
 
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
+  const bool was_active = stream.active(arrived);
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none;
+  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none ||
+                      stream.active(arrived) != was_active;
   if (is_due) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kWindow) return is_due;
   window_began_ = arrived;
@@ -54,52 +86,69 @@ void ForeignSource::on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_
 }
 
 ForeignStream* ForeignSource::leader(PlantTime now) const {
-  const auto first =
-      std::ranges::find_if(members_, [&](const Member& each) { return each.stream->active(now); });
-  return first == members_.end() ? nullptr : first->stream;
+  const Member* first = nullptr;
+  for (const Member& each : members_) {
+    if (each.stream->active(now) && (first == nullptr || (first->apart && !each.apart))) first = &each;
+  }
+  return first == nullptr ? nullptr : first->stream;
 }
 
 void ForeignSource::align(PlantTime now, const ForeignStream* started) {
   ForeignStream* leader = this->leader(now);
+  if (leader == nullptr) return;
   for (Member& member : members_) {
-    member.apart = false;
+    member.restarted |= started == leader || started == member.stream;
     member.stream->release();
   }
+  // Locked sound that has left its picture goes back to its own time.
+  if (leader == members_.front().stream && leader->flow().locked_within &&
+      leader->flow().format.essence == Essence::audio && !leader->plays_at_own_time())
+    leader->move_to(now, leader->locked_origin());
   for (Member& member : members_) {
-    auto& [stream, sync, placed, shielded, leader_too, given_up, apart] = member;
-    if (stream == leader || !stream->active(now)) continue;
-    const Flow& flow = stream->flow();
-    if (flow.locked_within && flow.format.essence != Essence::audio) continue;
-    const bool newcomer = !std::exchange(placed, true);
-    const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
-    const PlantTime target =
-        flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
-    if (!flow.sync_by_arrival && !flow.locked_within && sync.is_by_arrival())
-      stream->hold_back(now, InputFault::unrelated);
-    if (sync.is_disputed()) stream->hold_back(now, InputFault::jumped);
-    if (stays_apart(now, member, *leader, target)) continue;
-    // Arrival alone is no reason to interrupt sound that has just been given a picture.
-    if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
-        abs(target - stream->origin()) < frame_period(flow.format.rate))
-      continue;
-    // What the buffers hold from before a step was in step where it lay.
-    const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kWindow;
-    if (abs(target - stream->origin()) > 2us &&
-        stream->move_to(now, target, stepped ? flow.input_buffer : 0ns))
-      ++counts_.slips;
+    if (member.stream != leader && member.stream->active(now)) place(now, member, *leader);
   }
 }
 
-bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {
-  const ForeignStream& stream = *member.stream;
+void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) {
+  ForeignStream& stream = *member.stream;
+  LipSync& sync = member.sync;
   const Flow& flow = stream.flow();
-  const Nanos later = parted(stream, leader, target);
-  const bool holds = can_hold(flow, later);
+  const bool newcomer = !std::exchange(member.placed, true);
+  if (flow.locked_within && flow.format.essence != Essence::audio) return;
+  const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.origin();
+  // A place that only arrival gave it is not worth staying muted for.
+  const bool is_lost =
+      member.apart &&
+      (!sync.follows(leader) || (sync.is_by_arrival() && abs(parted(stream, leader, here)) > kFarJump));
+  const bool afresh = std::exchange(member.restarted, false) || newcomer || is_lost || stream.unplayed(now);
+  const PlantTime target =
+      flow.locked_within ? sync.place_locked(stream, leader) : sync.place(now, stream, leader, here, afresh);
+  if (!flow.locked_within) {
+    if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
+    if (sync.is_disputed()) stream.note(now, InputFault::jumped);
+    if (stays_apart(now, member, leader, target)) return;
+    // Arrival alone is no reason to interrupt sound that has just been given a picture.
+    if (newcomer && sync.is_by_arrival() && !stream.unplayed(now) && flow.spare &&
+        abs(target - stream.origin()) < frame_period(flow.format.rate))
+      return;
+  }
+  // What the buffers hold from before a step was in step where it lay.
+  const bool stepped = now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
+  if (abs(target - stream.origin()) > 2us && stream.move_to(now, target, stepped ? flow.input_buffer : 0ns))
+    ++counts_.slips;
+}
+
+bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {
+  const Nanos later = parted(*member.stream, leader, target);
+  const bool holds = can_hold(member.stream->flow(), later);
   member.given_up = !holds && (member.given_up || !member.shielded);
-  if (holds || member.given_up || flow.locked_within || &leader != members_.front().stream) return false;
-  member.apart = true;
-  member.placed = false;
-  if (!member.leader_too) leader.hold_back(now, -later);
+  member.apart = holds ? std::nullopt : std::optional(target - first_frame(leader));
+  if (holds) return false;
+  if (member.given_up || member.leader_too || &leader != members_.front().stream) {
+    member.stream->note_apart(now, later);
+  } else {
+    leader.hold_back(now, -later);
+  }
   return true;
 }
 
@@ -108,7 +157,8 @@ void ForeignSource::follow_drift(PlantTime now) {
   if (leader == nullptr) return;
   boost::container::small_vector<ForeignStream*, 8> together;
   for (const Member& each : members_) {
-    each.apart ? follow_drift(now, *each.stream, {&each.stream, 1}) : together.push_back(each.stream);
+    each.apart&& each.stream != leader ? follow_drift(now, *each.stream, {&each.stream, 1})
+                                       : together.push_back(each.stream);
   }
   follow_drift(now, *leader, {together.data(), together.size()});
 }

@@ -6,6 +6,13 @@
 
 namespace fabric::edge {
 
+// How a stream stands to the one that leads it.
+enum class Standing : std::uint8_t {
+  shown,       // in step, by timestamps or reports
+  by_arrival,  // perhaps in step
+  astray,      // too far from it for the buffer, or in doubt after a step
+};
+
 // The first active stream leads: the video, where there is one. The others are placed against it. When the
 // sender's clock has drifted far enough, all of them move by whole frames, as in a frame synchroniser, so
 // nothing is resampled and lip sync is kept.
@@ -16,8 +23,8 @@ class ForeignSource {
   void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
   void remove(const ForeignStream& stream);
 
-  // Others play the stream without its leader. If the two are too far apart, the stream stays where it is.
-  // The leader is then given up, unless others play that without the stream.
+  // Others play the stream without its leader. If the two are too far apart, the
+  // leader is given up, unless others play that without the stream.
   void shield(const ForeignStream& stream, bool shielded, bool leader_too);
 
   bool empty() const { return members_.empty(); }
@@ -26,10 +33,17 @@ class ForeignSource {
   bool on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
   void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
 
-  // The stream against which it is placed, or itself.
-  const ForeignStream& placed_by(PlantTime now, const ForeignStream& stream) const;
+  struct Placed {
+    const ForeignStream* leader = nullptr;  // against which it is placed, or itself
+    Standing standing = Standing::shown;
+  };
+  Placed place_of(PlantTime now, const ForeignStream& stream) const;
 
-  LipSync& sync_of(const ForeignStream& stream);
+  // For the streams of one source, which are compared with no others.
+  void name_cohorts(PlantTime now);
+
+  void write_hand_over(const ForeignStream& stream, pb::InputHandOver& out) const;
+  void inherit(PlantTime now, const ForeignStream& stream, const pb::InputHandOver& old);
 
  private:
   struct Member {
@@ -38,12 +52,17 @@ class ForeignSource {
     bool placed = false;  // against a leader
     bool shielded = false;
     bool leader_too = false;
-    bool given_up = false;  // it was too far from its leader before it was shielded, and still is
-    bool apart = false;     // it is left where it was, and keeps time by itself
+    bool given_up = false;   // it was too far from its leader before it was shielded, and still is
+    bool restarted = false;  // it or its leader, since it was placed
+
+    // The buffer cannot hold it where it belongs, which is so long after its leader's first frame. It is left
+    // where it was and keeps time by itself, so that it still plays alone.
+    std::optional<Nanos> apart;
   };
 
   ForeignStream* leader(PlantTime now) const;
   void align(PlantTime now, const ForeignStream* started);
+  void place(PlantTime now, Member& member, ForeignStream& leader);
   bool stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target);
   void follow_drift(PlantTime now);
   void follow_drift(PlantTime now, const ForeignStream& leader, std::span<ForeignStream* const> streams);

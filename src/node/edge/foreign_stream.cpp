@@ -79,7 +79,9 @@ void ForeignStream::take_report() {
   if (!offset) return;
   const Nanos since_first = time_of(steps_.ticks_of(report.timestamp + *offset));
   const Nanos lead = steps_.arrival_origin() + since_first - arrived;
-  const bool fits = lead <= kReportLeadsBy && lead >= -kReportTrailsBy;
+  // A sender that has stalled goes on reporting its present, however far behind that its packets are.
+  const bool fits = (lead <= kReportLeadsBy && lead >= -kReportTrailsBy) ||
+                    reported_.agrees(arrived, report.wall - since_first);
   if (fits) reported_.add(arrived, report.wall - since_first);
   if (!fits || reported_.erratic()) ++counts_.reports_ignored;
 }
@@ -87,7 +89,8 @@ void ForeignStream::take_report() {
 bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   const PlantTime before = this->origin();
   const bool playing = active(now) && !unplayed(now);
-  playing ? placement_.move(now, origin, longer_gap) : placement_.put(origin);
+  // One that has stopped may be back, or have content left, within the frame that its partner plays unmoved.
+  running_ && !unplayed(now) ? placement_.move(now, origin, longer_gap) : placement_.put(origin);
   if (this->origin() == before) return false;
   read_by_ = {};
   doubted_until_ = now + flow_.lag + kTroubleLasts;
@@ -105,12 +108,17 @@ void ForeignStream::wait_as_long_as(const Flow& leader) {
 
 void ForeignStream::hold_back(PlantTime now, Nanos apart) {
   held_back_ = true;
+  note_apart(now, apart);
+}
+
+void ForeignStream::note_apart(PlantTime now, Nanos apart) {
   troubles_.note(now, apart > 0ns ? InputFault::late : InputFault::early, abs(apart));
 }
 
-void ForeignStream::hold_back(PlantTime now, InputFault why) {
-  held_back_ = true;
-  troubles_.note(now, why);
+// Data belongs to its nearest frame, whatever its phase.
+bool ForeignStream::plays_at_own_time() const {
+  if (!flow_.locked_within) return false;
+  return framed() ? flow_.format.essence == Essence::data || phase() == 0ns : origin() == locked_origin_;
 }
 
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.

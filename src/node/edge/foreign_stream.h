@@ -72,8 +72,13 @@ class ForeignStream final : public Input {
   // It does not play while a stream that must not move is too far from it: so much earlier, or later if
   // negative.
   void hold_back(PlantTime now, Nanos apart);
-  void hold_back(PlantTime now, InputFault why);  // likewise, while its place is in doubt
   void release() { held_back_ = false; }
+
+  // Why it is marked beside its leader. By itself it plays on.
+  void note_apart(PlantTime now, Nanos apart);
+  void note(PlantTime now, InputFault fault) { troubles_.note(now, fault); }
+
+  bool plays_at_own_time() const;  // it is locked, and has been moved neither to the grid nor with a picture
 
   // How long after its place on the timeline content came, at best, in the last window.
   Nanos lateness() const { return steps_.arrival_origin() - origin(); }
@@ -82,6 +87,7 @@ class ForeignStream final : public Input {
 
   // The instant of the first timestamp, if timestamps count from the epoch, as ST 2110's do.
   PlantTime stamped_origin() const;
+  PlantTime locked_origin() const { return locked_origin_; }  // as that was before any step
   std::uint32_t first_timestamp() const { return steps_.first_timestamp(); }
   const ReportedClock& reported() const { return reported_; }
 

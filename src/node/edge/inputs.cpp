@@ -188,19 +188,23 @@ std::map<FlowId, FlowId> Inputs::leaders() const {
   return leaders;
 }
 
-// Locked streams keep their own timestamps, and so are in step wherever they play.
-void Inputs::review_cohorts(PlantTime now) {
-  if (pairings_.empty()) return;
+// After that stream's source has looked at its places. Only open spares are compared with each other.
+void Inputs::review_cohorts(PlantTime now, const Foreign& heard) {
+  if (!heard.pairing) return heard.source->name_cohorts(now);
   std::vector<Spare> spares;
   bool moved = false;
   for (auto& [id, foreign] : flows_) {
+    if (!foreign.pairing) continue;
     ForeignStream& stream = *foreign.stream;
-    if (!foreign.pairing || stream.flow().locked_within) continue;
-    if (stream.active(now)) {
-      spares.push_back({&stream, &foreign.source->placed_by(now, stream)});
-      moved = moved || stream.placement().has_left_cohort();
-    } else {
+    const auto [leader, standing] = foreign.source->place_of(now, stream);
+    if (!stream.active(now) || leader->plays_at_own_time()) {
       stream.set_cohort(now, {});
+    } else if (standing == Standing::astray) {
+      stream.set_cohort(now, Cohort::last_resort());
+    } else {
+      const bool shown = standing == Standing::shown;
+      spares.push_back({&stream, shown || stream.flow().sync_by_arrival ? leader : &stream, shown});
+      moved = moved || stream.placement().has_left_cohort();
     }
   }
   if (!moved && abs(now - cohorts_reviewed_) < kCohortsLast) return;
@@ -337,7 +341,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
       if (!heard && !rtcp) foreign->stream->note_filtered(arrived, host_of(from));
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
-      review_cohorts(arrived);
+      review_cohorts(arrived, *foreign);
     } else if (foreign->is_third_partys && is_plants_own(packet)) {
       if (!foreign->stream->active(arrived)) foreign->stream->note_filtered(arrived, host_of(from));
     } else if (!claimed || is_for(*each)) {
@@ -346,7 +350,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
       if (auto& check = foreign->stream->sender_check; check && check->take_news()) has_new_stranger_ = true;
       const bool is_back = !was_active && foreign->stream->active(arrived);  // and has lost its cohort
       if (is_back) cohorts_reviewed_ = {};
-      if (is_due || is_back) review_cohorts(arrived);
+      if (is_due || is_back) review_cohorts(arrived, *foreign);
     }
   }
 }

@@ -93,7 +93,7 @@ class Inputs {
   void find_patient();
   void note_own_senders(const Plant& plant, ProcessId self);
   bool is_plants_own(Bytes packet) const;
-  void review_cohorts(PlantTime now);
+  void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
   Counts& counts_;

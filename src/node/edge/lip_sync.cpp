@@ -107,14 +107,21 @@ LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const Fore
 }
 
 PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
-                         bool afresh) {
+                         PlantTime here, bool afresh) {
   const bool anew = afresh || leader_ != &leader;
   const LipSync before = *this;
   if (anew) *this = {};
+  // Two clocks never come back together, so what parted them was a queue.
+  if (two_clocks_) {
+    const Evidence one_clock = LipSync().best_evidence(stream, leader);
+    two_clocks_ =
+        one_clock.basis == Basis::arrival || abs(parted(stream, leader, one_clock.origin) - usual_) > kSudden;
+  }
   const Evidence best = best_evidence(stream, leader);
   if (anew) {
     leader_ = &leader;
-    basis_ = best.basis;
+    // A stream that stays where it is has no better place for having another leader.
+    basis_ = afresh ? best.basis : std::min(best.basis, before.basis_);
     leader_phase_ = leader.phase();
     shared_at_ = now;
     // A dispute ends with the stream that stepped, whose new start is believed like any other.
@@ -123,10 +130,10 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
       calm_ = before.calm_;
       disputed_ = before.disputed_;
     }
-    return afresh ? despite_steps(stream, leader, best) : stream.origin();
+    return afresh ? despite_steps(stream, leader, best) : here;
   }
-  if (stream.on_trial() || leader.on_trial()) return stream.origin();
-  return review(now, stream, leader, best);
+  if (stream.on_trial() || leader.on_trial()) return here;
+  return review(now, stream, leader, here, best);
 }
 
 // A restart, or a step of both, does not undo an earlier step of either, unless their arrival says so.
@@ -157,11 +164,12 @@ PlantTime LipSync::despite_steps(const ForeignStream& stream, const ForeignStrea
 }
 
 PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
-                          const Evidence& best) {
+                          PlantTime here, const Evidence& best) {
+  const PlantTime before = here;
   const Nanos frame = frame_period(stream.flow().format.rate);
   const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
   const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
-  PlantTime here = stream.origin() - (leader.phase() - std::exchange(leader_phase_, leader.phase()));
+  here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
   here += share_step(stream, leader);
 
   const auto adopt = [&] {
@@ -177,7 +185,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const bool erratic = stream.reported().erratic() || leader.reported().erratic();
   if (basis_ == Basis::reports && erratic) return adopt();
   if (best.basis > basis_ && (together || calm)) return adopt();
-  if (const Nanos by = basis_ == Basis::reports ? 0ns : drift(now, stream, leader); by != 0ns) {
+  if (const Nanos by = basis_ == Basis::reports ? 0ns : drift(now, stream, leader, before); by != 0ns) {
     basis_ = Basis::arrival;
     disputed_ = false;
     two_clocks_ = true;
@@ -222,10 +230,11 @@ bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const F
 // Streams that part slowly are on two clocks, and arrival is right. If they part suddenly, a path has
 // changed, and their timestamps are right. A sender's first moments are no guide. Returns the move that is
 // due.
-Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
+Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                     PlantTime here) {
   const bool young = now - std::max(stream.started(), leader.started()) < 3 * kTogether / 2;
-  if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, stream.origin());
-  const Nanos apart = parted(stream, leader, stream.origin()) - usual_;
+  if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, here);
+  const Nanos apart = parted(stream, leader, here) - usual_;
   const Nanos change = apart - std::exchange(parted_, apart);
   if (abs(change) > kSudden && !young) sudden_ += change;
   sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));

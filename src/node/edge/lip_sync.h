@@ -19,8 +19,10 @@ bool wait_alike(const Flow& flow, const Flow& other);
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {
  public:
-  // The origin that the stream should have. `afresh` forgets where it is.
-  PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
+  // The origin that the stream should have. `here` is where it was last placed, which `afresh` forgets.
+  PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here,
+                  bool afresh);
+  bool follows(const ForeignStream& leader) const { return leader_ == &leader; }
   PlantTime place_locked(const ForeignStream& sound, const ForeignStream& leader);
 
   // How much later than the other a stream plays. Nothing if only their arrival relates them.
@@ -75,10 +77,10 @@ class LipSync {
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
-  PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+  PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here,
                    const Evidence& best);
   bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
-  Nanos drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
+  Nanos drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here);
 
   const ForeignStream* leader_ = nullptr;
   Basis basis_ = Basis::arrival;

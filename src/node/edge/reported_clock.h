@@ -13,12 +13,15 @@ inline constexpr Nanos kReportTolerance = 3ms;  // reports are good to about a m
 class ReportedClock {
  public:
   // `origin` is the stream's first timestamp on the sender's wall clock.
-  void add(PlantTime arrived, Nanos origin) {
-    const auto agrees = [&](const std::optional<Said>& said) {
+  bool agrees(PlantTime arrived, Nanos origin) const {
+    const auto with = [&](const std::optional<Said>& said) {
       const Nanos drift = said ? abs(arrived - said->arrived) / 1000 : 0ns;
       return said && abs(origin - said->origin) <= kReportTolerance + drift;
     };
-    dissents_ = !said_[0] || agrees(said_[0]) || agrees(said_[1]) ? 0 : dissents_ + 1;
+    return with(said_[0]) || with(said_[1]);
+  }
+  void add(PlantTime arrived, Nanos origin) {
+    dissents_ = !said_[0] || agrees(arrived, origin) ? 0 : dissents_ + 1;
     said_ = {Said{arrived, origin}, said_[0]};
   }
 

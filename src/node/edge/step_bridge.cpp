@@ -128,9 +128,17 @@ StepBridge::Fit StepBridge::fit(const Piece& piece) const {
   return leaps ? Fit::leaps : Fit::fits;
 }
 
+// Its number and its timestamp follow the last, whenever it comes: the sender has stalled, or is catching up.
+// A wild timestamp can pass for a loss, but nothing comes early because of one.
+bool StepBridge::runs_on(const Piece& piece) const {
+  if (abs(time_of(piece.jump)) > (framed() ? kRounding : time_of(1)) || piece.place.ticks < last_ticks_)
+    return false;
+  return sequence_.is_next(piece.place.sequence) || piece.punctual_origin > arrival_origin_;
+}
+
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
 bool StepBridge::is_step(const Piece& piece) const {
-  if (!is_plausible(piece)) return true;
+  if (!is_plausible(piece)) return !runs_on(piece);
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
   if (!framed()) {
@@ -240,6 +248,7 @@ void StepBridge::try_pause(const Piece& piece) {
 
 bool StepBridge::follow(Piece& piece) {
   stray_.clear();
+  if (!is_plausible(piece)) arrival_origin_ = piece.punctual_origin;
   if (try_step(piece)) return true;
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
   if (!framed() && !locked() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {

@@ -112,6 +112,7 @@ class StepBridge {
     std::int64_t pause = 0;  // in ticks, if it is one
   };
 
+  bool runs_on(const Piece& piece) const;
   bool try_step(Piece& piece);
   void try_pause(const Piece& piece);
   void locate(Piece& piece) const;

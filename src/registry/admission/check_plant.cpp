@@ -8,6 +8,7 @@
 
 #include "clock/expected_leans.h"
 #include "plant/describe.h"
+#include "plant/in_step.h"
 #include "registry/admission/admission.h"
 #include "registry/admission/reach.h"
 
@@ -33,6 +34,7 @@ class Checker {
       }
     }
     check_reaches();
+    check_lip_sync();
     std::ranges::stable_sort(findings_, {}, &Finding::kind);
     return std::move(findings_);
   }
@@ -138,6 +140,24 @@ class Checker {
     }
     std::erase(sample, nullptr);
     return sample;
+  }
+
+  // A plant file cannot say what its senders will give, so these are notes.
+  void check_lip_sync() {
+    for (const Source& source : plant_.sources) {
+      for (const FlowId flow : source.flows) {
+        const Flow& spec = plant_.flows[flow];
+        if (!floats(spec) || spec.sync_by_arrival || spec.format.essence == Essence::video) continue;
+        const FlowId first = source.flows.front();
+        const bool paired =
+            plant_.is_open_spare(flow) || (flow != first && are_placed_together(plant_, first, flow));
+        if (!fresh(Kind::lip_sync, paired ? 1 : 0)) continue;
+        findings_.push_back(
+            {Kind::lip_sync, fmt::format("a foreign stream such as {} is muted beside a picture unless the "
+                                         "two are shown to be in step: {}",
+                                         describe_flow(plant_, flow), lip_sync_remedy(paired))});
+      }
+    }
   }
 
   void check_paths(const Destination& destination, FlowId flow) {

@@ -17,6 +17,7 @@ struct Finding {
     real_link,     // one between hosts has faults injected, or states no capacity
     single_point,  // one router, link or replica whose loss interrupts something
     reach,         // a destination is too tight for some sources, which is no mistake
+    lip_sync,      // what foreign senders must give, for their sound to play beside a picture
   };
 
   Kind kind = Kind::cut_off;

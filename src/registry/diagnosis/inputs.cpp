@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/in_step.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -86,9 +87,10 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
           "if that is its sender, as behind a NAT, put that address in the SDP's source filter or the "
           "receiver's source_ip"};
     case InputFault::unrelated:
-      return {"has neither timestamps nor RTCP reports that relate it to its picture, so it is muted",
-              "have its sender stamp both from one clock or send RTCP, or set sync_by_arrival = true in the "
-              "plant file"};
+      return {
+          "has neither timestamps nor RTCP reports that relate it to its picture, so it is muted beside that",
+          "have its sender stamp both from one clock or send RTCP, or set sync_by_arrival = true in the "
+          "plant file"};
     case InputFault::stranger:
       return {fmt::format(
                   "comes from a new sender at {}.{}.{}.{}, which may not be the one that it has taken, so "
@@ -132,6 +134,24 @@ Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble) {
   return {.hop = plant.processes[plant.flows[flow].node].name,
           .cause = fmt::format("{} {}", describe_flow(plant, flow), does),
           .remedy = std::move(remedy)};
+}
+
+Finding explain_out_of_step(const Plant& plant, std::span<const FlowId> route, std::size_t level) {
+  const auto is_known = [&](FlowId flow) { return flow < plant.flows.size(); };
+  const std::string cause =
+      "nothing shows that it is in step with what is played with it, and one of the two is a foreign stream";
+  const FlowId marked = route[level];
+  if (!is_known(marked)) return {.cause = cause, .remedy = lip_sync_remedy(false)};
+  const FlowId first = *std::ranges::find_if(route, is_known);
+  const std::string remedy = floats(plant.flows[first]) || floats(plant.flows[marked])
+                                 ? lip_sync_remedy(are_placed_together(plant, first, marked))
+                                 : "have each locked camera capture on the frame grid, with no phase offset";
+  if (!plant.is_open_spare(first) || !plant.is_open_spare(marked)) return {.cause = cause, .remedy = remedy};
+  return {.cause = cause,
+          .remedy =
+              "if others play it with another picture, connect the stream to this receiver with IS-05, so "
+              "that it gets a spare of its own. Otherwise " +
+              remedy};
 }
 
 }  // namespace fabric::diagnosis

@@ -130,11 +130,7 @@ class Inquiry {
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;
     if (output.mark == Mark::out_of_step) {
-      add({.cause =
-               "its timestamps put it out of step with a foreign stream that is played with it, and others "
-               "play each of the two where it is",
-           .remedy = "connect the stream to this receiver with IS-05, so that it gets a spare of its own"},
-          spec_.levels[output.marked_level].name);
+      add(explain_out_of_step(plant_, route, output.marked_level), spec_.levels[output.marked_level].name);
     } else if (output.mark == Mark::other_stream) {
       add({.cause = "its spare input has been given another stream than the one that was routed",
            .remedy = "take the source again to play that one, or connect the first stream anew with IS-05"},

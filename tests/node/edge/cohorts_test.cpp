@@ -9,7 +9,8 @@ namespace {
 // After the first source's three flows come sources of one flow each, with ports from 40.
 class Spares : public Studio {
  public:
-  explicit Spares(const std::vector<Essence>& more) : Studio(sources(more)) {
+  explicit Spares(const std::vector<Essence>& more, const std::string& keys = "")
+      : Studio(sources(more, keys)) {
     for (FlowId flow = 0; flow < 3 + more.size(); ++flow) edges.inputs().pair(flow, flow, false);
   }
 
@@ -41,12 +42,12 @@ class Spares : public Studio {
   }
 
  private:
-  static std::string sources(const std::vector<Essence>& more) {
-    std::string text;
+  static std::string sources(const std::vector<Essence>& more, const std::string& keys) {
+    std::string text = keys;
     for (FlowId flow = 3; const Essence essence : more) {
       text += " }, { name = 's" + std::to_string(flow) + "', node = 'n', " +
               (essence == Essence::video ? "video.format = 'v', video" : "audio") +
-              ".input = " + std::to_string(socket_of(flow));
+              ".input = " + std::to_string(socket_of(flow)) + keys;
       ++flow;
     }
     return text;
@@ -190,7 +191,7 @@ TEST(SharedSound, IsMarkedHoweverManyClocksThereAre) {
 }
 
 TEST(SharedSound, ThatFoundNoRankIsMarkedThoughItIsPlacedByArrival) {
-  Spares studio(std::vector(18, Essence::audio));
+  Spares studio(std::vector(18, Essence::audio), kByArrival);
   studio.both({.until = 4s, .clock = 100s});
   for (FlowId flow = 3; flow < 21; ++flow)
     studio.audio({.until = 4s, .delay = flow * 1ms, .socket = Spares::socket_of(flow)});
@@ -260,7 +261,7 @@ TEST(SharedSound, PlaysWithAPictureThatOnlyALaterCameraShowsItInStepWith) {
 }
 
 TEST(SharedSound, ThatArrivalPlacesIsMarkedBesideAPictureThatItsReportsPartItFrom) {
-  Spares studio({Essence::video});
+  Spares studio({Essence::video}, kByArrival);
   studio.edges.inputs().pair(1, 0, false);
   studio.send(0, {});
   studio.send(1, {.offset = 1'234'567'890, .delay = 30ms}, true);

@@ -392,7 +392,7 @@ TEST(Legs, ANewPhaseOfTheFirstAndThenTheSecondShiftsNoLipSync) {
 }
 
 TEST(Steps, UnlikeStepsWithinASecondShiftNoLipSync) {
-  Studio studio;
+  Studio studio(kByArrival);
   studio.video({.until = 2600ms});
   studio.video({.from = 2600ms, .clock = -40ms});
   studio.audio({.until = 2200ms, .offset = 1'234'567'890});

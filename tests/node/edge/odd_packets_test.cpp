@@ -369,7 +369,7 @@ TEST(LipSync, APictureFromAFreeRunningClockThatIsTooLateToHoldMutesItsSound) {
 
 // An assumption: these packets are those of a sender whose picture is on time, so no receiver can tell.
 TEST(LipSync, LimitAPictureThatOnlyArrivalPlacesIsAssumedToBeOnTime) {
-  Studio studio;
+  Studio studio(kByArrival);
   studio.video({.offset = 0x1234'5678, .delay = 400ms});
   studio.audio({.delay = -1ms});
   studio.play(2s);

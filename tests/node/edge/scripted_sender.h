@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/wire/video.h"
+#include "plant/in_step.h"
 #include "tests/node/edge/edge_bench.h"
 
 namespace fabric::scripted {
@@ -13,6 +14,7 @@ inline constexpr PlantTime kBegin{1'800'000'000s + 13ms};
 inline constexpr std::uint32_t kRandom = 0x1234'5678;  // an offset of timestamps
 
 inline constexpr const char* kLocked = ", locked_within = '2us'";
+inline constexpr const char* kByArrival = ", sync_by_arrival = true";
 
 inline Packet rtp_packet(const wire::RtpHeader& header, Bytes payload) {
   Packet packet(wire::kRtpHeaderBytes + payload.size());
@@ -130,8 +132,8 @@ class Studio : public EdgeBench {
         bytes.resize(4 * std::min<std::int64_t>(48, end - first));
         played.assumed |= edges.input(1)->assumed();
         whole &= edges.input(1)->samples(first, {}, bytes);
-        if (sound.empty() && played.picture)
-          whole &= !edges.input(1)->cohort(sample_time(first)).is_out_of_step_with(pictures);
+        if (const Cohort own = edges.input(1)->cohort(sample_time(first)); sound.empty() && played.picture)
+          whole &= !own.is_out_of_step_with(pictures) && is_vouched_for(plant, {0, pictures}, {1, own}, true);
         sound.insert(sound.end(), bytes.begin(), bytes.end());
       }
       if (!whole) continue;
@@ -139,6 +141,22 @@ class Studio : public EdgeBench {
       EXPECT_TRUE(sound == words(sound.size() / 4, *played.sound, 1)) << "the sound jumps, unmarked";
     }
     return frames;
+  }
+
+  void deliver(PlantTime time) {
+    now = time;
+    for (;;) {
+      const auto due = [](const auto& queue) {
+        return queue.empty() ? PlantTime::max() : queue.begin()->first;
+      };
+      std::pair<EdgePeer, decltype(arrivals)*> first{0, &arrivals};
+      for (auto& [peer, queue] : elsewhere) {
+        if (due(queue) < due(*first.second)) first = {peer, &queue};
+      }
+      if (due(*first.second) > now) return;
+      const auto next = first.second->extract(first.second->begin());
+      edges.on_packet(next.key(), next.mapped().first, next.mapped().second, first.first);
+    }
   }
 
   InputTrouble trouble(FlowId flow) { return edges.inputs().trouble(now, flow); }
@@ -164,22 +182,6 @@ class Studio : public EdgeBench {
     header.sequence += stretch.renumbered;
     auto& queue = stretch.peer == 0 ? arrivals : elsewhere[stretch.peer];
     queue.insert({time + stretch.delay, {socket_for(stretch, essence), rtp_packet(header, payload)}});
-  }
-
-  void deliver(PlantTime time) {
-    now = time;
-    for (;;) {
-      const auto due = [](const auto& queue) {
-        return queue.empty() ? PlantTime::max() : queue.begin()->first;
-      };
-      std::pair<EdgePeer, decltype(arrivals)*> first{0, &arrivals};
-      for (auto& [peer, queue] : elsewhere) {
-        if (due(queue) < due(*first.second)) first = {peer, &queue};
-      }
-      if (due(*first.second) > now) return;
-      const auto next = first.second->extract(first.second->begin());
-      edges.on_packet(next.key(), next.mapped().first, next.mapped().second, first.first);
-    }
   }
 
   bool has_tops_ = false;

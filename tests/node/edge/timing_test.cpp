@@ -40,7 +40,7 @@ TEST(LipSync, SoundThatTheBufferCannotHoldIsMutedUntilTheBufferIsRaised) {
 }
 
 TEST(LipSync, APathThatGetsSlowerMovesNothing) {
-  Studio studio;
+  Studio studio(kByArrival);
   studio.video({.until = 2s, .offset = kRandom});
   studio.video({.from = 2s, .offset = kRandom, .delay = 150ms});
   studio.audio({.delay = -1ms});
@@ -50,7 +50,7 @@ TEST(LipSync, APathThatGetsSlowerMovesNothing) {
 
 TEST(LipSync, SoundOnAClockOfItsOwnIsBroughtBackWhateverItsTimestampsCountFrom) {
   for (const std::uint32_t offset : {0U, kRandom}) {
-    Studio studio;
+    Studio studio(kByArrival);
     studio.audio({.until = 100s, .offset = offset});
     for (auto& [time, packet] : std::exchange(studio.arrivals, {}))
       studio.arrivals.insert({time + (time - kBegin) / 250, std::move(packet)});
@@ -73,7 +73,7 @@ TEST(LipSync, SurvivesAStepOfEitherOrBothStreamsTimestamps) {
       const auto renumbered = static_cast<std::uint16_t>(variant / 4 % 2 * 20'000);
       const int which = variant / 8;
       SCOPED_TRACE(testing::Message() << clock / 1ms << " ms, variant " << variant);
-      Studio studio;
+      Studio studio(kByArrival);
       studio.video({.until = 2s, .offset = offset});
       studio.audio({.until = 2s, .delay = -1ms});
       studio.video(
@@ -213,7 +213,7 @@ TEST(Spare, OfAPictureTakesTheSameFrameWhereverInAPictureItIsJoined) {
 }
 
 TEST(Spare, TwoThatOnlyArrivalRelatesPlayTogetherUnpaired) {
-  Studio studio;
+  Studio studio(kByArrival);
   studio.edges.inputs().pair(0, 0, false);
   studio.edges.inputs().pair(1, 1, false);
   studio.video({.offset = kRandom});
@@ -371,7 +371,7 @@ TEST(Reports, DoNotOverruleTimestampsFromTheEpoch) {
 }
 
 TEST(Reports, ThatNeverAgreeAreGivenUp) {
-  Studio studio;
+  Studio studio(kByArrival);
   const Stretch picture{.offset = kRandom};
   const Stretch sound{.from = 27ms, .offset = 5 * kRandom, .delay = -1ms};
   studio.video(picture);

@@ -60,6 +60,7 @@ class Pairs(PlantTest):
         ports = ", ".join(f"{level}.output = {port_of(udp)}" for level, udp in cls.away.items())
         away = f'{{ name = "away", node = "in", {ports} }},'
         away += '{ name = "desk", video = false, audio2 = "sound" },'
+        plant = plant.replace(", sync_by_arrival = true", "")
         plant = plant.replace("\ndestination = [", "\ndestination = [" + away)
         plant = plant.replace('"spare{1..2}", spare = true, video = false', '"spare{1..2}", spare = true')
         plant = "\n".join(line for line in plant.splitlines() if '"locked"' not in line)
@@ -140,6 +141,7 @@ class Pairs(PlantTest):
             ]
             results = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", body)[1]
             self.assertEqual([each["code"] for each in results], [200, 200])
+            self.patch(self.receiver("mon2 audio"), self.to(None))  # nothing relates it to that picture
             self.connect("mon2 video", VIDEO_SDP.format(other))
             self.plant.wait_for("mon2", video=self.plant.wanted()["show"]["audio"])
             self.hear(0x44)

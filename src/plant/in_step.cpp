@@ -1,0 +1,34 @@
+#include "plant/in_step.h"
+
+namespace fabric {
+
+bool is_vouched_for(const Plant& plant, Stamped earlier, Stamped later, bool one_clock) {
+  const Flow& first = plant.flows[earlier.flow];
+  const Flow& second = plant.flows[later.flow];
+  // The stream that would be marked decides, if it is one that arrival can place.
+  if (floats(second) ? second.sync_by_arrival : floats(first) && first.sync_by_arrival) return true;
+  // The plant's own flows have no cohort, nor have locked streams that play at the time of their capture.
+  if (earlier.cohort == Cohort{} && later.cohort == Cohort{}) return !floats(first) && !floats(second);
+  if (!earlier.cohort.is_in_step_with(later.cohort)) return false;
+  if (later.cohort.is_delay()) return first.format.rate == second.format.rate;
+  return one_clock && (later.cohort.family != Cohort::kOwnSource ||
+                       plant.flow_sources[earlier.flow] == plant.flow_sources[later.flow]);
+}
+
+bool are_placed_together(const Plant& plant, FlowId one, FlowId other) {
+  const Flow& first = plant.flows[one];
+  const Flow& second = plant.flows[other];
+  return floats(first) && floats(second) && first.node == second.node &&
+         (plant.flow_sources[one] == plant.flow_sources[other] ||
+          (plant.is_open_spare(one) && plant.is_open_spare(other)));
+}
+
+std::string lip_sync_remedy(bool placed_together) {
+  return std::string(placed_together
+                         ? "have the sender stamp both from one clock, or send RTCP reports for both"
+                         : "bring both in as one source on one node, or lock each sender to the plant's time "
+                           "and state locked_within") +
+         "; or set sync_by_arrival = true on the source, to play them as they arrive";
+}
+
+}  // namespace fabric

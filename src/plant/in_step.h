@@ -1,0 +1,27 @@
+// Whether anything vouches that two flows are in step, where either may be a foreign stream.
+#pragma once
+
+#include "base/media/cohort.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+// A foreign stream that is not locked lies where its node has put it, and not at the time of its capture.
+inline bool floats(const Flow& flow) { return (flow.input || flow.spare) && !flow.locked_within; }
+
+struct Stamped {
+  FlowId flow = kNoFlow;
+  Cohort cohort;
+};
+
+// True if their stamps show it, or the plant file accepts arrival in place of that. `later` is the later
+// level of the destination. `one_clock` says that one run of one node has stamped both.
+bool is_vouched_for(const Plant& plant, Stamped earlier, Stamped later, bool one_clock);
+
+// Whether their node moves one to keep it in step with the other.
+bool are_placed_together(const Plant& plant, FlowId one, FlowId other);
+
+// What makes such a pair play, in plain words.
+std::string lip_sync_remedy(bool placed_together);
+
+}  // namespace fabric

@@ -1,0 +1,184 @@
+// Any picture beside any sound, judged by when each was really captured.
+#include <fmt/format.h>
+
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+// Three cameras with sound, and a sound desk.
+class Venue : public Studio {
+ public:
+  static constexpr FlowId kPictures[] = {0, 3, 5};
+  static constexpr FlowId kSounds[] = {1, 4, 6, 7};
+
+  explicit Venue(const std::array<bool, 4>& locked = {}) : Studio(sources(locked)) {}
+
+  void send(FlowId flow, Stretch stretch, bool reported = false) {
+    const Essence essence = plant.flows[flow].format.essence;
+    stretch.socket = 10 + 10 * flow;
+    essence == Essence::video ? video(stretch) : audio(stretch);
+    for (Nanos at = stretch.from + 300ms; reported && at < stretch.until; at += 500ms)
+      report(essence, stretch, at);
+  }
+
+  // Its media is held up at `from`. It then catches up at once, or stays that late.
+  void stall(FlowId flow, Nanos from, Nanos length, bool catches_up) {
+    for (auto& [at, sent] : std::exchange(arrivals, {})) {
+      const bool held = sent.first == 10 + 10 * flow && at >= kBegin + from;
+      const PlantTime later = catches_up ? std::max(at, kBegin + from + length) : at + length;
+      arrivals.insert({held ? later : at, std::move(sent)});
+    }
+  }
+
+  // The sample on which that flow's part of the last whole frame was captured.
+  std::optional<std::uint32_t> captured(FlowId flow) {
+    const Format& format = plant.flows[flow].format;
+    const bool is_picture = format.essence == Essence::video;
+    Packet bytes(is_picture ? format.max_frame_bytes() : 4 * 48);
+    const bool plays = is_picture
+                           ? edges.input(flow)->picture(last_frame(), {}, bytes)
+                           : edges.input(flow)->samples(first_sample(last_frame(), format.rate), {}, bytes);
+    return plays ? std::optional(wire::get32(bytes.data())) : std::nullopt;
+  }
+
+  // How many samples out a destination plays the two, unless it marks either.
+  std::optional<int> error(FlowId picture, FlowId sound) {
+    const PlantTime start = frame_start(last_frame(), plant.house_rate);
+    const Stamped first{picture, edges.input(picture)->cohort(start)};
+    const Stamped second{sound, edges.input(sound)->cohort(start)};
+    const std::optional<std::uint32_t> seen = captured(picture);
+    const std::optional<std::uint32_t> heard = captured(sound);
+    if (!seen || !heard || first.cohort.is_out_of_step_with(second.cohort) ||
+        !is_vouched_for(plant, first, second, true))
+      return std::nullopt;
+    return wrapped_lead(*heard, *seen);
+  }
+
+  // Stops just after the start of each frame, as capture does.
+  void expect_no_pair_wrong(Nanos until) {
+    for (FrameNumber frame = frame_at(std::max(now, kBegin), plant.house_rate) + 1; now < kBegin + until;
+         ++frame) {
+      deliver(frame_start(frame, plant.house_rate) + 1ms);
+      for (const FlowId picture : kPictures) {
+        for (const FlowId sound : kSounds) {
+          ASSERT_LE(std::abs(error(picture, sound).value_or(0)), 1)
+              << "flows " << picture << " and " << sound << " at " << (now - kBegin) / 1ms << " ms";
+        }
+      }
+    }
+  }
+
+ private:
+  FrameNumber last_frame() const { return frame_at(now - plant.flows[0].lag, plant.house_rate); }
+
+  static std::string sources(const std::array<bool, 4>& locked) {
+    const auto keys = [&](int source) { return locked[source] ? kLocked : ""; };
+    return fmt::format(
+        "{} }}, {{ name = 'b', node = 'n', video = {{ format = 'v', input = 40 }}, audio.input = 50{} }}, "
+        "{{ name = 'c', node = 'n', video = {{ format = 'v', input = 60 }}, audio.input = 70{} }}, "
+        "{{ name = 'desk', node = 'n', audio.input = 80{} }}, {{ name = 'own', node = 'n', video = 'v', "
+        "audio = true",
+        keys(0), keys(1), keys(2), keys(3));
+  }
+};
+
+TEST(Drawn, PairsPlayOnlyInStepAndSoundAloneAlwaysPlays) {
+  enum Evidence : std::uint8_t { epoch, own_clock, reports, nothing };
+  for (int seed = 0; seed < drawn_seeds() && !HasFailure(); ++seed) {
+    SeededDraws draws(seed);
+    const auto below = [&](std::int64_t limit) { return static_cast<std::int64_t>(draws.next() % limit); };
+    const bool locked = below(4) == 0;
+    const bool spares = below(2) == 0;
+    Venue venue({locked, locked, locked, locked});
+    std::string story = fmt::format("seed {}, locked {}, spares {}", seed, locked, spares);
+    std::set<FlowId> shown;
+    for (const FlowId sound : Venue::kSounds) {
+      const FlowId first = sound == 7 ? sound : sound - 1;
+      const auto evidence = locked ? epoch : static_cast<Evidence>(below(4));
+      const Nanos phase = below(2) * below(40) * 1ms;
+      const Nanos stall = below(2) * below(3500) * 1ms;
+      const bool catches_up = locked || below(2) == 0;
+      const std::int64_t unstalled = first + below(4);
+      const std::int64_t restarted = first + below(6);
+      story += fmt::format("\n{}: evidence {}, phase {}, stall {} but for {}, catches up {}, {} restarts",
+                           first, int{evidence}, phase / 1ms, stall / 1ms, unstalled, catches_up, restarted);
+      for (FlowId flow = first; flow <= sound; ++flow) {
+        Stretch stretch{
+            .until = flow == restarted ? 1500ms : 9s,
+            .clock = evidence == epoch ? 0s : (evidence == own_clock ? sound + 1 : flow + 1) * 110s,
+            .delay = locked ? 0ms : below(2) * below(150) * 1ms,
+            .phase = phase};
+        venue.send(flow, stretch, evidence == reports);
+        std::tie(stretch.from, stretch.until, stretch.ssrc) = std::tuple(1700ms, 9s, 2);
+        if (flow == restarted) venue.send(flow, stretch, evidence == reports);
+        if (flow != unstalled) venue.stall(flow, 3s, stall, catches_up);
+        if (spares) venue.edges.inputs().pair(flow, sound == 7 ? Venue::kPictures[below(3)] : first, false);
+      }
+      if (sound != 7 && evidence != nothing && (catches_up || unstalled > sound)) shown.insert(sound);
+    }
+    SCOPED_TRACE(story);
+    venue.expect_no_pair_wrong(8800ms);
+    if (HasFailure()) break;
+    for (const FlowId sound : Venue::kSounds) EXPECT_TRUE(venue.captured(sound)) << sound;
+    for (const FlowId sound : shown) EXPECT_TRUE(venue.error(sound - 1, sound)) << sound;
+  }
+}
+
+TEST(Breakaway, OfTwoInputsPlaysIfTheyLieOnTheSameFrame) {
+  Venue venue;
+  for (const FlowId flow : {0, 1, 3, 4, 5, 6}) venue.send(flow, {.delay = flow < 5 ? flow * 1ms : 120ms});
+  venue.expect_no_pair_wrong(2s);
+  EXPECT_EQ(venue.error(0, 4), 0);
+  EXPECT_EQ(venue.error(5, 6), 0);
+  EXPECT_FALSE(venue.error(5, 4));
+}
+
+TEST(Breakaway, BesideThePlantsOwnFlowPlaysOnlyALockedStreamAtItsOwnTime) {
+  Venue venue({true, true, false, false});
+  for (const FlowId flow : {0, 1, 3, 4, 5, 6}) venue.send(flow, {.phase = flow == 3 ? 13ms : 0ms});
+  venue.play(2s);
+  const auto stamped = [&](FlowId flow) { return Stamped{flow, venue.edges.input(flow)->cohort(venue.now)}; };
+  for (const FlowId picture : Venue::kPictures) {
+    EXPECT_EQ(is_vouched_for(venue.plant, stamped(picture), {9}, true), picture == 0);
+    EXPECT_EQ(is_vouched_for(venue.plant, {8}, stamped(picture + 1), true), picture == 0);
+  }
+}
+
+TEST(Locked, SoundGoesBackToItsOwnTimeOnceItLeavesAPictureOffTheGrid) {
+  Venue venue({true, true, true, true});
+  for (const FlowId flow : {0, 1, 3}) {
+    venue.send(flow, {.phase = flow == 0 ? 13ms : 0ms});
+    venue.edges.inputs().pair(flow, flow == 1 ? 0 : flow, false);
+  }
+  venue.expect_no_pair_wrong(2s);
+  EXPECT_EQ(venue.error(0, 1), 0);
+  venue.edges.inputs().pair(1, 1, false);
+  venue.expect_no_pair_wrong(3s);
+  EXPECT_EQ(venue.error(3, 1), 0);
+}
+
+TEST(LipSync, OutlastsARestartOfOneStreamWhileTheOtherIsLost) {
+  for (const FlowId lost : {0, 1}) {
+    Venue venue;
+    venue.send(lost, {.until = 1s});
+    venue.send(lost, {.from = 4s});
+    venue.send(1 - lost, {.until = 2500ms});
+    venue.send(1 - lost, {.from = 3s, .delay = 70ms, .ssrc = 2});
+    venue.expect_no_pair_wrong(5s);
+    EXPECT_EQ(venue.error(0, 1), 0);
+  }
+}
+
+TEST(LipSync, ComesBackOnceAQueueThatGrewSlowlyHasDrained) {
+  Venue venue;
+  venue.send(1, {.until = 45s});
+  for (auto& [at, sent] : std::exchange(venue.arrivals, {}))
+    venue.arrivals.insert({std::max(at, std::min(at + (at - kBegin) / 250, kBegin + 40s)), std::move(sent)});
+  venue.send(0, {.until = 45s});
+  venue.expect_no_pair_wrong(44s);
+  EXPECT_EQ(venue.error(0, 1), 0);
+}
+
+}  // namespace
+}  // namespace fabric::scripted
