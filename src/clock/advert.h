@@ -80,6 +80,14 @@ inline constexpr Grade kBareOscillator = 4;  // it never had the time: worse tha
 inline constexpr Grade kSetBack = 64;
 inline constexpr Grade kUngraded = 128;
 
+// What a clock holds against one parent's time, because another parent's has disagreed with it.
+struct Objection {
+  static constexpr std::uint8_t kSeveral = kMaxPorts;
+
+  double doubt = 0;
+  std::uint8_t witness = kSeveral;  // that clock's port to the other parent
+};
+
 struct Advert {
   bool has_time = false;    // the timescale and leader are set
   Grade grade = kUngraded;  // without that: the best that is known of,
@@ -89,8 +97,8 @@ struct Advert {
 
   // For this link alone: what the sender holds against the receiver's time, and what the receiver last held
   // against the sender's. So a doubt outlasts a restart of the one that has it.
-  double doubt = 0;
-  double returned_doubt = 0;
+  Objection objection;
+  Objection returned_objection;
 };
 
 }  // namespace fabric::clock

@@ -27,6 +27,17 @@ inline constexpr Nanos kGuess = 4ms;
 // A step that lasts this long is always seen, since a link that a proof rests on is crossed more often.
 inline constexpr Nanos kShortestBlip = 8ms;
 
+// Beside a change of path it takes two messages to show one, since noise often makes one late.
+inline constexpr Nanos kShortestReroutedBlip = 14ms;
+
+// Noise delays one message in two hundred, so it does not explain this many in a row.
+inline constexpr int kTooManyForNoise = 4;
+
+// A step forward shows as two late messages, and the second's stamp comes with a third. One more is for
+// noise.
+inline constexpr int kMessagesToShow = 4;
+inline constexpr Nanos kUsualShowing = kMessagesToShow * kShortestBlip;
+
 // A link that has had no message on time for longer than this proves nothing of that time. Shorter gaps are
 // common on a busy host, and muting for them would cost much of the sound: see journal/clock-gaps.md.
 inline constexpr Nanos kLongestGap = 40ms;

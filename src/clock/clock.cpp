@@ -132,6 +132,9 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     note_slip(now, port, *waver);
     witness_.allow_no_excuse(port);
   }
+  // It may have been excused for looking like a reroute at first.
+  if (const auto run = neighbour.take_late_run(); run && judges_lateness(neighbour) && locked())
+    witness_.on_slip(now, port, plant_time(run->from), run->lateness, false);
 }
 
 // The rest waits for the next update.
@@ -167,7 +170,8 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     witness_.allow_no_excuse(port);
   if (verdict == discarded && judges_lateness(neighbour)) {
     note_lateness(now, port);
-    if (neighbour.step_detector().alike(link)) witness_.excuse(port, link, false);
+    if (neighbour.step_detector().alike(link) && !neighbour.step_detector().runs_late(link))
+      witness_.excuse(port, link, false);
   }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
@@ -370,7 +374,7 @@ void Clock::announce(LocalTime now) {
   announced_at_ = now;
   if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)
-    neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
+    neighbours_[port].announce(announced_, follower_.disputes().objection_to(port), urgent);
 }
 
 Grade Clock::grade(LocalTime now) const {
@@ -407,14 +411,16 @@ bool Clock::may_be_far_ahead() const {
 LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap(now) - Leaps::kLeast, 0ns); }
 
 // A link shows a step at only one of its ends, which may be the far one.
-PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
+PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end, Nanos to_show) const {
   const Nanos way = std::max(partitions_.way_from(a), partitions_.way_from(b));
-  const Nanos showing = assumed_.showing_after_frame() + std::min(way, assumed_.longest_link);
+  const Nanos showing = to_show + std::min(way, assumed_.longest_link);
   return end + way + (beside_[a] && beside_[b] ? std::max(showing, showing_around_) : showing);
 }
 
-bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {
-  return plant_time(latest_) < told_by(a, b, end) ||
+// A path that grows by just a step lets its first frame be confirmed. The other plane would not have.
+bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool doubly) const {
+  const Nanos showing = doubly || gates_nothing() ? assumed_.showing_after_frame() : kUsualShowing;
+  return plant_time(latest_) < told_by(a, b, end, showing) ||
          partitions_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
 }
 

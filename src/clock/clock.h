@@ -121,9 +121,13 @@ class Clock {
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
-  // slipped.
-  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const;
-  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const;  // until when it is too soon
+  // slipped. Unless it is `doubly` confirmed, there must be time for that of late messages too.
+  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool doubly) const;
+
+  // Until when it is too soon for any.
+  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const {
+    return told_by(a, b, end, assumed_.showing_after_frame());
+  }
 
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
   // shows the earliest time that it may be, and its outputs go this much ahead. If not, it shows the latest.
@@ -170,6 +174,7 @@ class Clock {
   bool judges_lateness(const clock::Neighbour& neighbour) const;
   void note_lateness(LocalTime now, PortId port);
   void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
+  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end, Nanos to_show) const;
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().tenure.of_hosts(); }
   bool keeps_beat(LocalTime now) const;

@@ -100,7 +100,8 @@ ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) con
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);
   const PlantTime further = std::min(plant_time(step_detector.through_barring_noise()) - bound, limit);
-  const unsigned objection = step_detector.late() ? ClockStamp::objected : 0;
+  const bool late = step_detector.late() || step_detector.one_way_is_plainly_late(neighbour.link());
+  const unsigned objection = late ? ClockStamp::objected : 0;
   if ((!step_detector.late() && sure == step_detector.through()) || !asker_.is_awaited(through, further))
     return ClockStamp::Gate(flaws | objection, through);
   return ClockStamp::Gate(flaws | objection | ClockStamp::thin, further);

@@ -51,7 +51,7 @@ void ClockPartitions::hear(LocalTime now, PlantTime time, const Testimony& testi
     return;
   }
   // A link that can see again says nothing of the frames from while it could not.
-  const std::uint64_t cleared = known->testimony.blind & ~testimony.blind;
+  const std::uint64_t cleared = testimony.acquits ? 0 : known->testimony.blind & ~testimony.blind;
   const PlantTime closed = testimony.lasted != 0 ? testimony.from + testimony.lasted * kLastedUnit : time;
   *known = {testimony,
             now,

@@ -35,24 +35,42 @@ void Disputes::compare(LocalTime now, const Comparison& comparison) {
   });
 }
 
-void Disputes::inherit(PortId port, double doubt) {
-  if (doubt > doubt_of(port))
-    disputes_.push_back({.ports = {port, kAnyPort}, .apart = doubt, .doubt = doubt, .lasting = true});
+void Disputes::inherit(PortId port, Objection objection) {
+  if (objection.doubt <= doubt_of(port)) return;
+  disputes_.push_back({.ports = {port, kAnyPort},
+                       .apart = objection.doubt,
+                       .doubt = objection.doubt,
+                       .lasting = true,
+                       .witness = objection.witness});
 }
 
 void Disputes::forget(PortId port) {
-  std::erase_if(disputes_, [port](const Dispute& dispute) {
-    return dispute.ports.first == port || dispute.ports.second == port;
-  });
+  std::erase_if(disputes_,
+                [port](const Dispute& dispute) { return dispute.concerns(port) || dispute.witness == port; });
 }
 
-double Disputes::doubt_of(PortId port, bool only_lasting) const {
+double Disputes::doubt_of(PortId port) const {
   double doubt = 0;
   for (const Dispute& dispute : disputes_) {
-    if (only_lasting && !dispute.lasting) continue;
-    if (dispute.ports.first == port || dispute.ports.second == port) doubt = std::max(doubt, dispute.doubt);
+    if (dispute.concerns(port)) doubt = std::max(doubt, dispute.doubt);
   }
   return doubt;
+}
+
+PortId Disputes::Dispute::witness_against(PortId port) const {
+  if (ports.second == kAnyPort) return witness;
+  return ports.first == port ? ports.second : ports.first;
+}
+
+Objection Disputes::objection_to(PortId port) const {
+  Objection objection;
+  for (const Dispute& dispute : disputes_) {
+    if (!dispute.lasting || !dispute.concerns(port)) continue;
+    const PortId witness = dispute.witness_against(port);
+    objection.witness = objection.doubt == 0 || objection.witness == witness ? witness : Objection::kSeveral;
+    objection.doubt = std::max(objection.doubt, dispute.doubt);
+  }
+  return objection;
 }
 
 }  // namespace fabric::clock

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "plant/plant.h"
+#include "clock/advert.h"
 
 namespace fabric::clock {
 
@@ -21,14 +21,17 @@ class Disputes {
   };
   void compare(LocalTime now, const Comparison& comparison);
 
-  // The neighbour has kept this for a process that restarted, and has forgotten who the witness was.
-  void inherit(PortId port, double doubt);
+  // The neighbour has kept this for a process that restarted. Any other parent may clear it.
+  void inherit(PortId port, Objection objection);
 
   // The link has been taken out of the plant, and its confirmation with it.
   void forget(PortId port);
 
   // What the bound must grow by, to cover the other too, while the time is taken from there.
-  double doubt_of(PortId port, bool only_lasting = false) const;
+  double doubt_of(PortId port) const;
+
+  // Of the lasting disputes, for that neighbour to keep.
+  Objection objection_to(PortId port) const;
 
  private:
   struct Dispute {
@@ -37,6 +40,10 @@ class Disputes {
     double apart = 0;
     double doubt = 0;
     bool lasting = false;
+    PortId witness = Objection::kSeveral;  // of one that is inherited
+
+    bool concerns(PortId port) const { return ports.first == port || ports.second == port; }
+    PortId witness_against(PortId port) const;
   };
 
   std::vector<Dispute> disputes_;

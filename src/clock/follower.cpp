@@ -51,17 +51,17 @@ void Follower::take_edition(const Plant& plant) {
   processes_ = plant.processes.size();
   ranking_ = Ranking(plant);
   election_.take_edition(plant, assumed_);
-  const std::vector<Port>& ports = plant.processes[self_].ports;
-  for (PortId port = 0; port < ports.size(); ++port) {
-    if (plant.links[ports[port].link].removed) disputes_.forget(port);
-  }
 }
 
 void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed,
                       Grade since) {
   if (abs(now - lurched_) > 2 * assumed_.reconciling()) lurch_ = 0;
   for (PortId port = 0; !has_time_ && port < neighbours.size(); ++port)
-    disputes_.inherit(port, neighbours[port].returned_doubt());
+    disputes_.inherit(port, neighbours[port].returned_objection());
+  // A removed link offers the time until it is closed, so a dispute can begin after the edition has come.
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    if (neighbours[port].closed()) disputes_.forget(port);
+  }
   if (!trusted_) compare_grades(now, neighbours, since);
   if (is_root()) beat(now, confirmed);
   gather(now, neighbours);

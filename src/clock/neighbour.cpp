@@ -156,7 +156,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
 void Neighbour::on_advert(const Advert& advert, LocalTime arrived) {
   advert_ = advert;
-  if (advert.has_time) kept_doubt_ = advert.doubt;
+  if (advert.has_time) kept_objection_ = advert.objection;
   advert_arrived_ = arrived;
 }
 
@@ -251,9 +251,9 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   next_sync_.advert.reset();
 }
 
-void Neighbour::announce(Advert advert, double doubt, bool urgent) {
-  advert.doubt = doubt;
-  advert.returned_doubt = kept_doubt_;
+void Neighbour::announce(Advert advert, Objection objection, bool urgent) {
+  advert.objection = objection;
+  advert.returned_objection = kept_objection_;
   next_sync_.advert = urgent ? std::nullopt : std::optional(advert);
   if (urgent) send(++announce_sequence_, advert, 0);
 }

@@ -54,7 +54,7 @@ class Neighbour {
   void send_sync(LocalTime now, Haste haste = Haste::none);
 
   // Unless it is `urgent`, it goes with the next Sync.
-  void announce(Advert advert, double doubt, bool urgent);
+  void announce(Advert advert, Objection objection, bool urgent);
   bool holds_advert() const { return next_sync_.advert.has_value(); }
 
   void recall(const FirstTrip& own) { link_.recall(own); }
@@ -107,13 +107,14 @@ class Neighbour {
   const StepDetector& step_detector() const { return step_detector_; }
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
-  double returned_doubt() const { return advert_.returned_doubt; }
+  Objection returned_objection() const { return advert_.returned_objection; }
   std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
 
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
 
   std::optional<Nanos> take_waver() { return step_detector_.take_waver(); }
+  std::optional<StepDetector::LateRun> take_late_run() { return step_detector_.take_late_run(); }
 
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
@@ -217,7 +218,7 @@ class Neighbour {
   bool followed_loss_ = false;
   LocalTime deaf_until_;  // the end of the latest loss of its Syncs that could hide a blip
   Advert advert_;
-  double kept_doubt_ = 0;  // from its last advert with the time
+  Objection kept_objection_;  // from its last advert with the time
   LocalTime advert_arrived_;
 };
 

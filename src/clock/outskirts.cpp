@@ -7,11 +7,6 @@
 namespace fabric::clock {
 namespace {
 
-// A step forward shows as two late messages, and the second's stamp comes with a third. One more is for
-// noise.
-constexpr int kMessagesToShow = 4;
-constexpr Nanos kUsualShowing = kMessagesToShow * kShortestBlip;
-
 bool has_offset_under(const Plant& plant, ProcessId node, Nanos offset) {
   return std::ranges::any_of(plant.processes[node].destinations, [&](DestinationId id) {
     return plant.destinations[id].link_offset < offset && plant.destinations[id].has_several_levels();

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 284, 0, -6}, {0x8, 44, 2, -6}, {0xB, 232, 5, -4}, {0xC, 286, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 286, 0, -6}, {0x8, 44, 2, -6}, {0xB, 234, 5, -4}, {0xC, 286, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -254,8 +254,10 @@ void extension_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
-  codec.error(advert.doubt);
-  codec.error(advert.returned_doubt);
+  for (auto* objection : {&advert.objection, &advert.returned_objection}) {
+    codec.error(objection->doubt);
+    codec.template number<1>(objection->witness);
+  }
 }
 
 template <class Codec>
@@ -292,7 +294,7 @@ void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
     codec.template number<2>(testimony.serial);
     codec.template number<1>(testimony.open);
     codec.template number<1>(testimony.stepped);
-    codec.template number<1>(testimony.silent);
+    codec.flags(testimony.silent, testimony.acquits);
     codec.template number<1>(testimony.lasted);
     codec.time(testimony.from);
     codec.span(testimony.age);

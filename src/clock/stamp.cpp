@@ -235,6 +235,11 @@ bool ClockLedger::has_confirmation(const StampSpan& span, PlantTime start, Plant
   return ((found.any | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
 }
 
+bool ClockLedger::is_doubly_confirmed(const StampSpan& span, PlantTime start, PlantTime end) const {
+  return standing(span, start, std::min(end, span.captured_by_)).any == 0b11 &&
+         clocks_[span.clock()].objected == ByPlane{};
+}
+
 ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
   if (span.clock() >= clocks_.size()) return {};
   const Record& record = clocks_[span.clock()];

@@ -221,6 +221,9 @@ class ClockLedger {
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
+  // Whether both planes have confirmed the span's clock, and no link in either objects just now.
+  bool is_doubly_confirmed(const StampSpan& span, PlantTime start, PlantTime end) const;
+
   // Whether that plane has brought any confirmation that the span's clock was confirmed `beyond` its capture.
   bool has_confirmation(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
                         Plane plane) const;

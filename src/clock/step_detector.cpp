@@ -7,9 +7,6 @@
 namespace fabric::clock {
 namespace {
 
-// Noise delays one message in two hundred, so it does not explain this many in a row.
-constexpr int kTooManyForNoise = 4;
-
 // A step while a link warms up can blunt it for a moment.
 constexpr Nanos kLastingNoise = 1s;
 
@@ -72,6 +69,7 @@ bool StepDetector::can_judge(LocalTime now, const LinkFilter& link) {
   steady_ = judged_since_ = now;
   excesses_ = {};
   shift_.reset();
+  late_runs_ = LateRuns(now);
   doubts_.clear();
   flawed_at_ = now;
   late_ = false;
@@ -101,6 +99,7 @@ void StepDetector::on_crossing(LocalTime now, const LinkFilter& link, Direction 
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
   const bool as_before = std::abs(excess - before.excess) < tolerance;
   follow_level(now, link, way, before);
+  follow_late_run(now, link, direction, before);
   look_for_blip_in_reroute(now, link, direction);
   if (direction == inward) as_before_ = as_before ? std::min(as_before_ + 1, kTooManyForNoise) : 0;
 
@@ -124,12 +123,25 @@ void StepDetector::on_crossing(LocalTime now, const LinkFilter& link, Direction 
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 
+void StepDetector::follow_late_run(LocalTime now, const LinkFilter& link, Direction direction,
+                                   const Way& before) {
+  const Way& way = ways_[direction];
+  const LateRuns::Message message{.left = direction == inward ? way.at : way.here,
+                                  .excess = way.excess,
+                                  .late = way.excess > least_step(link),
+                                  .held_up = way.caught_up_with(before),
+                                  .level = way.is_level_with(before, link.tolerance())};
+  const std::optional<LocalTime> hidden = late_runs_.add(direction, message, link);
+  if (!hidden) return;
+  outage_ = {*hidden, now};
+  late_run_ = LateRun{*hidden, to_nanos(before.excess)};
+  flawed_at_ = now;
+}
+
 // A reroute moves each direction once. Noise cannot then make a message earlier than that.
 void StepDetector::follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before) {
   const double least = least_step(link);
-  // Messages that pass together may share one stall, which shows no level.
-  const bool level = std::abs(way.excess - before.excess) < link.tolerance() &&
-                     to_double(abs(way.here - before.here)) > link.tolerance();
+  const bool level = way.is_level_with(before, link.tolerance());
   way.moved = way.moved && link.disagrees() && std::abs(way.excess) > link.tolerance();
   const double change = way.excess - way.level;
   if (way.moved && (change < -least || (level && change > least))) {
@@ -180,7 +192,8 @@ std::optional<Nanos> StepDetector::steadily_late(const LinkFilter& link, bool de
   const bool plain = late_ && as_before_ > (dense && excess < to_double(kCommonNoise) ? 1 : 0) &&
                      excess > 4 * link.blind_spot();
   // The latest outward one may be noise from before a cut.
-  return plain && !alike(link) ? std::optional(to_nanos(excess)) : std::nullopt;
+  if (alike(link)) return std::nullopt;
+  return plain ? std::optional(to_nanos(excess)) : late_runs_.hiding(link);
 }
 
 bool StepDetector::one_way_is_plainly_late(const LinkFilter& link) const {

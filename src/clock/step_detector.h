@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "clock/doubts.h"
+#include "clock/late_runs.h"
 #include "clock/link_filter.h"
 
 namespace fabric::clock {
@@ -35,7 +36,8 @@ class StepDetector {
   // The far end says so, and its messages from then were lost.
   void on_objection(LocalTime now) { break_off(now, 0); }
 
-  // Messages were lost one way, and lost, late or not sent the other. So neither end could be sure of a blip.
+  // Messages were lost one way, and lost, late or not sent the other. Or those one way were all late. So
+  // neither end could be sure of a blip.
   struct Outage {
     LocalTime from;
     LocalTime until;
@@ -43,6 +45,19 @@ class StepDetector {
   void on_outage(Outage outage) { outage_ = outage; }
   const Outage& outage() const { return outage_; }  // the latest
   bool was_out(LocalTime now) const { return abs(now - outage_.until) < assumed_.frame_life; }
+
+  // Those one way have been late for so long that it will be an outage, unless the other way grows alike.
+  bool is_going_out(const LinkFilter& link) const { return late_runs_.hiding(link).has_value(); }
+
+  // Those one way are late, and neither noise nor a reroute explains it so far.
+  bool runs_late(const LinkFilter& link) const { return late_runs_.is_unexplained(link); }
+
+  // Such a run that has ended, and was an outage. Each is given out once.
+  struct LateRun {
+    LocalTime from;
+    Nanos lateness;
+  };
+  std::optional<LateRun> take_late_run() { return std::exchange(late_run_, std::nullopt); }
 
   // Whether a frame may still be waiting to play from a long gap, which began after `since`.
   bool had_long_gap(LocalTime now, LocalTime since) const {
@@ -81,7 +96,8 @@ class StepDetector {
 
   // How late the last two inward messages were, if by the same plain amount that the outward ones are not. A
   // step forward of this clock looks like that for a round trip. So does a path that has grown.
-  // On a `dense` link it takes three, if they are as little late as noise often is.
+  // On a `dense` link it takes three, if they are as little late as noise often is. A run either way that is
+  // going out will do too.
   std::optional<Nanos> steadily_late(const LinkFilter& link, bool dense) const;
 
   // How early the latest inward message was, if the outward ones were not.
@@ -113,7 +129,8 @@ class StepDetector {
   }
 
   // Whether the outward messages have shown that no blip made any inward one late since then.
-  bool only_noise_since(LocalTime time) const { return !late_ && doubts_.empty() && flawed_at_ < time; }
+  bool only_noise_since(LocalTime time) const { return !late_ && doubts_.empty() && flawless_since(time); }
+  bool flawless_since(LocalTime time) const { return flawed_at_ < time; }
 
  private:
   enum Direction : std::uint8_t { inward, outward };
@@ -125,10 +142,19 @@ class StepDetector {
     double level = 0;    // the latest excess that two in a row have had
     bool moved = false;  // to that level, and none has been on time since
 
-    // It caught up with that one in a short queue, which no step can do.
+    // In a queue, which no step can do.
+    bool caught_up_with(const Way& before) const {
+      return excess > 0 && 2 * (before.excess - excess) > to_double(abs(at - before.at));
+    }
+
+    // In one too short to hide a blip.
     bool is_held_up_by(const Way& before) const {
-      return excess > 0 && before.excess < to_double(kShortestBlip) &&
-             2 * (before.excess - excess) > to_double(abs(at - before.at));
+      return before.excess < to_double(kShortestBlip) && caught_up_with(before);
+    }
+
+    // Messages that pass together may share one stall, which shows no level.
+    bool is_level_with(const Way& before, double tolerance) const {
+      return std::abs(excess - before.excess) < tolerance && to_double(abs(here - before.here)) > tolerance;
     }
   };
 
@@ -136,6 +162,7 @@ class StepDetector {
   void doubt_this_clock(LocalTime now, const LinkFilter& link, Direction direction, const Way& before,
                         bool steady);
   void watch_for_step(LocalTime now, const LinkFilter& link, const Way& before);
+  void follow_late_run(LocalTime now, const LinkFilter& link, Direction direction, const Way& before);
   void follow_level(LocalTime now, const LinkFilter& link, Way& way, const Way& before);
   void look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Direction direction);
   bool can_judge(LocalTime now, const LinkFilter& link);
@@ -150,7 +177,7 @@ class StepDetector {
   LocalTime on_time_at_;
   LocalTime gap_ended_;
   LocalTime steady_out_;  // when the latest outward message left that was on time
-  LocalTime flawed_at_;   // by a break, or a gap between those that could hide a blip
+  LocalTime flawed_at_;   // by a break, a late run, or a gap between those that could hide a blip
   LocalTime saw_a_step_at_;
   Outage outage_;
   Outage long_gap_;  // the latest of over kLongestGap in either way's messages, or in those on time
@@ -158,6 +185,8 @@ class StepDetector {
   // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
   std::array<boost::container::static_vector<double, 8>, 2> excesses_;
   std::optional<double> shift_;
+  LateRuns late_runs_;
+  std::optional<LateRun> late_run_;
   Doubts doubts_;
   bool compared_ = false;
   bool blunt_ = false;

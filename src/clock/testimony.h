@@ -17,10 +17,11 @@ struct Testimony {
   bool open = true;           // false: all is well again from now on
   bool stepped = false;       // a slip has lasted, with one way longer by what the other lost
   bool silent = false;        // it only says that the `blind` link has had no message on time since `from`
-  PlantTime from;             // nothing had slipped before this
-  std::uint8_t lasted = 0;    // in kLastedUnit from then, if it is over: an outage, or perhaps noise
-  Nanos age{0};               // of the newest slip that noise could not have caused
-  Nanos size{0};              // the largest slip, by which media may be dated too late
+  bool acquits = false;  // the links that it no longer calls blind never were: noise had made a message late
+  PlantTime from;        // nothing had slipped before this
+  std::uint8_t lasted = 0;  // in kLastedUnit from then, if it is over: an outage, or perhaps noise
+  Nanos age{0};             // of the newest slip that noise could not have caused
+  Nanos size{0};            // the largest slip, by which media may be dated too late
 
   // By the witness's ports. The two clocks of a slipped link have moved apart.
   // The others have not been seen to slip, but would not show it if they had.

@@ -61,11 +61,51 @@ bool Witness::sees(LocalTime now, const Neighbour& neighbour) const {
 std::optional<Testimony> Witness::withdraw(LocalTime now, std::span<const Neighbour> neighbours) {
   if (!unsure_ || !slips_.empty()) return std::nullopt;
   Testimony testimony = unsure_->testimony;
+  testimony.acquits = unsure_->acquits;
+  if (testimony.acquits) testimony.blind &= ~testimony.slipped;
   const bool noise = neighbours[unsure_->port].step_detector().only_noise_since(unsure_->from);
   if (noise || abs(now - unsure_->closed) > assumed_.frame_life) unsure_.reset();
   ++testimony.serial;
   testimony.slipped = 0;
   return noise ? std::optional(testimony) : std::nullopt;
+}
+
+bool Witness::is_blind(LocalTime now, const Neighbour& neighbour, bool border, bool gross_only) const {
+  const Nanos silence = border ? kBorderSilence : std::max(assumed_.showing(), kShortestSilence);
+  // The same blip's testimony from another link may take this long to come.
+  const Nanos lately = kUsualShowing + 2 * assumed_.longest_link;
+  return !(gross_only || neighbour.link().sharp()) || !sees(now, neighbour) ||
+         abs(now - neighbour.heard()) >= silence || neighbour.missed_both_ways(now) ||
+         neighbour.step_detector().is_going_out(neighbour.link()) ||
+         abs(now - neighbour.step_detector().outage().until) < lately;
+}
+
+// Noise can keep a blip from making two messages equally late, but not from making one late. So a site's
+// uplink is blind for one late message, until the outward ones from that time have shown it to be noise.
+std::uint64_t Witness::find_blind(LocalTime now, std::span<const Neighbour> neighbours, const Charge& charge,
+                                  Testimony& next) {
+  std::uint64_t acquitted = 0;
+  const std::uint64_t was_blind = testimony_ ? testimony_->blind : 0;
+  const std::uint64_t was_doubted = std::exchange(only_doubted_, 0) & was_blind;
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    const std::uint64_t bit = std::uint64_t{1} << port;
+    if ((charge.watched & bit) == 0) continue;
+    const StepDetector& step_detector = neighbours[port].step_detector();
+    const bool border = (charge.borders & bit) != 0;
+    const bool blind = is_blind(now, neighbours[port], border, charge.gross_only);
+    const bool late = step_detector.most_late() > ClockStamp::budget();
+    const bool as_late_as_a_slip = charge.unproved && step_detector.most_late() > *charge.unproved * 3 / 4;
+    const bool doubted = border && late && (as_late_as_a_slip || (was_doubted & bit) != 0);
+    if (blind || doubted) next.blind |= bit;
+    const Nanos trip = to_nanos(2 * neighbours[port].link().one_way());
+    if (blind || !step_detector.flawless_since(now - trip - kUsualShowing)) continue;
+    if (doubted) only_doubted_ |= bit & (was_doubted | ~was_blind);
+    if (!doubted) acquitted |= bit & was_doubted;
+  }
+  // A clock that missed an earlier message would acquit the links that that one gave back too.
+  once_blind_ = (testimony_ ? once_blind_ : 0) | (was_blind & ~next.blind & ~acquitted);
+  next.acquits = acquitted != 0 && once_blind_ == 0;
+  return acquitted;
 }
 
 std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
@@ -75,9 +115,11 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   bool any_over = false;
   for (Slip& slip : slips_) {
     const Neighbour& neighbour = neighbours[slip.port];
+    const bool late =
+        neighbour.step_detector().late() || neighbour.step_detector().runs_late(neighbour.link());
     // A removed link joins nothing.
     slip.over = slip.over || neighbour.closed() ||
-                (sees(now, neighbour) && !neighbour.link().slipping() && !neighbour.step_detector().late()) ||
+                (sees(now, neighbour) && !neighbour.link().slipping() && !late) ||
                 abs(now - slip.seen) > kLostForGood;
     any_over = any_over || slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
@@ -86,25 +128,12 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
     if (slip.plain_since) next.age = std::min(next.age, abs(now - *slip.plain_since));
     next.size = std::max(next.size, slip.size);
   }
-  for (PortId port = 0; port < neighbours.size(); ++port) {
-    const Neighbour& neighbour = neighbours[port];
-    const bool sharp = charge.gross_only || neighbour.link().sharp();
-    const bool border = (charge.borders >> port & 1) != 0;
-    const Nanos silence = border ? kBorderSilence : std::max(assumed_.showing(), kShortestSilence);
-    // Noise can keep a blip from making two messages equally late, but not from making one late.
-    const bool doubted =
-        border && charge.unproved &&
-        neighbour.step_detector().most_late() > std::max(*charge.unproved * 3 / 4, ClockStamp::budget());
-    if ((charge.watched >> port & 1) != 0 &&
-        (doubted || neighbour.missed_both_ways(now) ||
-         !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence)))
-      next.blind |= std::uint64_t{1} << port;
-  }
+  const std::uint64_t acquitted = find_blind(now, neighbours, charge, next);
   // A slip that is over closes the episode, or it would be held against the media that follows. Any others
   // open the next.
   next.open = !any_over && (next.slipped != 0 || (charge.asked && next.blind != 0));
   if (!testimony_ && !next.open && next.slipped == 0) return std::nullopt;
-  if (!next.open && testimony_) next.blind = testimony_->blind;
+  if (!next.open && testimony_) next.blind = testimony_->blind & ~acquitted;
 
   const bool changed = !testimony_ || !next.open || next.slipped != testimony_->slipped ||
                        next.blind != testimony_->blind || next.stepped != testimony_->stepped;
@@ -115,7 +144,8 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   next.serial = testimony_ ? testimony_->serial + 1 : 0;
   if (!next.open && slips_.size() == 1 && !slips_.front().plain_since) {
     if (const auto units = abs(time - next.from) / kLastedUnit + 1; units <= UINT8_MAX) next.lasted = units;
-    unsure_ = {next, slips_.front().port, now - abs(time - next.from), now};
+    unsure_ = {next, slips_.front().port, now - abs(time - next.from), now,
+               once_blind_ == 0 && (only_doubted_ & next.slipped) != 0};
   }
   testimony_ = next.open ? std::optional(next) : std::nullopt;
   std::erase_if(slips_, [](const Slip& slip) { return slip.over; });

@@ -61,16 +61,24 @@ class Witness {
     PortId port;
     LocalTime from;
     LocalTime closed;
+    bool acquits;  // the link was called blind for those messages alone
   };
 
   std::optional<Testimony> withdraw(LocalTime now, std::span<const Neighbour> neighbours);
   bool sees(LocalTime now, const Neighbour& neighbour) const;
+  bool is_blind(LocalTime now, const Neighbour& neighbour, bool border, bool gross_only) const;
+
+  // Puts them in `next`. Returns the links that were called so, and have proved not to have been.
+  std::uint64_t find_blind(LocalTime now, std::span<const Neighbour> neighbours, const Charge& charge,
+                           Testimony& next);
 
   const Assumptions& assumed_;
   Io& io_;
   ProcessId self_;
   std::vector<Slip> slips_;
   std::optional<Testimony> testimony_;  // as last sent
+  std::uint64_t only_doubted_ = 0;      // its blind links that have had a late message, and no other fault
+  std::uint64_t once_blind_ = 0;        // those that truly were in this episode, and can see again
   Repeats repeats_;
   std::optional<Unsure> unsure_;
 };

@@ -39,6 +39,13 @@ FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t s
 
 void FaultInjector::take_edition(const Plant& plant) {
   plant_ = &plant;
+  // A removed link carries media and time until it has emptied. If its delay ended with the edition, which
+  // its two ends do not take together, it would be lopsided by all of that.
+  const std::size_t known = links_.size();
+  links_.resize(plant.links.size());
+  for (LinkId id = 0; id < links_.size(); ++id) {
+    if (id >= known || !plant.links[id].removed) links_[id] = plant.links[id];
+  }
   inlets_.resize(plant.processes[self_].ports.size());
   busy_until_.resize(inlets_.size());
   last_control_.resize(plant.processes.size());
@@ -69,7 +76,7 @@ void FaultInjector::refresh(TrueTime now) {
                 [&](const Held& held) { return held.fault.end <= now && !acted_out(held.fault.kind); });
   hops_.clear();
   ways_.clear();
-  for (const Link& link : plant_->links) {
+  for (const Link& link : links_) {
     for (const Impairment& impairment : {link.injected.a_to_b, link.injected.b_to_a})
       ways_.emplace_back(Way{impairment}).impairment.delay += link.injected.hidden_delay;
   }
@@ -90,13 +97,13 @@ void FaultInjector::refresh(TrueTime now) {
   for (PortId port = 0; port < inlets_.size(); ++port) {
     const Port& end = plant_->processes[self_].ports[port];
     inlets_[port].way = ways_[way_from(end.peer, end.link)];
-    inlets_[port].ptp_aware = plant_->links[end.link].ptp_aware;
+    inlets_[port].ptp_aware = links_[end.link].ptp_aware;
   }
 }
 
 // Both lanes share one queue.
 TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, double bytes) {
-  const Link& link = plant_->links[plant_->processes[self_].ports[port].link];
+  const Link& link = links_[plant_->processes[self_].ports[port].link];
   const Nanos sending{scale_ceil(std::llround(bytes * 8), kNanosPerSecond, link.capacity)};
   return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }

@@ -80,6 +80,7 @@ class FaultInjector {
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
   const Plant* plant_ = nullptr;
+  std::vector<Link> links_;  // each as it was in the last edition that had it
   ProcessId self_;
   Dice dice_;
   std::vector<Held> faults_;

@@ -414,8 +414,11 @@ Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan
     return last_chance ? Agreement::too_wide : Agreement::unconfirmed;
   }
   if (clock_.unguarded(a.clock(), b.clock(), group.start, group.end)) return Agreement::unconfirmed;
-  return !last_chance && clock_.awaits_testimony(a.clock(), b.clock(), group.end) ? Agreement::unconfirmed
-                                                                                  : agreement;
+  if (last_chance || agreement == Agreement::unconfirmed) return agreement;
+  const bool doubly = feeds_.ledger().is_doubly_confirmed(a, group.start, group.end) &&
+                      feeds_.ledger().is_doubly_confirmed(b, group.start, group.end);
+  return clock_.awaits_testimony(a.clock(), b.clock(), group.end, doubly) ? Agreement::unconfirmed
+                                                                          : agreement;
 }
 
 void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
