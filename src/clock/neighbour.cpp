@@ -148,6 +148,10 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   }
   if (!waited) verdict = measure(in);
   look_for_outage(now, sync, follows_loss);
+  if (abs(now - unwatched_at_) > answer_time_ + 2 * kLongestGap) {
+    look_beside_cut(now, sync, follows_loss);
+    if (is_router() && !captures_) look_beside_stall(now, sync);
+  }
   if (in && is_router() && !captures_ && peer_watches_)
     step_detector_.review_doubts(now, link_, unanswered_ ? LocalTime{} : resumed_);
   promptly_ = sync.awaits || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
@@ -183,8 +187,42 @@ void Neighbour::look_for_outage(LocalTime now, const ptp::Sync& sync, bool follo
                        abs(now - gap_.until) < answer_time_;
   const bool unseen = (sync.deaf && follows_loss) || (sync.lost && stalled);
   const bool glimpsed = beside_loss && is_router() && step_detector_.one_way_is_plainly_late(link_);
-  if ((unseen || glimpsed) && step_detector_.outage().from != gap_.from)
-    step_detector_.on_outage({gap_.from, now});
+  if (unseen || glimpsed) note_outage(gap_.from, now);
+}
+
+// A blip makes one way early, which is plain, and the other late, as noise does. So while one way is cut, the
+// other shows that there was none only by messages that are on time and close together.
+void Neighbour::look_beside_cut(LocalTime now, const ptp::Sync& sync, bool follows_loss) {
+  const auto within = [now](Nanos span, LocalTime time) { return abs(now - time) < span; };
+  // After a stall of this end there was nothing to hear.
+  const bool unheard = sync.unheard && (unanswered_ || !within(answer_time_ + kShortestBlip, resumed_));
+  if (follows_lost_syncs(sync) || unheard) unheard_at_ = now;
+  const Nanos gap = gap_.until - gap_.from;
+  const bool lost_out = within(2 * kShortestBlip, unheard_at_);
+  const bool cut_out = lost_out && (syncs_skipped(sync) > 1 || (unheard && unanswered_ && gap > kPlainStall));
+  const bool cut_in = follows_loss && syncs_skipped(next_sync_) > 1;
+  if ((cut_out && within(2 * kShortestBlip, gap_.until)) ||
+      (cut_in && within(gap + answer_time_, resumed_))) {
+    note_outage(gap_.from, now);
+  } else if (lost_out && within(3 * kShortestBlip, late_.here)) {
+    note_outage(late_.here - kShortestBlip, now);
+  }
+}
+
+// Likewise while one end stalls. Gaps both ways are then too common to mute for, but a late message is not.
+void Neighbour::look_beside_stall(LocalTime now, const ptp::Sync& sync) {
+  const bool in_far_silence =
+      sync.received &&
+      (late_.there > sync.received->time ? sync.unheard
+                                         : follows_gap(sync) && late_.there > sync.received_before->time);
+  if (in_far_silence && abs(now - late_.here) < kLongestGap) note_outage(late_.here - kShortestBlip, now);
+  const bool came_late =
+      step_detector_.is_plainly_late(StepDetector::outward, link_) && follows_gap(next_sync_);
+  if ((sync.glimpsed || came_late) && abs(now - gap_.until) < kLongestGap) note_outage(gap_.from, now);
+}
+
+void Neighbour::note_outage(LocalTime from, LocalTime now) {
+  if (step_detector_.outage().from != from) step_detector_.on_outage({from, now});
 }
 
 // After a pause it passes on media that has waited, before the messages that would show the gap are read.
@@ -215,6 +253,7 @@ std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped
   if (!arrived) return std::nullopt;
   const Crossing in{*arrived, sent.time};
   step_detector_.on_inward(now, link_, in);
+  if (step_detector_.is_plainly_late(StepDetector::inward, link_)) late_ = in;
   return in;
 }
 
@@ -240,9 +279,13 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   next_sync_.awaits = haste == Haste::prompt_answer;
   next_sync_.objects = step_detector_.saw_a_step(now);
   next_sync_.lost = deaf_until_ - out_.here > kShortestBlip;
-  next_sync_.deaf =
-      next_sync_.lost || abs(now - sync_heard_) > kShortestBlip || step_detector_.has_plain_doubt();
-  if (abs(now - asked_) > kShortestBlip) resumed_ = now;
+  next_sync_.unheard = abs(now - sync_heard_) > kShortestBlip;
+  next_sync_.deaf = next_sync_.lost || next_sync_.unheard || step_detector_.has_plain_doubt();
+  if (abs(now - asked_) > kShortestBlip) {
+    paused_ = asked_;
+    resumed_ = now;
+  }
+  next_sync_.glimpsed = late_.here > paused_ && late_.here < resumed_ && now - resumed_ < 2 * kShortestBlip;
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;

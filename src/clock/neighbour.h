@@ -143,6 +143,9 @@ class Neighbour {
   void on_advert(const Advert& advert, LocalTime arrived);
   void look_for_loss(const ptp::Sync& sync, LocalTime arrived);
   void look_for_outage(LocalTime now, const ptp::Sync& sync, bool follows_loss);
+  void look_beside_cut(LocalTime now, const ptp::Sync& sync, bool follows_loss);
+  void look_beside_stall(LocalTime now, const ptp::Sync& sync);
+  void note_outage(LocalTime from, LocalTime now);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
@@ -211,8 +214,11 @@ class Neighbour {
 
   LocalTime asked_;
   LocalTime resumed_;  // the end of the latest gap in this end's Syncs
+  LocalTime paused_;   // and its start
+  Crossing late_;      // the latest inward one that a blip may have made late
   LocalTime heard_;
   LocalTime sync_heard_;
+  LocalTime unheard_at_;      // when a Sync last showed that this end's had been lost
   LocalTime unwatched_at_;    // when a Sync last came while either end asked seldom
   StepDetector::Outage gap_;  // the latest between its Syncs that could hide a blip
   bool followed_loss_ = false;

@@ -274,7 +274,7 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   codec.stamped(sync.sent);
   codec.stamped(sync.received);
   codec.stamped(sync.received_before);
-  codec.flags(sync.watches, sync.objects, sync.awaits, sync.deaf, sync.lost);
+  codec.flags(sync.watches, sync.objects, sync.awaits, sync.deaf, sync.lost, sync.unheard, sync.glimpsed);
   codec.template number<1>(sync.survey);
   if (!codec.present(sync.advert)) return codec.pad_to(kind.length);
   grandmaster_layout(codec, *sync.advert);

@@ -27,6 +27,8 @@ struct Sync {
   bool awaits = false;      // it wants the answer followed up
   bool deaf = false;        // the receiver's messages were lost or late, since the last of these that it had
   bool lost = false;        // likewise, but only if they were lost
+  bool unheard = false;     // none of them has come for as long as a blip
+  bool glimpsed = false;    // one of them came late during a stall of the sender, which has just ended
   std::uint8_t survey = 0;  // of the message's first_delay: see first_trip.h
 
   // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.

@@ -67,8 +67,7 @@ bool StepDetector::can_judge(LocalTime now, const LinkFilter& link) {
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
   steady_ = judged_since_ = now;
-  excesses_ = {};
-  shift_.reset();
+  reroute_ = {};
   late_runs_ = LateRuns(now);
   doubts_.clear();
   flawed_at_ = now;
@@ -153,37 +152,15 @@ void StepDetector::follow_level(LocalTime now, const LinkFilter& link, Way& way,
   way.moved = std::abs(way.level) > least;
 }
 
-// A blip that meets one message each way leaves the round trip of the new path as it is, which noise does
-// not. The earlier of the two may look like the old path.
 void StepDetector::look_for_blip_in_reroute(LocalTime now, const LinkFilter& link, Direction direction) {
-  const double tolerance = link.tolerance();
-  const double excess = ways_[direction].excess;
-  auto& seen = excesses_[direction];
-  if (std::abs(excess) <= tolerance && !link.disagrees()) {
-    seen.clear();
-    shift_.reset();
-  }
-  if (std::ranges::none_of(seen, [&](double each) { return std::abs(each - excess) < tolerance / 2; })) {
-    if (seen.size() == seen.capacity()) seen.erase(seen.begin() + 1);
-    seen.push_back(excess);
-  }
-  if (alike(link) && std::abs(excess) > least_step(link)) shift_ = excess;
-  if (!shift_) return;
-  for (const double in : excesses_[inward]) {
-    const auto mirrors = [&](double out) { return std::abs(in + out - 2 * *shift_) < 2 * tolerance; };
-    if (std::abs(in - *shift_) <= least_step(link) || std::ranges::none_of(excesses_[outward], mirrors))
-      continue;
-    waver_ = to_nanos(std::abs(in - *shift_));
+  const Way& way = ways_[direction];
+  reroute_.add(direction, {direction == inward ? way.at : way.here, way.excess}, link);
+  if (alike(link) && std::abs(way.excess) > least_step(link)) reroute_.on_shift(way.excess);
+  if (const std::optional<Nanos> blip = reroute_.take_blip(link, least_step(link))) {
+    waver_ = blip;
     break_off(now, 0);
-    excesses_ = {};
-    return;
-  }
-  // A message from the old path shares no blip with one from so much later. A second reroute would match it.
-  if (!alike(link) || abs(ways_[inward].at - through_) < kOldPathMatters) return;
-  const auto is_old = [&](double each) { return std::abs(each) <= tolerance; };
-  for (auto& way : excesses_) {
-    const auto end = std::remove_if(way.begin(), way.end(), is_old);
-    way.erase(end, way.end());
+  } else if (alike(link) && abs(ways_[inward].at - through_) >= kOldPathMatters) {
+    reroute_.forget_old_path(link);
   }
 }
 
@@ -196,8 +173,8 @@ std::optional<Nanos> StepDetector::steadily_late(const LinkFilter& link, bool de
   return plain ? std::optional(to_nanos(excess)) : late_runs_.hiding(link);
 }
 
-bool StepDetector::one_way_is_plainly_late(const LinkFilter& link) const {
-  return std::max(ways_[inward].excess, ways_[outward].excess) > least_step(link) && !alike(link);
+bool StepDetector::is_plainly_late(Direction direction, const LinkFilter& link) const {
+  return ways_[direction].excess > least_step(link) && !alike(link);
 }
 
 std::optional<Nanos> StepDetector::early(const LinkFilter& link) const {

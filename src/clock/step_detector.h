@@ -2,12 +2,12 @@
 #pragma once
 
 #include <array>
-#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "clock/doubts.h"
 #include "clock/late_runs.h"
 #include "clock/link_filter.h"
+#include "clock/reroute_watch.h"
 
 namespace fabric::clock {
 
@@ -16,6 +16,8 @@ namespace fabric::clock {
 // nothing. All times are this oscillator's.
 class StepDetector {
  public:
+  enum Direction : std::uint8_t { inward, outward };
+
   explicit StepDetector(const Assumptions& assumed) : assumed_(assumed) {}
 
   // Call before the filter has the crossing. Each direction's come in order.
@@ -106,7 +108,11 @@ class StepDetector {
     return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
   }
 
-  bool one_way_is_plainly_late(const LinkFilter& link) const;
+  // Its latest message was, by enough for a step that matters, and the other way's was not as late.
+  bool is_plainly_late(Direction direction, const LinkFilter& link) const;
+  bool one_way_is_plainly_late(const LinkFilter& link) const {
+    return is_plainly_late(inward, link) || is_plainly_late(outward, link);
+  }
 
   // One way is early by just what the other is late, which no change of path explains.
   bool opposed(const LinkFilter& link) const {
@@ -133,8 +139,6 @@ class StepDetector {
   bool flawless_since(LocalTime time) const { return flawed_at_ < time; }
 
  private:
-  enum Direction : std::uint8_t { inward, outward };
-
   struct Way {
     LocalTime at;  // when the latest passed the far end
     LocalTime here;
@@ -182,9 +186,7 @@ class StepDetector {
   Outage outage_;
   Outage long_gap_;  // the latest of over kLongestGap in either way's messages, or in those on time
   std::optional<Nanos> waver_;
-  // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
-  std::array<boost::container::static_vector<double, 8>, 2> excesses_;
-  std::optional<double> shift_;
+  RerouteWatch reroute_;
   LateRuns late_runs_;
   std::optional<LateRun> late_run_;
   Doubts doubts_;
