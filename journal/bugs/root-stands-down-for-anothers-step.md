@@ -22,3 +22,5 @@ In 2800004099 a venue steps while a core router is paused, and one frame is mute
 
 **Tests.** `drills.KnownIssue.seed-8100008513`, `seed-2600710037`, `seed-2800004099` and `seed-8300028755` are expected to fail. The first is like 2400115289, and the last, a late mute after a far venue's blip, was not traced.
 Seeds 900002279 and 2400115289 pass since their plants take longer to start, which moved their noise. Nothing was fixed for them.
+
+Seed 8300028755 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.

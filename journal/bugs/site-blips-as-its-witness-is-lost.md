@@ -56,5 +56,5 @@ And to have an end say for a round trip that it had met such a gap. That caught 
 | 0.5% to 5% loss in both planes, half of the runs with stalls | 100 | 30 | 33 |
 | the same, with one plane cut | 100 | 578 | 609 |
 
-**Open.** Six of the 500 still play a frame misaligned. One is that drill. In one, a paused router learns of the loss only after it has sent again, and we take it that word has then passed. In one, noise spoils the middle of three late messages, while the other plane is paused.
-Three were not traced. `drills.Limit.venue-blips-in-a-cut-and-a-pause` and `venue-blips-in-an-outward-cut-and-a-pause` are expected to fail.
+**Left.** Six of the 500 still played a frame misaligned. One is that drill. In one, a paused router learns of the loss only after it has sent again, and we take it that word has then passed. In one, noise spoils the middle of three late messages, while the other plane is paused.
+Three were not traced. These were [fixed later](one-late-message-passes-for-noise.md).

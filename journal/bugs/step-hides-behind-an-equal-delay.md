@@ -1,6 +1,6 @@
 # A step played misaligned when the only link that could see it grew by as much
 
-Found by the seeded search (seed 41700001721). All figures are simulated.
+Found by the seeded search (seed 41700001721). All figures are simulated, and are from the branch where this was first fixed.
 
 **How it shows.** A venue's red uplink is cut. The venue steps by 27 us for 93 ms, and for the same time its blue uplink is 27 us longer each way. Eight frames play 27.7 us out of step, unmarked.
 
@@ -37,7 +37,7 @@ We drew a wider kind than the first: a source, a source with one router, or a ve
 **What failed.**
 
 - *Comparing the latest message each way.* If one way grows before the step, the step passes its lateness to the other way. The last late message out then matches the first one in, and passed for a reroute.
-- *Any three late messages.* A host that keeps stalling makes those, and two that are equal by chance (`drills.seed-10500017857`).
+- *Any three late messages.* A host that keeps stalling makes those, and two that are equal by chance.
 - *Having the far end testify to a late pair too.* On a long link its withdrawal comes a trip later, and 48 frames were muted where 6 had been. It now waits for 14 ms of them.
 - *Having a source's links testify.* With both planes up, 25 one-way delays muted 242 frames, where they had muted none.
 

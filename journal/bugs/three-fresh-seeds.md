@@ -15,3 +15,5 @@ so the next word came a frame later. On blue alone three frames would have been 
 Counting the three as one run would pass the drill, but would show `both` for longer on a plane whose word is often late, so it was not done.
 
 **Tests.** `drills.KnownIssue.seed-610047317`.
+
+Seed 610047317 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.

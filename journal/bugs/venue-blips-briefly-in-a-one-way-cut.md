@@ -14,7 +14,7 @@ With no step, 320 one-way cuts of both uplinks for 66 ms muted 41 frames in simu
 
 **What failed.** To cross every link between routers at every beat mended all 700 runs too. But Larkspur then sent more clock datagrams than its test allows, and muted 23 frames when a router came back.
 
-**Left.** The objection comes a round trip and 20 ms after the cut begins. A shorter cut, or a frame that is due sooner, is not covered. Neither was drawn.
+**Left.** The objection comes a round trip and 20 ms after the cut begins. A shorter cut, or a frame that is due sooner, is not covered. Neither was drawn. The shorter cut was [fixed later](one-late-message-passes-for-noise.md).
 
 **Tests.** `drills.venue-blips-briefly-cut-inward` and `venue-blips-briefly-cut-outward`. The tester's own faults, with blips of 20 and 24 ms, are `room-blips-while-cut-inward` and `venue-blips-while-cut-outward`.
 They fail on the build that it tested, and [the objection in each Sync](site-blips-as-its-witness-is-lost.md) had mended them since.

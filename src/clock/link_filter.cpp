@@ -171,8 +171,10 @@ bool LinkFilter::is_blunted_by_its_past() const {
 // Noise scatters the latest round trips above the floor. A creep lifts them all, and beside a change of rate
 // it can be all in one way and still keep to the line.
 bool LinkFilter::is_creeping() const {
+  constexpr double kSudden = 40e3;  // any more is a change that came while the link was warming up
   const double least = std::ranges::min(round_trips_);
-  return least - floor_ > std::max(to_double(kAgreement), 3 * (usual_round_trip() - least));
+  return least - floor_ < kSudden &&
+         least - floor_ > std::max(to_double(kAgreement), 3 * (usual_round_trip() - least));
 }
 
 // On a busy host most of one end's messages can be a little late for a while. Those that still agree show

@@ -129,6 +129,19 @@ TEST(Asymmetry, LimitThatWasAlwaysThereIsNotSeen) {
   EXPECT_GT(network.run(5s).leaked, 0U);
 }
 
+// Every stamp is what it would be if the path was as before, and both far clocks had stepped by 50 us.
+TEST(Asymmetry, LimitThatKeepsTheRoundTripIsTakenForAStep) {
+  Network network(two_sites("2ms", 0));
+  network.allowance = 16ms;
+  network.observer = network.id("desk");
+  settle(network, 5s);
+  lengthen(network, 50us, -50us);
+  const Tally at_first = network.run(500ms);
+  EXPECT_EQ(at_first.leaked, 0U);
+  EXPECT_GT(at_first.muted, 0U);
+  EXPECT_GT(network.run(5s).leaked, 0U);
+}
+
 // Every stamp is what it would be if the path had grown by 40 us each way, and no clock had stepped.
 TEST(Asymmetry, LimitThatComesWithAStepOfHalfItsSizeIsNotSeen) {
   Network network(two_sites("2ms", 0));

@@ -1,0 +1,30 @@
+# Keeping account of a link's two ways
+
+**The problem.** A link counted as symmetric whenever its round trip was one at which it had been so before. But a queue in one way can make any longer round trip,
+so [sound played misaligned](bugs/queue-passes-for-an-earlier-path.md).
+
+| Option | Wrong for |
+|---|---|
+| go back to an earlier figure only if the round trip has fallen | two ways that shorten in turn, and then a queue; one way that grows, and the other that then shrinks |
+| never forgive what a change seemed to do | a step during a reroute, which would mute for good |
+| **account for each way, and forgive only what a step could explain** | opposite changes at once, which [no message shows](unmeasurable.md#two-histories) |
+
+`Symmetry` keeps the line of the two oscillators from before a change. Once the link is measured again, the move from that line is the difference between the two ways' changes, and the round trip is their sum.
+
+| The change | Counts as |
+|---|---|
+| keeps the round trip | a step |
+| is alike both ways | no asymmetry |
+| is in one way | that much, until that way goes back or the other follows |
+| is unalike in both | the same, or until the round trip falls to where it was, since a clock may have stepped just then |
+| was not seen, as in a creep or a restart | all in the worse way. After such a fall, later growth adds to it |
+
+Changes of under 12 us count only while they last, or a busy host would pile them up.
+
+**Guessed wrongly.**
+
+- *That the line shows a creep.* A creep in one way bends the measured rate, and then looks alike. A change must be four times the lines' error, and a creep discards the line.
+- *That the latest line is the best.* One drawn in 100 us of jitter was 25 us out within 4 s, where one from before the jitter was 3 us out after 7 s.
+- *That to compare before and after is enough.* A queue, and a shorter path within the second that it takes to measure again, added up to a step. The first is now entered as soon as it has lasted 0.1 s.
+
+## What is muted that played
