@@ -30,7 +30,7 @@ A stamp is an oscillator's reading as a message leaves or arrives, and a process
 | The sound history | The misaligned one | Why no stamp differs | Test |
 |---|---|---|---|
 | A source stalls for 4 ms, as on any busy host. | Its oscillator steps and comes back in the stall, while it captures. | No message leaves or arrives meanwhile. | `Twins.Limit`, which compares every byte sent, and `drills.Limit.source-blips-as-it-stalls` |
-| A venue's uplink grows by x each way, at the venue's end, just after a message has left it. | It grows a few ms sooner, further along, and the venue is x ahead from before that message leaves until the next has come in. | The one out is x longer and stamped x later, so it looks old. The one in took the old path and is stamped x later, so it looks new. | `drills.Limit.venue-blips-as-its-paths-grow` |
+| A venue's uplink grows by x each way, at the venue's end, just after a message has left it. | It grows a few ms sooner, further along, and the venue is x ahead from before that message leaves until the next has come in. | The one out is x longer and stamped x later, so it looks old. The one in took the old path and is stamped x later, so it looks new. | `drills.Limit.venue-blips-by-its-reroute` |
 | A venue with one uplink steps by x, and turns back to the plant's time. | The way there gains x as the way back loses x. The venue turns by as much, and is then x out. | Each message in is stamped x later, and each one out seems x quicker. Nothing changes within the venue. | `Asymmetry.LimitThatKeepsTheRoundTrip` |
 
 To mute both would cost two-clock sound in every stall, some frames of it at every reroute, and all of it after a site's step until somebody vouched for the link.

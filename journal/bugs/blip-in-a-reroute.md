@@ -31,4 +31,4 @@ Then we drew 500 runs with four blips of 9 to 12 ms each, from 12 ms before a re
 44 runs played a frame misaligned before, and 11 do now. 150 runs with the reroutes alone mute 294 frames, as before.
 
 **Open.** We traced four of the 11. Each blip was just as large as the change, and overlapped its start. Every message then fits the old path or the new, as if one direction had changed a few ms before the other, which a real reroute may do.
-That is [now a slip](one-late-message-passes-for-noise.md) where the messages show it. `drills.Limit.venue-blips-as-its-paths-grow` is expected to fail.
+That is [now a slip](one-late-message-passes-for-noise.md) where the messages show it. `drills.Limit.venue-blips-by-its-reroute` is expected to fail.

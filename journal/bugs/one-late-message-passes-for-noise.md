@@ -20,4 +20,4 @@ In a reroute of the blip's size, every message fitted the old path or the new, a
 **What is left.** A blip that meets the outward message of a reroute before the inward one leaves the stamps of a plain reroute. The tester's script, which aims at that, still played 20 frames misaligned in 50 blips, where it had played 68.
 That and a blip which meets no message at all are [assumptions](../unmeasurable.md#two-histories).
 
-**Tests.** `drills.venue-blips-in-a-cut-and-a-pause`, `venue-blips-in-an-outward-cut-and-a-pause`, `venue-blips-in-brief-cuts`, `venue-blips-beside-a-stalled-sender` and `venue-blips-by-its-reroute`.
+**Tests.** `drills.venue-blips-in-a-cut-and-a-pause`, `venue-blips-in-an-outward-cut-and-a-pause`, `venue-blips-in-brief-cuts`, `venue-blips-beside-a-stalled-sender` and `venue-blips-as-its-paths-grow`.

@@ -28,6 +28,9 @@ constexpr Nanos kLateAnswer = 3ms;
 // A shorter gap between Syncs is common on a busy host, and would often meet a lossy link's losses.
 constexpr Nanos kPlainStall = 12ms;
 
+// A link whose Syncs come on a slow beat has gaps of just the shortest blip, with no stall.
+constexpr Nanos kLeastStall = kShortestBlip + 500us;
+
 Nanos answer_time(const Plant& plant, const Link& link) {
   return kLateAnswer + beat_period(plant) + link.a_to_b.steady + link.b_to_a.steady;
 }
@@ -46,6 +49,14 @@ std::uint16_t syncs_skipped(const ptp::Sync& answer) {
 }
 
 bool follows_lost_syncs(const ptp::Sync& answer) { return follows_gap(answer) && syncs_skipped(answer) > 0; }
+
+// Whether its sender had a gap in the Syncs that came, around that reading of its oscillator.
+bool heard_nothing_at(LocalTime time, const ptp::Sync& answer) {
+  if (!answer.received || !answer.received_before) return false;
+  if (time > answer.received->time) return answer.unheard;
+  return time > answer.received_before->time &&
+         answer.received->time - answer.received_before->time > kLeastStall;
+}
 
 }  // namespace
 
@@ -150,7 +161,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   look_for_outage(now, sync, follows_loss);
   if (abs(now - unwatched_at_) > answer_time_ + 2 * kLongestGap) {
     look_beside_cut(now, sync, follows_loss);
-    if (is_router() && !captures_) look_beside_stall(now, sync);
+    look_at_late_message(now, sync, follows_loss);
   }
   if (in && is_router() && !captures_ && peer_watches_)
     step_detector_.review_doubts(now, link_, unanswered_ ? LocalTime{} : resumed_);
@@ -204,21 +215,21 @@ void Neighbour::look_beside_cut(LocalTime now, const ptp::Sync& sync, bool follo
   if ((cut_out && within(2 * kShortestBlip, gap_.until)) ||
       (cut_in && within(gap + answer_time_, resumed_))) {
     note_outage(gap_.from, now);
-  } else if (lost_out && within(3 * kShortestBlip, late_.here)) {
-    note_outage(late_.here - kShortestBlip, now);
   }
 }
 
-// Likewise while one end stalls. Gaps both ways are then too common to mute for, but a late message is not.
-void Neighbour::look_beside_stall(LocalTime now, const ptp::Sync& sync) {
-  const bool in_far_silence =
-      sync.received &&
-      (late_.there > sync.received->time ? sync.unheard
-                                         : follows_gap(sync) && late_.there > sync.received_before->time);
-  if (in_far_silence && abs(now - late_.here) < kLongestGap) note_outage(late_.here - kShortestBlip, now);
-  const bool came_late =
-      step_detector_.is_plainly_late(StepDetector::outward, link_) && follows_gap(next_sync_);
-  if ((sync.glimpsed || came_late) && abs(now - gap_.until) < kLongestGap) note_outage(gap_.from, now);
+// One late message is noise only if those the other way were crossing just then. A source stalls too often to
+// be held to that, and asks often enough without it.
+void Neighbour::look_at_late_message(LocalTime now, const ptp::Sync& sync, bool follows_loss) {
+  const bool between_routers = is_router() && !captures_;
+  const bool lost_out = abs(now - unheard_at_) < 2 * kShortestBlip;
+  if ((lost_out || between_routers) && abs(now - late_.here) < kLongestGap &&
+      heard_nothing_at(late_.there, sync))
+    note_outage(late_.here - kShortestBlip, now);
+  const bool came_late = step_detector_.is_plainly_late(StepDetector::outward, link_) &&
+                         follows_gap(next_sync_) && !follows_loss;
+  const bool stalled = gap_.until - gap_.from > kLeastStall && abs(now - gap_.until) < kLongestGap;
+  if (between_routers && stalled && (sync.glimpsed || came_late)) note_outage(gap_.from, now);
 }
 
 void Neighbour::note_outage(LocalTime from, LocalTime now) {
@@ -279,13 +290,15 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
   next_sync_.awaits = haste == Haste::prompt_answer;
   next_sync_.objects = step_detector_.saw_a_step(now);
   next_sync_.lost = deaf_until_ - out_.here > kShortestBlip;
-  next_sync_.unheard = abs(now - sync_heard_) > kShortestBlip;
-  next_sync_.deaf = next_sync_.lost || next_sync_.unheard || step_detector_.has_plain_doubt();
+  next_sync_.unheard = abs(now - sync_heard_) > kLeastStall;
+  next_sync_.deaf =
+      next_sync_.lost || abs(now - sync_heard_) > kShortestBlip || step_detector_.has_plain_doubt();
   if (abs(now - asked_) > kShortestBlip) {
     paused_ = asked_;
     resumed_ = now;
   }
-  next_sync_.glimpsed = late_.here > paused_ && late_.here < resumed_ && now - resumed_ < 2 * kShortestBlip;
+  next_sync_.glimpsed = resumed_ - paused_ > kLeastStall && late_.here > paused_ && late_.here < resumed_ &&
+                        now - resumed_ < 2 * kShortestBlip;
   asked_ = now;
   followed_up_ = follow_up;
   ++sync_sequence_;

@@ -144,7 +144,7 @@ class Neighbour {
   void look_for_loss(const ptp::Sync& sync, LocalTime arrived);
   void look_for_outage(LocalTime now, const ptp::Sync& sync, bool follows_loss);
   void look_beside_cut(LocalTime now, const ptp::Sync& sync, bool follows_loss);
-  void look_beside_stall(LocalTime now, const ptp::Sync& sync);
+  void look_at_late_message(LocalTime now, const ptp::Sync& sync, bool follows_loss);
   void note_outage(LocalTime from, LocalTime now);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);

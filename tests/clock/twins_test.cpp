@@ -7,7 +7,9 @@ namespace {
 
 // All that any clock sends, in order.
 std::vector<std::uint8_t> messages_of(const std::function<void(Network&)>& history) {
-  Network network(two_sites("5ms", 0));
+  Plant plant = two_sites("5ms", 0);
+  plant.processes[plant.process_ids.at("camera")].clock.drift_ppm = 0;  // or a step would round it by 1 ns
+  Network network(std::move(plant));
   settle(network);
   std::vector<std::uint8_t> sent;
   for (const Process& process : network.plant().processes)
