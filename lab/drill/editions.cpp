@@ -44,7 +44,12 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
   if (const auto after = fields.text("after")) {
     const std::size_t place = text.toml.find(*after);
     if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + *after);
-    text.toml.insert(place + after->size(), required(fields.text("insert"), "insert"));
+    const auto erased = fields.text("erase");
+    const std::size_t at = place + after->size();
+    if (erased && text.toml.compare(at, erased->size(), *erased) != 0)
+      throw std::invalid_argument("the plant file does not go on with: " + *erased);
+    erased ? text.toml.erase(at, erased->size())
+           : text.toml.insert(at, required(fields.text("insert"), "insert"));
   } else {
     text = load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
   }

@@ -30,6 +30,7 @@ enum class Fit : std::uint8_t {
   undoes_later,
   twice,
   withdrawn,
+  stopped,
   rejected,
   unnamed,
   denied,
@@ -114,6 +115,24 @@ class CutCheck {
       blame("P5", "withdrawn_fired", "over 3 s after the last fault that could delay it");
   }
 
+  // Its node was down from before its frame until well after a cancel or lock, so nobody can have seen it
+  // cut.
+  bool was_stopped_unplayed(const Take& take) const {
+    constexpr Nanos kWritingAhead = 500ms;
+    constexpr Nanos kReplicasLag = 1s;
+    const Salvo& salvo = *take.salvo;
+    TrueTime stopped = salvo.cancel_stored.value_or(TrueTime::max());
+    for (const Hold::Change& lock : hearing_.ledger.holds.lock(id_).changes()) {
+      if (lock.on && !lock.refused && lock.sent > salvo.acknowledged && !salvo.saved && !salvo.overrides)
+        stopped = std::min(stopped, lock.done);
+    }
+    if (stopped == TrueTime::max()) return false;
+    const Window down{std::max(tape_.due(take.planned) - kWritingAhead, salvo.due),
+                      std::max(stopped, tape_.due(take.named.back())) + kReplicasLag};
+    return hearing_.faults.is_down(destination_.node, down) && !hearing_.faults.may_have_lost_log(down) &&
+           hearing_.faults.clock_error({down.from - 10s, down.until}) == 0ns;
+  }
+
   Fit fit(const Take& take, const Cut& cut) const {
     const Salvo& salvo = *take.salvo;
     if (take.flows[cut.level] != cut.flow || salvo.due > cut.output) return Fit::none;
@@ -130,6 +149,7 @@ class CutCheck {
     if (std::ranges::none_of(take.named, [&](std::int64_t frame) { return falls_on(frame, cut); })) {
       return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
     }
+    if (restarted(cut) && was_stopped_unplayed(take)) return Fit::stopped;
     if (take.withdrawn())
       return put_backs_.may_have_missed_withdrawal(take, cut.window.until) ? Fit::excused : Fit::withdrawn;
     return undoes_later ? Fit::undoes_later : Fit::named;
@@ -223,6 +243,8 @@ class CutCheck {
         return blame("P1", "cut_twice", "had fired already");
       case Fit::withdrawn:
         return blame("P5", "withdrawn_fired", "was cancelled or had failed");
+      case Fit::stopped:
+        return blame("P5", "started_on_stopped", "was stopped while its node was down, and had never played");
       case Fit::rejected:
         // An accepted take for the same flow may have been given this frame since its last lookup.
         for (const Take* other : timeline_) {

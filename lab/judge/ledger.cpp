@@ -297,6 +297,8 @@ void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json:
     salvo.settled = false;
     if (exchange.status == 200 || exchange.status == 409)
       salvo.cancel_decided = std::min(salvo.cancel_decided.value_or(exchange.answered), exchange.answered);
+    if (salvo.cancel_decided || text(field(reply, "reason")).starts_with("the cancel is on record"))
+      salvo.cancel_stored = std::min(salvo.cancel_stored.value_or(exchange.answered), exchange.answered);
     if (outcome != "accepted" && exchange.status / 100 != 4 && outcome != "rejected")
       salvo.cancel_unanswered = exchange.answered;
   } else if (exchange.status == 404) {

@@ -71,6 +71,7 @@ struct Salvo {
   TrueTime sought = TrueTime::min();        // and the last of all, answered or not
   std::optional<TrueTime> cancel_sent;
   std::optional<TrueTime> cancel_decided;  // the first answer that granted one, or said that it was too late
+  std::optional<TrueTime> cancel_stored;   // the same, or that it is on record and unconfirmed
   std::optional<TrueTime> cancel_unanswered;  // or the last lock of one of its destinations
   std::optional<std::int64_t> asked_frame;
   std::int64_t frame = 0;  // the house frame that it was given

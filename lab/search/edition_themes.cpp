@@ -79,6 +79,31 @@ void write_missed_apply(Pen& pen) {
   take_guest(pen, back + 6000, kMustPass);
 }
 
+// The source must stay for as long as the node may be playing it, and can go once that has been put back.
+void write_removal(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const int cut_off = pen.roll(1300, 1600);
+  const int back = cut_off + pen.roll(6000, 7000);
+  const std::string guest = fmt::format("{{ name = 'guest', node = 'in{}' }}, ", pen.roll(1, 2));
+  const auto change = [&](int at, std::string_view how, std::string_view outcome) {
+    pen.begin("apply", at_ms(at));
+    pen.add(R"(id = "at{}", after = "source = [", {} = "{}", expect = "{}")", at, how, guest, outcome);
+    pen.end();
+  };
+  change(100, "insert", "accepted");
+  pen.begin("salvo", at_ms(1100));
+  pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", source = "guest" }}])", ++pen.salvos, monitor);
+  pen.add("scheduled_in_ms = {}", pen.roll(1200, 2500));
+  pen.end();
+  pen.begin("partition", at_ms(cut_off));
+  pen.add(R"(target = "{}", peer = "role:registry", control_only = true)", node_of(monitor));
+  pen.end_after((back - cut_off) * 1ms, 5s);
+  const std::string stopped = at_ms(cut_off + pen.roll(50, 500));
+  pen.dice.chance(0.5) ? add_lock(pen, stopped, "lock", monitor) : add_cancel(pen, stopped, pen.salvos);
+  change(pen.roll(3800, 4500), "erase", "rejected");
+  change(back + 3000, "erase", "accepted");
+}
+
 // Processes die around each change or after it, so that they come back on different editions. One plane
 // stays whole, or a change would rightly be refused.
 void write_kept_editions(Pen& pen) {

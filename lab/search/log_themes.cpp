@@ -64,4 +64,35 @@ void write_full_links(Pen& pen) {
   }
 }
 
+// What a full disk refused must change nothing when space is freed.
+void write_full_disks(Pen& pen) {
+  const bool restores = pen.dice.chance(0.5);
+  const int replica = pen.roll(1, 3);
+  const int monitor = pen.roll(1, 4);
+  const int freed = pen.roll(8000, 10'000);
+  const auto take = [&](int at, int camera, int via) {
+    pen.begin("salvo", at_ms(at));
+    pen.add(R"(id = "s{}", via = "reg{}", routes = [{{ destination = "mon{}", source = "cam{}" }}])",
+            ++pen.salvos, via, monitor, camera);
+    pen.end();
+  };
+  const auto ask = [&](int at, std::string_view rest) {
+    pen.begin("request", at_ms(at));
+    pen.add(R"({}, via = "reg{}")", rest, replica);
+    pen.end();
+  };
+  ask(100, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
+  take(400, 2, replica);
+  pen.begin("disk_full", at_ms(1500));
+  pen.add("target = \"{}\"", restores ? fmt::format("reg{}", replica) : "role:registry");
+  pen.end_after((freed - 1500) * 1ms, 3s);
+  if (restores)
+    ask(pen.roll(1600, 2000),
+        R"(method = "POST", path = "/api/v1/admin/restore?confirm=0", body_from = "backup")");
+  take(restores ? freed - 1000 : pen.roll(1510, 3000), 3, replica % 3 + 1);
+  pen.begin("expect", at_ms(freed + 4000));
+  pen.add(R"(target = "mon{}", active = "cam{}")", monitor, restores ? 3 : 2);
+  pen.end();
+}
+
 }  // namespace fabric::lab

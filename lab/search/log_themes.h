@@ -8,5 +8,6 @@ namespace fabric::lab {
 void write_slow_commit(Pen& pen);
 void write_lagging(Pen& pen);
 void write_full_links(Pen& pen);
+void write_full_disks(Pen& pen);
 
 }  // namespace fabric::lab

@@ -130,6 +130,27 @@ void write_dead_node(Pen& pen) {
   pen.longest = std::max<Nanos>(pen.longest, 3500ms);
 }
 
+// No replica that was running at the cues' frames is left when they are stopped.
+void write_rolling_restart(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const int killed = pen.roll(300, 1000);
+  for (int count = pen.roll(1, 2); count > 0; --count) {
+    begin_take(pen, at_ms(killed - pen.roll(50, 200)), monitor);
+    pen.add("scheduled_in_ms = {}", pen.roll(100, 1500));
+    pen.end();
+  }
+  int at = killed + 1500;
+  for (int replica = 1; replica <= 3; ++replica, at += pen.roll(1000, 1500)) {
+    pen.begin("restart", at_ms(at));
+    pen.add("target = \"reg{}\"", replica);
+    pen.end();
+  }
+  pen.dice.chance(0.5) ? add_lock(pen, at_ms(at), "lock", monitor) : add_cancel(pen, at_ms(at), pen.salvos);
+  pen.begin("kill", at_ms(killed));
+  pen.add("target = \"{}\"", node_of(monitor));
+  pen.end_after((at - killed + pen.roll(1000, 5000)) * 1ms, 2s);
+}
+
 // One absence that may fail a take, or so many short ones that its destinations keep losing frames.
 void write_absences(Pen& pen) {
   const auto essence =
@@ -281,6 +302,9 @@ constexpr Theme kThemes[] = {
     {.name = "recovery", .write = write_recovery, .alone = true},
     {.name = "absent-and-lossy", .author = make_repair_scenario},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
+    {"rolling-restart", write_rolling_restart},
+    {.name = "full-disks", .write = write_full_disks, .alone = true},
+    {.name = "removal", .write = write_removal, .alone = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -291,10 +315,11 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-  const std::size_t choices = seed < 500'000'000     ? 13
-                              : seed < 1'000'000'000 ? 20
-                              : seed < 2'000'000'000 ? 23
-                                                     : std::size(kThemes) - 2;
+  const std::size_t choices = seed < 500'000'000       ? 13
+                              : seed < 1'000'000'000   ? 20
+                              : seed < 2'000'000'000   ? 23
+                              : seed < 100'000'000'000 ? 24
+                                                       : std::size(kThemes) - 2;
   Dice dice(seed, 4);
   return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }

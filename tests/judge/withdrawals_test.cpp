@@ -49,6 +49,22 @@ TEST(Withdrawals, ATakeThatMissedGetsNoNewFrameAfterALockOrACancel) {
   EXPECT_THAT(judged(false, 200), IsEmpty());
 }
 
+TEST(Withdrawals, ANodeDoesNotStartOnATakeThatWasStoppedWhileItWasDown) {
+  const auto judged = [](bool locked) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 80, {{"mon1", "cam2"}});
+    stage.fault(Kind::down, {"out"}, 30, 200);
+    if (locked) stage.change_lock("locks", "mon1", 120);
+    stage.play(300, [](Shot& shot) {
+      shot.skip = shot.number >= 30 && shot.number < 200;
+      if (shot.destination == "mon1" && shot.number == 200) shot.show("cam2");
+    });
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(true), ElementsAre("started_on_stopped"));
+  EXPECT_THAT(judged(false), IsEmpty());
+}
+
 TEST(Withdrawals, ACancelledTakeIsNeverRescheduled) {
   Stage stage;
   stage.post("a", 10, "accepted", 50, {{"mon1", "cam2"}});

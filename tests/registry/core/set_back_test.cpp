@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <random>
 
 #include "control/control.pb.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -50,6 +52,14 @@ class SetBack : public testing::Test, public Rig {
     run(1s);
     tap = {};
     run(7s);
+  }
+
+  void go_back_unseen() {
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, false);
+    run(1s);
+    begin_to_go_back();
+    for (const ProcessId replica : plant.replicas) sim.start(replica);
+    run(3s);
   }
 
   // So that its takes stay unsettled until the time has gone back.
@@ -242,6 +252,28 @@ TEST_F(SetBack, ANodeStartsOnATakeThatCutJustBeforeThePowerWent) {
   expect_a_take_to_cut();
 }
 
+TEST_F(SetBack, KnownIssueASettingThatWasScheduledFarAheadLapsesIfNoReplicaSeesTheJump) {
+  const KnownIssue issue("it is still to come");
+  submit({.id = "passed", .frame = frame_in(1h + 12s), .settings = {{"out1", "passed", "new"}}});
+  run(13s);
+  go_back_unseen();
+  const PlantTime time{Nanos{agent(process("out1")).settings().at("passed")->values(0).time()}};
+  EXPECT_LT(time, frame_start(frame_in(0s), plant.house_rate)) << "it is still to come";
+}
+
+class UnseenSetBack : public SetBack {
+ protected:
+  UnseenSetBack() : SetBack(9s) {}
+};
+
+TEST_F(UnseenSetBack, KnownIssueACueThatWasAskedForLongBeforeBeatsALaterTake) {
+  const KnownIssue issue("cam2 cam2");
+  submit({.id = "cue", .frame = frame_in(9s + 12s), .routes = {route("mon1", "cam2")}});
+  run(11500ms);
+  go_back_unseen();
+  expect_a_take_to_cut();
+}
+
 // By each of these numbers of seconds.
 class SetBackBy : public SetBack, public testing::WithParamInterface<int> {
  protected:
@@ -356,13 +388,61 @@ TEST_P(SetBackBy, ATakeThatItsNodeRestartedPastCanBeCancelled) {
 TEST_P(SetBackBy, ACueThatCutWhileTheReplicasWereDownHoldsNoneUp) {
   cue("cue", "cam2", 500ms);
   run(100ms);
-  for (const ProcessId replica : plant.replicas) sim.kill(replica, false);
-  run(1s);
-  begin_to_go_back();
-  for (const ProcessId replica : plant.replicas) sim.start(replica);
-  run(3s);
+  go_back_unseen();
   expect_a_take_to_cut();
   EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::cut);
+}
+
+// The judge keeps true time, so the seeded search cannot tell this story. The parameter is a seed.
+class SetBackAmid : public SetBack, public testing::WithParamInterface<int> {
+ protected:
+  static std::chrono::seconds jump() { return std::array{6s, 12s, 40s, 3600s}[GetParam() % 4]; }
+
+  SetBackAmid() : SetBack(jump()), random_(GetParam()) {}
+
+  void now_and_then_ask(Nanos ahead) {
+    if (below(150) != 0) return;
+    const std::string camera = "cam" + std::to_string(1 + below(4));
+    SalvoRequest request{.id = std::to_string(++ids_),
+                         .routes = {route(below(2) == 0 ? "mon1" : "mon2", camera)}};
+    const int kind = below(10);
+    if (kind == 0) request.intent = ask::Lock{};
+    if (kind == 1 || kind == 2) request.intent = ask::Unlock{};
+    if (kind == 3) request.routes = {route("mon1", camera), route("mon2", camera)};
+    if (kind == 4) request.routes[0].flows[below(2)] = kKeepFlow;
+    if (kind > 2 && below(3) == 0) request.frame = frame_in(ahead + 1ms * below(300));
+    if (kind == 5) {
+      Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .end = sim.now() + 1ms * below(900)};
+      loss.targets = {process("in")};
+      loss.flows = request.routes[0].flows;
+      sim.inject(loss);
+    }
+    on(process("reg1"), [=, this, last = std::to_string(ids_ - 1)](LocalTime now) {
+      Registry& asked = registry(process("reg1"));
+      kind == 6 ? asked.cancel(now, last, "", [](auto) {}) : asked.submit(now, request, [](auto) {});
+    });
+  }
+
+ private:
+  int below(int limit) { return static_cast<int>(random_() % limit); }
+
+  std::mt19937 random_;
+  int ids_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SetBackAmid, testing::Range(0, 24));
+
+TEST_P(SetBackAmid, RequestsOfEveryKindLeaveNothingInTheWayOfTheNextTake) {
+  begin_to_go_back([&] { now_and_then_ask(jump()); });
+  for (int waited = 0; waited < 1000; ++waited, run(1ms)) now_and_then_ask(0s);
+  run(1500ms);
+  const std::vector both{route("mon1", "cam3"), route("mon2", "cam3")};
+  ASSERT_EQ(submit({.id = "unlock", .routes = both, .intent = ask::Unlock{}})->outcome, Outcome::accepted);
+  ASSERT_EQ(submit({.id = "last", .require_all = true, .routes = both})->outcome, Outcome::accepted);
+  run(500ms);
+  EXPECT_EQ(playing("mon1") + " " + playing("mon2"), "cam3 cam3 cam3 cam3");
+  run(2s);
+  EXPECT_EQ(playing("mon1") + " " + playing("mon2"), "cam3 cam3 cam3 cam3");
 }
 
 }  // namespace
