@@ -13,12 +13,23 @@ A lost cancel stopped it only at the nodes that still held the cancel, so one th
 A saved salvo's take that only the node held yields, as it would have if the lock had met it.
 
 **What went wrong.** The first fix passed its tests, and failed 13 of 700 seeds of a search that drew such salvos beside late locks. In six, a blank route was taken for
-a third party's, which cannot be stopped in its last 2 s. The other seven are the limit below, so the search keeps no such draw.
+a third party's, which cannot be stopped in its last 2 s. The other seven needed the next fix.
 
-**Still open.** If the locked destination's node stays away until the frame, nobody knows that the salvo names it. Every route cuts, and only the locked one is put back.
-A cure needs every node to hold the whole list of a salvo's destinations, which every push would then carry.
+**The node stays away until the frame.** Nobody knew that the salvo named the locked destination, so every route cut, and only that one was put back.
 
-**Tests.** `LostWholeCue`, and the `Adopted` cases `ALostCancelOfAWholeCue...`, `ALostSavedSalvoYields...` and `KnownIssueALockSplits...`.
+| Option | Cost | |
+|---|---|---|
+| A lock at an unadopted node stops every lost salvo that has a blank route | Stops salvos that never named it | not built |
+| Every node holds the whole salvo, with its flows | About 10 bytes a route, to each node | not built |
+| Every node holds the list of its destinations | 2 bytes a route on Larkspur, and only for a scheduled all-or-nothing salvo, so a live take pays nothing | chosen |
+
+A lock puts a take that sets nothing in the lost one's place, and stops it by the usual rules. So the node finds an ordinary withdrawal on its return.
+A lock that comes before any node has told of the salvo is judged by its own time, and not by that of the adoption.
+
+A saved salvo's route is left off the list if it named what played when the salvo was accepted. If a later take there was lost too, nothing within reach shows that. The
+salvo then goes ahead without that route, as it does [after an override](../yielding-to-locks.md). To stop it would be to stop every such salvo that should pass.
+
+**Tests.** `LostWholeCue`, `UnheardWholeCue`, `LostSavedSalvo`, and the `Adopted` cases `ALostCancelOfAWholeCue...`, `ALostSavedSalvoYields...` and `ALockStopsALostWholeCue...`.
 
 ## A rescheduled take keeps its first frame
 

@@ -41,7 +41,8 @@ inline bool is_receiver(const pb::Setting& setting) { return setting.key().start
 
 // What a spare input's picture is said to be, where an activation says other than the one that gave it its
 // stream.
-inline bool is_colour(const pb::Setting& setting) { return setting.key().starts_with("colour "); }
+inline bool is_colour(std::string_view key) { return key.starts_with("colour "); }
+inline bool is_colour(const pb::Setting& setting) { return is_colour(setting.key()); }
 
 // An IS-04 resource takes its version from the time of such a setting, so an empty value stands for none.
 inline bool gives_version(const pb::Setting& setting) { return is_sender(setting) || is_colour(setting); }

@@ -138,6 +138,7 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_recovered(lead.recovered());
   entry.set_judged_at(state.revision());
   entry.set_spares_resends(true);
+  entry.set_dates_locks(true);
   for (const pb::Timeline& timeline : held.timelines()) {
     if (!lead.covers(timeline) || !fits_node(plant, node, timeline)) continue;
     leave_out_removed(plant, *entry.add_timelines() = timeline);

@@ -302,6 +302,7 @@ void Publisher::add_heading(SalvoKey key, pb::Push& push) {
     if (!record) return;
     Pooled<pb::Record> heading;
     encode_heading(*record, *heading);
+    list_needed(context_.state, *record, *heading);
     last_heading_.set_key(key);
     heading->SerializeToString(last_heading_.mutable_record());
   }

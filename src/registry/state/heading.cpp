@@ -1,6 +1,7 @@
 #include "registry/state/heading.h"
 
 #include "control/codec.h"
+#include "registry/state/state.h"
 
 namespace fabric::registry {
 
@@ -25,6 +26,27 @@ void encode_heading(const Record& record, pb::Record& out) {
     note.set_route(place);
     note.set_state(static_cast<std::uint32_t>(salvo.routes[place].state));
   }
+}
+
+void list_needed(const State& state, const Record& record, pb::Record& heading) {
+  if (!record.result.require_all) return;
+  for (const RouteResult& route : record.result.routes) {
+    heading.add_needed(0);
+    if (!is_pending(route.state)) continue;
+    const Timeline& timeline = state.timeline(route.destination);
+    const Take* take = timeline.find(record.entry, route.frame);
+    if (take == nullptr || take->yields) continue;
+    if (take->immediate) return heading.clear_needed();
+    const bool passes =
+        record.result.verb == Verb::fire && changes_nothing(wanted_at(timeline, {}), take->flows);
+    if (!passes) *heading.mutable_needed()->rbegin() = route.destination + 1;
+  }
+}
+
+bool has_known_route_aired(const SalvoResult& salvo) {
+  return std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
+    return is_over(route.state) && route.state != TakeState::replaced && !is_blank(route);
+  });
 }
 
 SalvoResult decode_heading(const pb::Record& heading) {

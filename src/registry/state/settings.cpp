@@ -61,6 +61,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   value.set_salvo(salvo);
   value.set_time(epoch_ns(result.time));
   value.set_content(change.value());
+  *value.mutable_needed_by() = change.needed_by();
   {
     value.set_asked(asked);
     value.set_at_once(at_once);

@@ -99,6 +99,8 @@ class State {
   Changed send_restore(const pb::AdoptEntry& entry);
   void put_off_inputs(PlantTime restored, Nanos delay);
   pb::Unadopted* unadopted_of(DestinationId destination);
+  void note_lost_takes(const pb::Record& heading);
+  LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 

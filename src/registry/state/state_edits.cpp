@@ -138,7 +138,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed))
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed), locked_out())
                                    : takes().release(std::move(changed), decode_time(entry.binds_from()));
 }
 

@@ -46,6 +46,33 @@ Record& State::put_heading(const pb::Record& heading) {
   return *history_.edit(key);
 }
 
+void State::note_lost_takes(const pb::Record& heading) {
+  const SalvoKey key = digest(heading.result().id());
+  if (history_.record(key)) return;
+  for (int place = 0; place < heading.needed_size(); ++place) {
+    const DestinationId id = heading.needed(place) - 1;
+    pb::Unadopted* node = id < destinations() ? unadopted_of(id) : nullptr;
+    if (node == nullptr) continue;
+    pb::Unadopted::LostTake& take = *node->add_takes();
+    take.set_key(key);
+    take.set_destination(id);
+    take.set_route(place);
+  }
+}
+
+// The lost takes whose destinations have been locked since the recovery.
+LostTakes State::locked_out() const {
+  LostTakes found;
+  for (const auto& [name, node] : unadopted_) {
+    for (const pb::Unadopted::LostTake& take : node.takes()) {
+      if (std::ranges::binary_search(node.relocked(), take.destination()) &&
+          timeline(take.destination()).lock)
+        found.push_back(take);
+    }
+  }
+  return found;
+}
+
 void State::restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,
                            const std::set<DestinationId>& left, const std::set<SalvoKey>& spared) {
   const Record& salvo = put_heading(restore.salvo());
@@ -106,6 +133,7 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   if (!found) return put_off;
   pb::Unadopted& node = found.mapped();
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
+  for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
   for (const pb::Record& heading : entry.salvos()) put_heading(heading);
   if (node.has_restore() && !entry.timelines().empty()) put_heading(node.restore().salvo());
   if (!entry.settings().empty()) {
@@ -117,7 +145,7 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     }
     set_settings(std::move(settings), made);
   }
-  Changed changed = takes().adopt(entry, node, made);
+  Changed changed = takes().adopt(entry, node, locked_out(), made);
   if (node.restore().overrides()) note_unseen_overrides(node, changed);
   Changed all;
   std::ranges::set_union(changed, put_off, std::back_inserter(all));

@@ -39,7 +39,8 @@ void insert_by_place(Timeline& timeline, Take take) {
 // One destination's.
 class TakeChanges::Adoption {
  public:
-  using Stopped = std::map<SalvoKey, DestinationId>;  // one of each salvo's takes that adoption has stopped
+  // For each salvo, when each of its takes that adoption has ended was stopped, at the latest.
+  using Stopped = std::map<SalvoKey, std::set<std::pair<PlantTime, DestinationId>>>;
 
   Adoption(TakeChanges& changes, const pb::Unadopted& node, const pb::AdoptEntry& entry,
            const pb::Timeline& held, PlantTime now, Stopped& stopped)
@@ -48,6 +49,7 @@ class TakeChanges::Adoption {
         node_(node),
         recovered_(entry.recovered()),
         spares_resends_(entry.spares_resends()),
+        dates_locks_(entry.dates_locks()),
         now_(now),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
@@ -73,6 +75,7 @@ class TakeChanges::Adoption {
 
  private:
   PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
+  PlantTime locked_at() const { return dates_locks_ ? decode_time(own_.lock->since()) : now_; }
 
   // The node's come first, as it expects. If it holds no trace of a take whose frame has passed, lost entries
   // have ended that, and nobody can say how.
@@ -122,8 +125,10 @@ class TakeChanges::Adoption {
   bool yields(const Take& held, const Record& salvo) const {
     if (held.yields && (own_.lock || due(held) <= now_)) return true;
     if (const Take* own = take_of(own_, held.key)) return own->yields;
-    return own_.lock && salvo.result.verb == Verb::fire && !held.immediate && due(held) > now_ &&
-           changes_nothing(wanted_at(held_, changes_.schedule_.first_due(id_, now_)), held.flows);
+    if (!own_.lock || salvo.result.verb != Verb::fire || held.immediate || due(held) <= locked_at())
+      return false;
+    const FrameNumber last_due = changes_.schedule_.first_due(id_, locked_at()) - (dates_locks_ ? 1 : 0);
+    return changes_nothing(wanted_at(held_, last_due), held.flows);
   }
 
   // A take that has cut and left the node's timeline is in its base, or is still being put back.
@@ -141,7 +146,7 @@ class TakeChanges::Adoption {
         route->reason = kStoppedByLostEntry;
         doubt_frame(*route);
         route->levels = foresee(own, take);
-        stopped_.emplace(take.key, id_);
+        stopped_[take.key].emplace(now_, id_);
       } else if (take.entry > recovered_) {
         insert_by_place(next_, take);
       } else if (route != nullptr && is_pending(route->state)) {
@@ -156,7 +161,7 @@ class TakeChanges::Adoption {
     if (route.state == TakeState::cancelled) {
       route.reason = "it was stopped by an entry that was lost in a forced recovery";
       doubt_frame(route);
-      stopped_.emplace(take.key, id_);
+      stopped_[take.key].emplace(now_, id_);
       return;
     }
     for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
@@ -183,7 +188,7 @@ class TakeChanges::Adoption {
     } else if (relocked_ && own_.lock && !held.repair && !take.yields && take_of(own_, held.key) == nullptr) {
       changes_.stop_take(id_, held.key, describe(*own_.lock),
                          held.immediate || due(held) <= decode_time(own_.lock->since()));
-      stopped_.emplace(held.key, id_);
+      stopped_[held.key].emplace(locked_at(), id_);
     } else if (held.closing) {
       changes_.stop_take(id_, held.key, kStoppedByLostEntry, true);
     }
@@ -208,6 +213,7 @@ class TakeChanges::Adoption {
   const pb::Unadopted& node_;
   const Revision recovered_;
   const bool spares_resends_;
+  const bool dates_locks_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;
@@ -216,7 +222,8 @@ class TakeChanges::Adoption {
   Timeline next_;
 };
 
-Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now) {
+Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node,
+                           const LostTakes& locked_out, PlantTime now) {
   Adoption::Stopped stopped;
   for (const pb::Timeline& held : entry.timelines()) Adoption(*this, node, entry, held, now, stopped).apply();
   const SalvoKey restore = digest(node.restore().salvo().result().id());
@@ -226,12 +233,21 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
     change_take(*route, drafts_.record(restore)->entry,
                 [&](Timeline&, auto take) { take->awaited &= ~each.levels(); });
   }
+  // These locks came before any node had told of the salvos.
+  for (const pb::Unadopted::LostTake& lost : locked_out) {
+    if (!stand_in_for(lost)) continue;
+    const auto lock = schedule_[lost.destination()].lock;
+    stop_take(lost.destination(), lost.key(), describe(*lock), false);
+    stopped[lost.key()].emplace(decode_time(lock->since()), lost.destination());
+  }
   // What stops one take of an all-or-nothing salvo before its frame stops them all, at every node.
-  for (const auto& [key, id] : stopped) {
+  for (const auto& [key, takes] : stopped) {
+    const auto [when, id] = *takes.begin();
     Record& record = *drafts_.record(key);
     const RouteResult* first = drafts_.take(key, id);
-    if (!record.result.require_all || record.result.time <= now || !record.cancelled_by.empty() ||
-        first == nullptr || !is_called_off(first->state) || schedule_.due(id, first->frame) <= now)
+    if (!record.result.require_all || record.result.time <= when || !record.cancelled_by.empty() ||
+        (entry.dates_locks() && has_known_route_aired(record.result)) || first == nullptr ||
+        !is_called_off(first->state) || schedule_.due(id, first->frame) <= when)
       continue;
     record.cancelled_by = fmt::format("all routes were required, and that of \"{}\" was stopped: {}",
                                       schedule_.name_of(*first), first->reason);
@@ -239,6 +255,31 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
     drop_settings_if_void(record);
   }
   return commit();
+}
+
+// Puts a take that sets nothing in its place, for a lock to stop as it would any other. Its node then learns
+// of that as it is adopted. Returns false if this has been done already, or the lock came after its frame.
+bool TakeChanges::stand_in_for(const pb::Unadopted::LostTake& lost) {
+  Record* record = drafts_.record(lost.key());
+  if (record == nullptr || lost.route() >= record->result.routes.size() ||
+      !is_blank(record->result.routes[lost.route()]))
+    return false;
+  const DestinationId id = lost.destination();
+  if (drafts_.take(lost.key(), id) != nullptr ||
+      record->result.time <= decode_time(schedule_[id].lock->since()))
+    return false;
+  const FrameNumber frame = schedule_.first_due(id, record->result.time);
+  record->result.routes[drafts_.add_take(*record, id, lost.route())].frame = frame;
+  schedule_.edit(id, [&](Timeline& timeline) {
+    insert_by_place(timeline, {.key = record->key,
+                               .entry = record->entry,
+                               .place = frame,
+                               .frame = frame,
+                               .named_by = revision_,
+                               .flows = Flows(timeline.base.size(), kKeepFlow),
+                               .route = lost.route()});
+  });
+  return true;
 }
 
 void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes,

@@ -9,6 +9,7 @@
 namespace fabric::registry {
 
 using Changed = std::vector<DestinationId>;  // those whose timelines did
+using LostTakes = std::vector<pb::Unadopted::LostTake>;
 
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
@@ -22,7 +23,8 @@ class TakeChanges {
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
 
   // In take_adoption.cpp. The salvos are on record already.
-  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
+  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, const LostTakes& locked_out,
+                PlantTime now);
   void restore(SalvoKey key, std::span<const RouteRequest> routes, const std::set<SalvoKey>& spared);
   Changed put_off(SalvoKey restore, FrameNumber frame, PlantTime time);  // of which no node has heard
 
@@ -30,7 +32,8 @@ class TakeChanges {
   Changed cancel(const pb::CancelEntry& entry);
 
   // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
-  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked);
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,
+                   const LostTakes& locked_out);
   Changed release(Changed unlocked, PlantTime since);
 
  private:
@@ -47,6 +50,7 @@ class TakeChanges {
   void end_yielding(DestinationId destination, const Flows& played);
   Changed commit();
 
+  bool stand_in_for(const pb::Unadopted::LostTake& lost);
   void cancel_for(const Record& restore, DestinationId destination, bool is_left,
                   const std::set<SalvoKey>& spared = {});
   void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);

@@ -22,13 +22,6 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
   return std::nullopt;
 }
 
-// Leaving out the blank routes of a salvo that a forced recovery lost.
-bool has_known_route_aired(const SalvoResult& salvo) {
-  return std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
-    return is_over(route.state) && route.state != TakeState::replaced && !is_blank(route);
-  });
-}
-
 // What a lock says of the salvos that it met, as they now stand.
 class Following {
  public:
@@ -98,7 +91,11 @@ class TakeChanges::Locking {
       heard_[{report.destination(), report.key()}] = decode_enum(report.state(), kLastTakeState);
   }
 
-  void apply() {
+  void apply(const LostTakes& locked_out) {
+    for (const pb::Unadopted::LostTake& lost : locked_out) {
+      const bool is_ours = std::ranges::count(changes_.changed_, lost.destination()) != 0;
+      if (is_ours && changes_.stand_in_for(lost)) stand_ins_.emplace(lost.destination(), lost.key());
+    }
     const std::vector<Waiting> waiting = find_waiting();
     Following following(waiting.size());
     result_.stopped.reserve(waiting.size());
@@ -207,6 +204,7 @@ class TakeChanges::Locking {
     // The log cannot say what a third party plays.
     const auto passes = [&](const Waiting& take) {
       return salvo.verb == Verb::fire && take.destination != kNoDestination &&
+             !stand_ins_.contains({take.destination, take.key}) &&
              names_what_plays(record, take.destination, under_way);
     };
     const bool aired = under_way ? has_partly_aired(salvo) : has_known_route_aired(salvo);
@@ -258,13 +256,14 @@ class TakeChanges::Locking {
   const PlantTime from_;         // it can stop the takes that are named for then or later
   const PlantTime relays_from_;  // a device may hold a nearer one already, and the lock may have had to wait
   std::map<std::pair<DestinationId, SalvoKey>, TakeState> heard_;
+  std::set<std::pair<DestinationId, SalvoKey>> stand_ins_;
 };
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
 Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
-                              Changed locked) {
+                              Changed locked, const LostTakes& locked_out) {
   changed_ = std::move(locked);
-  Locking(*this, lock, entry, result).apply();
+  Locking(*this, lock, entry, result).apply(locked_out);
   return commit();
 }
 

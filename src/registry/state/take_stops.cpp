@@ -117,11 +117,21 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
 }
 
 void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause) {
-  if (std::ranges::any_of(record.result.routes, stands, &RouteResult::state)) return;
+  const auto& routes = record.result.routes;
+  const bool goes_on = std::ranges::any_of(routes, stands, &RouteResult::state);
+  const auto still_stands = [&](std::uint32_t route) {
+    return route >= routes.size() || stands(routes[route].state);
+  };
+  const auto is_needless = [&](const pb::Setting::Value& value) {
+    return value.salvo() == record.key && !value.needed_by().empty() &&
+           std::ranges::none_of(value.needed_by(), still_stands);
+  };
   if (!settings_by_salvo_) settings_by_salvo_ = settings_.by_salvo();
   const auto [first, last] = settings_by_salvo_->equal_range(record.key);
-  for (auto was = first; was != last; ++was)
+  for (auto was = first; was != last; ++was) {
+    if (goes_on && std::ranges::none_of(was->second->values(), is_needless)) continue;
     drop_setting(record, find_setting(settings_.of(was->second->node()).by_key, was->second->key()), cause);
+  }
 }
 
 // Of a take that has failed. They would push out those that its receivers still play.

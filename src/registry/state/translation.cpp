@@ -173,6 +173,10 @@ void Translation::translate(pb::Unadopted& node) const {
   };
   renumber(*node.mutable_relocked());
   if (node.has_restore()) renumber(*node.mutable_restore()->mutable_left());
+  for (pb::Unadopted::LostTake& take : *node.mutable_takes()) {
+    if (take.destination() < new_destinations_.size())
+      take.set_destination(new_destinations_[take.destination()]);
+  }
 }
 
 std::vector<DestinationId> Translation::removed_destinations() const {

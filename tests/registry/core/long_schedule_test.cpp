@@ -55,6 +55,24 @@ TEST_F(LongSchedule, APushLeavesOutWhatTheNodeHolds) {
   EXPECT_EQ(std::ranges::count(held(0).takes, false, &Take::immediate), 199);
 }
 
+TEST_F(LongSchedule, ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt) {
+  static const Plant edited = parse_plant(std::string(kHall) + R"(
+      source = [{ name = "cam{1..4}" }]
+      destination = [{ name = ["mon{1..39}", "spare"], node = "out1", route = "cam1" }])");
+  schedule(1);
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    sim.kill(id, false);
+    other_files[id] = &edited;
+  }
+  start(6s);
+  EXPECT_EQ(lookup("cue0")->routes.back().state, TakeState::cancelled);
+  EXPECT_EQ(held(1).takes.size(), 1U);
+  ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam1")}, .intent = ask::Lock{}})->outcome,
+            Outcome::accepted);
+  run(1s);
+  EXPECT_EQ(held(1).takes.size(), 0U);
+}
+
 TEST_F(LongSchedule, ALockOfItIsConfirmedInAFewEntries) {
   schedule(200);
   const Revision before = status(leader())->revision();

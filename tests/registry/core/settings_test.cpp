@@ -46,6 +46,27 @@ TEST_F(Settings, ThatASuccessorHasHadAreLeftOutOfItsOfferButStillChecked) {
   EXPECT_TRUE(agent(process("out1")).lacks_settings_of(offer));
 }
 
+TEST(Colours, OneGoesWithTheLastTakeOfItsSpareThoughItsSalvoGoesOn) {
+  Rig rig(R"(source = [{ name = "cam{1,2}" }, { name = "spare", node = "out1", spare = true }]
+             destination = [{ name = "mon{1..3}", node = "out1", route = "cam1" }])");
+  rig.start();
+  const std::string key = setting_key::colour("spare", "video");
+  const Answer bulk = rig.submit(
+      {.id = "bulk",
+       .frame = rig.frame_in(1h),
+       .force = true,
+       .routes = {rig.route("mon1", "spare"), rig.route("mon2", "spare"), rig.route("mon3", "cam2")},
+       .settings = {{"out1", key, "HLG", 0}}});
+  ASSERT_EQ(std::ranges::count(bulk->routes, TakeState::accepted, &RouteResult::state), 3);
+  const auto values_after_locking = [&](const std::string& name) {
+    rig.submit({.id = name, .routes = {rig.route(name, "cam1")}, .intent = ask::Lock{}});
+    rig.run(500ms);
+    return rig.agent(rig.process("out1")).settings().at(key)->values_size();
+  };
+  EXPECT_EQ(values_after_locking("mon1"), 1);
+  EXPECT_EQ(values_after_locking("mon2"), 0);
+}
+
 TEST_F(Settings, OneAtOnceFollowsAnEarlierOneWhoseFrameIsFurtherOff) {
   sim.inject({.kind = FaultKind::disk_slow,
               .start = sim.now(),

@@ -176,6 +176,7 @@ class Story {
     entry.set_node(state_.catalog().processes(static_cast<int>(node)));
     entry.set_recovered(recovered_);
     entry.set_spares_resends(true);
+    entry.set_dates_locks(!one_in(4));
     for (DestinationId id = 0; id < std::min(state_.destinations(), at_nodes_.destinations()); ++id) {
       const Timeline& held = at_nodes_.timeline(id);
       if (!is_present(id) || held.base.empty() || one_in(6) ||
@@ -185,7 +186,9 @@ class Story {
       if (one_in(8)) entry.add_relocked(id);
       for (const Take& take : held.takes) {
         const auto salvo = at_nodes_.history().record(take.key);
-        if (salvo && !one_in(10)) encode_heading(*salvo, *entry.add_salvos());
+        if (!salvo || one_in(10)) continue;
+        encode_heading(*salvo, *entry.add_salvos());
+        list_needed(at_nodes_, *salvo, *entry.mutable_salvos()->rbegin());
         adopted_takes_ += state_.unadopted().contains(entry.node()) ? 1 : 0;
       }
     }

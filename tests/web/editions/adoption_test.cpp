@@ -1,6 +1,5 @@
 // What survives a forced recovery because a node holds it, and what a restore then does, in virtual time.
 #include "control/codec.h"
-#include "tests/known_issue.h"
 #include "tests/web/editions/forced_recovery.h"
 
 namespace fabric::test {
@@ -190,18 +189,72 @@ TEST_P(LostWholeCue, IsStoppedWholeByALockSinceTheRecovery) {
 
 INSTANTIATE_TEST_SUITE_P(Adopted, LostWholeCue, testing::Values("mon1", "far1"));
 
-TEST_F(Adopted, KnownIssueALockSplitsALostWholeCueIfItsNodeIsAwayUntilTheFrame) {
-  const KnownIssue issue("the salvo is split");
+TEST_F(Adopted, ALockStopsALostWholeCueThoughItsNodeIsAwayUntilTheFrame) {
   lose_survivor();
-  cue(10s, {route("mon1", "cam2"), route("far1", "cam2")}, true);
+  cue(10s, {route("mon1", "cam2"), route("far1", "cam2"), route("mon2", "cam2")}, true);
   cut_node_off();
   lose_the_others();
   confirm();
   lock(survivor, "mon1");
-  run(4s);
+  EXPECT_THAT(serialize(salvo(std::to_string(ids_))), HasSubstr("cue"));
+  EXPECT_THAT(watch("far1", 4s), testing::ElementsAre("cam1 cam1"));
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
   expect_on_return("cam1");
-  EXPECT_EQ(playing("far1"), "cam1 cam1") << "the salvo is split";
+  EXPECT_EQ(playing("far1") + playing("mon2"), "cam1 cam1cam1 cam1");
+  EXPECT_EQ(state_of("cue", 0) + state_of("cue", 1) + state_of("cue", 2), "revertedcancelledreverted");
 }
+
+// No node has told of the salvo when the lock is made. The parameter is how long that of far1 then stays
+// away.
+class UnheardWholeCue : public Adopted, public testing::WithParamInterface<int> {};
+
+TEST_P(UnheardWholeCue, IsStoppedWholeByALockThatCameFirst) {
+  lose_survivor();
+  cue(15s, {route("mon1", "cam2"), route("far1", "cam2"), route("mon2", "cam2")}, true);
+  const auto is_replica = [&](ProcessId id) { return std::ranges::count(plant.replicas, id) != 0; };
+  tap = [&](ProcessId from, ProcessId to, std::string_view) {
+    return plant.processes[is_replica(from) ? to : from].destinations.empty();
+  };
+  lose_the_others();
+  confirm();
+  lock(survivor, "mon1");
+  ASSERT_EQ(playing("far1"), "cam1 cam1");
+  run(GetParam() * 1s);
+  cut_node_off();
+  run(10s);
+  EXPECT_EQ(playing("far1"), "cam1 cam1");
+  EXPECT_EQ(state_of("cue", 1), GetParam() == 0 ? "cancelled" : "reverted");
+  expect_on_return("cam1");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Adopted, UnheardWholeCue, testing::Values(0, 10));
+
+// The parameter is what it names for mon1, which plays cam3.
+class LostSavedSalvo : public Adopted, public testing::WithParamInterface<std::string> {};
+
+TEST_P(LostSavedSalvo, IsStoppedByALockAtAnAbsentNodeUnlessItNamesWhatPlays) {
+  lose_survivor();
+  accept(first, "salvos", R"({"id": "first", "routes": [{"destination": "mon1", "source": "cam3"}]})");
+  const json::array routes{json::object{{"destination", "mon1"}, {"source", GetParam()}},
+                           json::object{{"destination", "far1"}, {"source", "cam2"}},
+                           json::object{{"destination", "mon2"}, {"source", "cam2"}}};
+  const json::object saved{{"id", "save"}, {"routes", routes}};
+  ASSERT_EQ(verdict(await(send(first, "PUT", "/api/v1/saved/news", saved))), "\"accepted\"");
+  const json::value fire{{"id", "cue"}, {"frame", frame_in(12s).value}, {"require", "all"}};
+  accept(first, "saved/news/fire", serialize(fire).c_str());
+  run(500ms);
+  cut_node_off();
+  lose_the_others();
+  confirm();
+  lock(survivor, "mon1");
+  run(8s);
+  expect_on_return("cam3");
+  for (const char* name : {"far1", "mon2"})
+    EXPECT_EQ(playing(name), GetParam() == "cam3" ? "cam2 cam2" : "cam1 cam1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Adopted, LostSavedSalvo, testing::Values("cam3", "cam4"));
 
 TEST_F(Adopted, ALostCancelOfAWholeCueReachesANodeThatHasRestarted) {
   cue(15s, {route("mon1", "cam2"), route("far1", "cam2")}, true);
