@@ -52,3 +52,8 @@ reason now says so. The frame itself is gone, since a node forgets a withdrawal 
   alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue.
 
 **Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/known`.
+
+## A cancel undid a take that had cut seconds before
+
+Found by the seeded search. The leader waited for an unadopted node's word, but took it for silent between its adoption and its first report of the new epoch.
+It now waits for that report. The test is the drill `seed-7700097088`.

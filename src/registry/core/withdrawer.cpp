@@ -47,10 +47,15 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
       const bool is_due = due <= context_.time();
       const bool inquired = !is_due || reports_.hearsay().inquire(destination.node, awaited_since);
+      // What a node says counts only once it has taken up this epoch, a moment after its adoption.
+      const Era era = context_.evidence.of(destination.node).era;
+      const bool is_rejoining = context_.awaits_adoption(destination.node) ||
+                                context_.is_estranged(destination.node) ||
+                                (era != Era{} && era != context_.era());
       // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
-      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
-                     (context_.awaits_adoption(destination.node) ||
-                      !reports_.hearsay().is_complete(destination.node, context_.time() - due));
+      left_to_node =
+          is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
+          (is_rejoining || !reports_.hearsay().is_complete(destination.node, context_.time() - due));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
