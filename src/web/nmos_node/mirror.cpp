@@ -17,6 +17,13 @@ using nmos::Kind;
 
 constexpr std::uint32_t kUsualPort = 5004;
 
+bool is_coming_to(const auto& view, FlowId flow) {
+  const auto needs = [&](const TakeView& take) {
+    return !take.fired && std::ranges::count(take.flows, flow) != 0;
+  };
+  return std::ranges::any_of(view.takes, needs) || std::ranges::count(view.put_back, flow) != 0;
+}
+
 }  // namespace
 
 Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
@@ -374,14 +381,15 @@ FlowId Mirror::first_spare(nmos::ReceiverRef before) const {
   return kNoFlow;
 }
 
-bool Mirror::awaits(FlowId flow) const {
-  const auto needs = [&](const TakeView& take) {
-    return !take.fired && std::ranges::count(take.flows, flow) != 0;
-  };
+bool Mirror::awaits_with(FlowId flow, FlowId other, DestinationId own) const {
   return std::ranges::any_of(views_, [&](const auto& each) {
-    return std::ranges::any_of(each.second.takes, needs) ||
-           std::ranges::count(each.second.put_back, flow) != 0;
+    return is_coming_to(each.second, flow) && (each.first == own || is_coming_to(each.second, other) ||
+                                               std::ranges::count(each.second.active, other) != 0);
   });
+}
+
+bool Mirror::awaits(FlowId flow) const {
+  return std::ranges::any_of(views_, [&](const auto& each) { return is_coming_to(each.second, flow); });
 }
 
 boost::json::object Mirror::resource(const End& end) const {

@@ -66,7 +66,11 @@ class Service {
                    const std::function<void(http::Result)>& done);
 
   // Spare inputs that activations on their way have taken, each with the stream that it is to have.
-  using Claims = std::multimap<FlowId, pb::Connection>;
+  struct Claim {
+    pb::Connection input;
+    FlowId beside = kNoFlow;  // the spare that it is to play with
+  };
+  using Claims = std::multimap<FlowId, Claim>;
   Claims claimed;
 
  private:

@@ -12,7 +12,17 @@ namespace fabric::nmos_node {
 namespace {
 
 // Lower is better. A stream that others play apart from `beside` would have to move, to be in step with it.
-enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, running_apart, busy, none };
+enum class Fit : std::uint8_t {
+  running,
+  coming,
+  beside,
+  whole_source_free,
+  free,
+  running_apart,
+  coming_apart,
+  busy,
+  none
+};
 
 bool is_free(Service& service, FlowId flow) {
   return !service.claimed.contains(flow) && !service.mirror().plays(flow) && !service.mirror().awaits(flow);
@@ -20,8 +30,13 @@ bool is_free(Service& service, FlowId flow) {
 
 Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, DestinationId own, FlowId beside) {
   Mirror& mirror = service.mirror();
-  if (const auto claim = service.claimed.find(flow); claim != service.claimed.end())
-    return binding_of(claim->second, mirror.node()) == binding ? Fit::coming : Fit::none;
+  if (const auto [first, end] = service.claimed.equal_range(flow); first != end) {
+    if (binding_of(first->second.input, mirror.node()) != binding) return Fit::none;
+    const auto is_beside = [&](const auto& claim) { return claim.second.beside == beside; };
+    const bool together = beside == kNoFlow || std::any_of(first, end, is_beside) ||
+                          (mirror.plays(flow) && !mirror.plays_only_apart(flow, beside, own));
+    return together ? Fit::coming : Fit::coming_apart;
+  }
   const SourceId id = mirror.plant().flow_sources[flow];
   const Source& source = mirror.plant().sources[id];
   const bool same = binding_of(mirror.input(flow), mirror.node()) == binding;
@@ -29,7 +44,9 @@ Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, Destinat
   if (mirror.plays(flow))
     return beside != kNoFlow && mirror.plays_only_apart(flow, beside, own) ? Fit::running_apart
                                                                            : Fit::running;
-  if (mirror.awaits(flow)) return same ? Fit::coming : Fit::none;
+  if (mirror.awaits(flow) && !same) return Fit::none;
+  if (mirror.awaits(flow))
+    return beside == kNoFlow || mirror.awaits_with(flow, beside, own) ? Fit::coming : Fit::coming_apart;
   if (mirror.is_busy(flow) && !same) return Fit::busy;
   if (beside != kNoFlow && id == mirror.plant().flow_sources[beside]) return Fit::beside;
   return std::ranges::all_of(source.flows, std::bind_front(is_free, std::ref(service)))
@@ -76,9 +93,9 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const bool is_there = binding_of(input, service.mirror().node()) == choice.binding;
   // Receivers that share a spare share its stream, though they may name its sender differently.
   if (const auto claim = service.claimed.find(choice.flow); claim != service.claimed.end()) {
-    choice.input = claim->second;
+    choice.input = claim->second.input;
   } else {
-    const bool is_shared = choice.running || best == Fit::coming;
+    const bool is_shared = choice.running || best == Fit::coming || best == Fit::coming_apart;
     choice.input = is_shared || (is_there && input.peer() == connection.peer()) ? input : connection;
   }
   choice.stored = is_there && tag_of(input.SerializeAsString()) == tag_of(choice.input.SerializeAsString());

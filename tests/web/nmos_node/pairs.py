@@ -74,6 +74,14 @@ class Pairs(PlantTest):
     def connect(self, label: str, sdp: str) -> None:
         self.patch(self.receiver(label), with_file(sdp, activation=NOW))
 
+    def connect_in_bulk(self, streams: dict[str, str]) -> None:
+        body = [
+            {"id": self.resource("receivers", label)["id"], "params": with_file(sdp, activation=NOW)}
+            for label, sdp in streams.items()
+        ]
+        results = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", body)[1]
+        self.assertEqual([each["code"] for each in results], [200] * len(streams))
+
     def is_in_step(self, outputs: dict[str, socket.socket] | None = None) -> bool:
         """Whether picture and sound leave equally long after the instants that they state."""
         outputs = outputs or self.outputs
@@ -119,6 +127,14 @@ class Pairs(PlantTest):
             wait_until(lambda: self.plant.get("/api/v1/destinations/desk")["status"] == "live", "both play")
             wait_until(self.is_in_step, "they are still in step")
 
+    def test_one_bulk_gives_each_camera_a_spare_for_their_commentary(self) -> None:
+        near, far, leg = free_port(), free_port(), ("127.0.0.1", free_port())
+        with pictures(near, 0), pictures(far, 2), counting(leg):
+            self.connect_in_bulk({"mon1 video": VIDEO_SDP.format(near), "mon1 audio": audio_sdp(leg),
+                                  "show video": VIDEO_SDP.format(far), "show audio": audio_sdp(leg)})
+            self.assertNotEqual(self.spare_of("mon1", "audio"), self.spare_of("show", "audio"))
+            wait_until(self.is_in_step, "they are in step")
+
     def test_an_activation_that_is_repeated_keeps_its_spare(self) -> None:
         port, leg, other = free_port(), ("127.0.0.1", free_port()), ("127.0.0.1", free_port())
         with pictures(port, 2), counting(leg):
@@ -134,13 +150,7 @@ class Pairs(PlantTest):
         port, other, leg = free_port(), free_port(), ("127.0.0.1", free_port())
         with pictures(port, 15), pictures(other, 15), tone(0x44, leg):
             self.connect("show audio", audio_sdp(leg))
-            streams = {"mon1 audio": audio_sdp(leg), "mon1 video": VIDEO_SDP.format(port)}
-            body = [
-                {"id": self.resource("receivers", label)["id"], "params": with_file(sdp, activation=NOW)}
-                for label, sdp in streams.items()
-            ]
-            results = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", body)[1]
-            self.assertEqual([each["code"] for each in results], [200, 200])
+            self.connect_in_bulk({"mon1 audio": audio_sdp(leg), "mon1 video": VIDEO_SDP.format(port)})
             self.patch(self.receiver("mon2 audio"), self.to(None))  # nothing relates it to that picture
             self.connect("mon2 video", VIDEO_SDP.format(other))
             self.plant.wait_for("mon2", video=self.plant.wanted()["show"]["audio"])
