@@ -47,7 +47,7 @@ ForeignStream::Event ForeignStream::take_newcomer(const Legs::Admitted& admitted
   const bool announced = last_heard_ && (!had_ssrc || last_heard_->arrived > last_arrival_);
   if (!start(first, leg)) return Event::none;
   legs_.lead_with(leg, admitted.arrival, from);
-  if (elsewhere) survey_ = std::exchange(other_legs_survey_, Survey(flow_.format));
+  if (elsewhere) survey_ = std::exchange(other_legs_survey_, new_survey());
   if (announced) take_report();
   if (admitted.before) take_own(steps_.read(admitted.arrival), leg);
   return Event::started;

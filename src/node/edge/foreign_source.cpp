@@ -175,10 +175,17 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
   const Rate rate = leader.flow().format.rate;
   const Nanos frame = frame_period(rate);
   if (latest <= margin && latest >= -margin - frame) return;
+  // Drift has only just crossed the margin. A path that has got slower is given more room.
+  const Nanos excess = latest - margin < frame / 4 ? latest - margin : latest - margin / 2;
   const std::int64_t frames =
-      latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
+      latest > 0ns ? scale_ceil(excess.count(), 1, frame.count()) : (latest + margin) / frame;
   const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
-  for (ForeignStream* stream : streams) stream->move_to(now, stream->origin() + move);
+  for (ForeignStream* stream : streams) {
+    // One picture is repeated or dropped, with no black. Sound would click and data be sent twice, so they
+    // are marked.
+    const bool seamless = stream->flow().format.essence == Essence::video && std::abs(frames) == 1;
+    stream->move_to(now, stream->origin() + move, seamless ? -frame : 0ns);
+  }
   ++counts_.slips;
 }
 

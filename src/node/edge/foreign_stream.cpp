@@ -7,14 +7,15 @@
 
 namespace fabric::edge {
 
-ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
+ForeignStream::ForeignStream(const Flow& flow, Counts& counts, bool beside_fields)
     : flow_(flow),
       counts_(counts),
+      beside_fields_(beside_fields),
       legs_(flow_, {}, counts),
       steps_(flow_),
       placement_(flow),
-      survey_(flow.format),
-      other_legs_survey_(flow.format) {
+      survey_(new_survey()),
+      other_legs_survey_(new_survey()) {
   reset(flow, {});
 }
 
@@ -29,10 +30,16 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   running_ = false;
   legs_ = Legs(flow_, binding, counts_);
   steps_ = StepBridge(flow_);
-  survey_ = other_legs_survey_ = Survey(flow.format);
+  survey_ = other_legs_survey_ = new_survey();
   held_back_ = false;
   troubles_ = {};
   last_heard_.reset();
+}
+
+Survey ForeignStream::new_survey() const {
+  Format expected = flow_.format;
+  expected.interlaced |= expected.essence == Essence::data && beside_fields_;
+  return Survey(expected);
 }
 
 bool ForeignStream::active(PlantTime now) const {

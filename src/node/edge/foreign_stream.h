@@ -19,7 +19,8 @@ class ForeignStream final : public Input {
  public:
   enum class Event : std::uint8_t { none, started, stepped };
 
-  ForeignStream(const Flow& flow, Counts& counts);
+  // `beside_fields` says that its source has an interlaced picture.
+  ForeignStream(const Flow& flow, Counts& counts, bool beside_fields = false);
   ForeignStream(const ForeignStream&) = delete;  // its parts point to its flow
   ForeignStream& operator=(const ForeignStream&) = delete;
 
@@ -122,6 +123,7 @@ class ForeignStream final : public Input {
   std::int64_t place_of(std::int64_t ticks) const;
   void take_numbering(PlantTime now, const pb::InputHandOver& handed, bool same_sender);
   bool framed() const { return flow_.format.essence != Essence::audio; }
+  Survey new_survey() const;
   Nanos frame() const { return frame_time(flow_); }
   Nanos wait() const { return flow_.locked_within ? 0ns : flow_.input_buffer; }
   Nanos bearable_skew() const { return flow_.input_buffer * 2 / 5; }
@@ -129,6 +131,7 @@ class ForeignStream final : public Input {
 
   Flow flow_;  // a copy, so that no edition of the plant is kept for it
   Counts& counts_;
+  bool beside_fields_;
   Legs legs_;
   StepBridge steps_;
   std::unique_ptr<Buffer> buffer_;

@@ -101,7 +101,8 @@ void Inputs::add(const Plant& plant, FlowId id) {
   Foreign& foreign = found->second;
   if (added) {
     foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
-    foreign.stream = std::make_unique<ForeignStream>(flow, counts_);
+    const Format& first = plant.flows[plant.source_of(id).flows.front()].format;
+    foreign.stream = std::make_unique<ForeignStream>(flow, counts_, first.interlaced);
     foreign.source->add(*foreign.stream);
   }
   std::optional<SenderCheck>& check = foreign.stream->sender_check;

@@ -32,7 +32,7 @@ class Placement {
     splice_.reset();
   }
 
-  // The gap is a frame, and `longer`.
+  // The gap is a frame, and `longer`. So there is none if that is minus a frame.
   void move(PlantTime now, PlantTime origin, Nanos longer) {
     const PlantTime before = std::exchange(start_, start_for(origin));
     if (before == start_) return;

@@ -315,8 +315,11 @@ void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);
-  if (piece.ends_field && framed())
-    window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
+  if (!piece.ends_field || !framed()) return;
+  window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
+  if (!piece.second_field) return;
+  const Nanos into_frame = frame() - time_of(piece.place.next - piece.place.ticks);
+  window_.last_of_second_field = std::min(window_.last_of_second_field, piece.punctual_origin + into_frame);
 }
 
 void StepBridge::close_window() {
@@ -325,7 +328,9 @@ void StepBridge::close_window() {
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
   skew_ = window.skew;
-  if (window.last_packet != PlantTime::max()) spread_ = window.last_packet - window.any_packet;
+  const PlantTime last =
+      window.last_of_second_field != PlantTime::max() ? window.last_of_second_field : window.last_packet;
+  if (last != PlantTime::max()) spread_ = last - window.any_packet;
 }
 
 }  // namespace fabric::edge

@@ -92,6 +92,7 @@ class StepBridge {
     PlantTime any_packet = PlantTime::max();
     PlantTime first_packet = PlantTime::max();
     PlantTime last_packet = PlantTime::max();
+    PlantTime last_of_second_field = PlantTime::max();  // by its frame's timestamp
     Nanos skew = Nanos::max();
   };
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "node/edge/arrival.h"
+
 namespace fabric::edge {
 namespace {
 
@@ -38,7 +40,12 @@ bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troub
     if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_sample_rate, wrong_rate_);
     return !wrong_width && wrong_rate_ == 0;
   }
-  if (expected_.essence != Essence::video || wire::row_headers_end(packet.payload) == 0) return true;
+  if (expected_.essence == Essence::data) {
+    time_data(packet);
+    if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_rate, wrong_rate_);
+    return wrong_rate_ == 0;
+  }
+  if (wire::row_headers_end(packet.payload) == 0) return true;
   const bool second_field = wire::RowHeader(&packet.payload[wire::kSequenceBytes]).second_field;
   if (!second_field && packet.header.timestamp != began_) end_picture(now, packet.header.timestamp, troubles);
   if (wrapped_lead(packet.header.sequence, std::exchange(last_, packet.header).sequence) != 1)
@@ -62,6 +69,19 @@ void Survey::time_sound(PlantTime now, std::uint32_t timestamp) {
   if (near(rate, kSampleRate, kRoughly) ||
       (count >= kSureOfSampleRate && (found == 0 || near(mean_rate_, found, kClosely))))
     wrong_rate_ = found;
+}
+
+// Data may have nothing for some frames, so longer periods say nothing of its rate. One alone may be a loss.
+void Survey::time_data(const wire::RtpPacket& packet) {
+  const std::uint32_t timestamp = packet.header.timestamp;
+  const std::int64_t period = wrapped_lead(timestamp, began_);
+  const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
+  const bool is_field = expected_.interlaced && std::abs(period - usual / 2) <= kRoundedTicks;
+  if (period == 0 || is_field || is_second_field(expected_, packet.payload)) return;
+  const bool is_sparse = period > usual * 3 / 2 - kRoundedTicks;
+  if (shapes_.add(is_sparse ? 1 : 0) > 1 && is_sparse) wrong_rate_ = 0;
+  is_sparse ? void(rates_ = {}) : time_picture(timestamp);
+  began_ = timestamp;
 }
 
 // By the mean of like periods, since each may be rounded.

@@ -9,10 +9,12 @@ namespace fabric::edge {
 
 class Survey {
  public:
+  // Data that is expected to be interlaced may have a timestamp for each field, and not say so.
   explicit Survey(const Format& expected) : expected_(expected) {}
 
   // Takes each packet of the right payload type, and notes a format that is not the level's. Returns false
-  // for what would otherwise play wrongly: sound of another width or rate, and pictures of another rate.
+  // for what would otherwise play wrongly: sound of another width or rate, and pictures or data of another
+  // rate.
   bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
 
   // What that packet showed of the width of the one before it.
@@ -51,6 +53,7 @@ class Survey {
 
   void check_sound(const wire::RtpPacket& packet);
   void time_sound(PlantTime now, std::uint32_t timestamp);
+  void time_data(const wire::RtpPacket& packet);
   void time_picture(std::uint32_t timestamp);
   void tell_from_sibling(Timed timed);
   void measure_rows(Bytes payload);

@@ -197,9 +197,10 @@ TEST_P(Drift, CostsOneMarkedFrameForEachSlipAndNeverLipSync) {
   const std::vector<Pulled> frames = play();
   std::uint64_t slips = 0;
   for (std::size_t i = 1; i < frames.size(); ++i) {
-    const bool slipped = frames[i].picture < 0;
+    const bool slipped = frames[i].sample < 0;
     if (slipped) {
-      ASSERT_EQ(frames[i++].sample, -1);
+      ASSERT_EQ(frames[i].picture - frames[i - 1].picture, ppm > 0 ? 2 : 0) << i;
+      ++i;
       ++slips;
     }
     ASSERT_EQ(frames.at(i).sample, 1920 * frames[i].picture);

@@ -392,5 +392,23 @@ TEST(LipSync, ASourceMayAskForSoundToBeMutedUntilMoreThanArrivalPlacesIt) {
   EXPECT_EQ(marked(studio.play(5s)), 0);
 }
 
+TEST(WrongRate, OfDataIsMarkedAndNamedUnlessItMayBeThePicturesFields) {
+  for (const bool interlaced : {false, true}) {
+    for (const std::uint32_t rate : {5, 24, 25, 30, 50, 60}) {
+      SCOPED_TRACE(testing::Message() << rate << ", " << interlaced);
+      EdgeBench bench("25", interlaced ? ", interlaced = true" : "");
+      for (std::uint32_t frame = 0; frame < 2 * rate; ++frame) {
+        bench.edges.on_packet(
+            kBegin + Nanos{1s} * frame / rate, EdgeBench::kData,
+            rtp_packet({true, 98, static_cast<std::uint16_t>(frame), frame * 90'000 / rate}, Packet(8)));
+      }
+      const bool fits = rate == 5 || rate == 25 || (rate == 50 && interlaced);
+      Packet out(kMaxDataBytes);
+      EXPECT_EQ(bench.edges.input(2)->data(frame_at(kBegin + 120ms, {25, 1}) + 45, {}, out) > 0, fits);
+      EXPECT_EQ(bench.edges.inputs().trouble(kBegin + 2s, 2).fault == InputFault::wrong_rate, !fits);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fabric::scripted

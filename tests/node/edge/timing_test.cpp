@@ -508,5 +508,35 @@ TEST(Drawn, SendersNeverPlayWrongAndAlwaysRecover) {
   }
 }
 
+TEST(Drift, RepeatsOrDropsOnePictureAndShowsNoBlack) {
+  for (const char* rate : {"25", "50", "59.94"}) {
+    for (const int one_in : {400, -400}) {
+      SCOPED_TRACE(testing::Message() << rate << ", " << one_in);
+      Studio studio("", rate);
+      studio.both({.until = 60s});
+      for (auto& [time, packet] : std::exchange(studio.arrivals, {}))
+        studio.arrivals.insert({time + (time - kBegin) / one_in, std::move(packet)});
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(59s);
+      expect_nothing_wrong(frames, studio.plant.house_rate, studio.plant.house_rate.den == 1 ? 1 : 2);
+      EXPECT_GE(studio.count("edge_stream_slips"), 1);
+      for (std::size_t i = 1; i < frames.size(); ++i) {
+        ASSERT_TRUE(frames[i].picture) << i;
+        ASSERT_GE(wrapped_lead(frames[i].picture.value_or(0), frames[i - 1].picture.value_or(0)), 0) << i;
+      }
+    }
+  }
+}
+
+TEST(Interlaced, PictureWhoseSecondFieldMissesTheBufferIsMovedByAFrame) {
+  for (Nanos delay = 0ms; delay < 40ms; delay += 4ms) {
+    Studio studio(", input_buffer = '40ms'", "25", ", interlaced = true");
+    studio.packets_per_picture = 8;
+    studio.video({.delay = delay});
+    studio.play(2s);
+    for (const Played& frame : studio.play(5s)) ASSERT_TRUE(frame.picture) << delay / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace fabric::scripted
