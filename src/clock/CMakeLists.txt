@@ -1,1 +1,1 @@
-fabric_library(clock fabric_plant Boost::headers Boost::json)
+fabric_library(clock fabric_plant Boost::headers Boost::json spdlog::spdlog)

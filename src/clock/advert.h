@@ -1,6 +1,7 @@
 // What a clock tells its neighbours about plant time.
 #pragma once
 
+#include <array>
 #include <tuple>
 
 #include "clock/estimate.h"
@@ -94,6 +95,7 @@ struct Advert {
   std::uint16_t hops = 0;   // and the hops to that clock, or else to the root
   Timescale timescale;
   Bid leader;
+  std::array<double, 2> error_within{};  // by plane: of its own links, from the root that it would have alone
 
   // For this link alone: what the sender holds against the receiver's time, and what the receiver last held
   // against the sender's. So a doubt outlasts a restart of the one that has it.

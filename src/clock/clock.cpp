@@ -71,6 +71,7 @@ void Clock::look_around(const Plant& plant) {
   beside_ = outputs_ ? sources_beside(plant, follower_.ranking(), self_)
                      : std::vector<bool>(plant.processes.size());
   showing_around_ = showing_around(plant, follower_.ranking(), assumed_, self_);
+  log_.take_edition(plant, self_);
   lookout_.take_edition(plant, follower_.ranking());
 }
 
@@ -258,6 +259,7 @@ void Clock::update(LocalTime now, bool due) {
   unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
   if (due) compare_times(now);
+  if (due) log_.review(now, follower_, neighbours_);
   announce(now);
 }
 
@@ -370,7 +372,7 @@ void Clock::announce(LocalTime now) {
   const bool moved_on = trusted && timescale.beat > announced_.timescale.beat;
   if (!changed && !moved_on && abs(now - announced_at_) < 3 * kBeatPeriod / 2) return;
   const bool urgent = changed || !trusted || abs(now - proclaimed_at_) >= kAnnouncePeriod;
-  announced_ = follower_.advert(now);
+  announced_ = follower_.advert(now, neighbours_);
   announced_at_ = now;
   if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)

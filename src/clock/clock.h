@@ -7,6 +7,7 @@
 #include "base/io/io.h"
 #include "clock/asker.h"
 #include "clock/blips.h"
+#include "clock/clock_log.h"
 #include "clock/clock_partitions.h"
 #include "clock/custody.h"
 #include "clock/follower.h"
@@ -221,6 +222,7 @@ class Clock {
   clock::Blips blips_;
   clock::SlewedClock slewed_clock_;
   clock::Leaps leaps_;
+  clock::ClockLog log_;
   clock::PeakHold recent_bounds_;  // packets carry media that was captured a while ago
 
   PlantTime founded_;

@@ -9,13 +9,6 @@
 namespace fabric::clock {
 namespace {
 
-// Unless the file says otherwise, all of a real link's round trip may be one way. What is injected is even.
-Nanos possible_asymmetry(const Link& link) {
-  const Nanos real =
-      link.a_to_b.steady - link.injected.a_to_b.delay + link.b_to_a.steady - link.injected.b_to_a.delay;
-  return link.asymmetry_stated ? link.max_asymmetry : std::max(real, link.max_asymmetry);
-}
-
 // The hosts' clocks, or else the root.
 std::vector<ProcessId> origins_of_time(const Plant& plant) {
   std::vector<ProcessId> origins = present(plant.processes);
@@ -29,6 +22,12 @@ std::vector<ProcessId> origins_of_time(const Plant& plant) {
 }
 
 }  // namespace
+
+Nanos possible_asymmetry(const Link& link) {
+  const Nanos real =
+      link.a_to_b.steady - link.injected.a_to_b.delay + link.b_to_a.steady - link.injected.b_to_a.delay;
+  return link.asymmetry_stated ? link.max_asymmetry : std::max(real, link.max_asymmetry);
+}
 
 Nanos lean_for(Nanos unsure) { return std::max(std::min(2 * (unsure - kGuess), unsure), 0ns); }
 

@@ -10,7 +10,7 @@ namespace {
 
 // In nanoseconds of error: a parent is kept until another is clearly better, and a leaf is the last resort.
 constexpr double kLoyalty = 200;
-constexpr double kDetourCost = 20'000;
+constexpr double kDetourCost = 4'000;  // well under one clock's share of what two may sum to
 
 // Candidates for root wait their turn, so that as a rule only one steps forward.
 constexpr Nanos kTurn = 100ms;
@@ -40,6 +40,7 @@ double doubt_from(const Estimate<BaseTime>& own, const Estimate<BaseTime>& other
 
 Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io)
     : self_(self),
+      router_(plant.processes[self].role == Role::router),
       processes_(plant.processes.size()),
       assumed_(assumed),
       io_(io),
@@ -145,6 +146,23 @@ double Follower::error_by(LocalTime now, std::span<const Neighbour> neighbours, 
     if (on_host_ || !neighbours[offer.port].carries(plane)) continue;
     least = std::min(least.value_or(kUnknown), offer.timescale.base.error_at(now, assumed_.wander));
   }
+  return std::max(least.value_or(0), error_within(now, neighbours, plane));
+}
+
+// A router may have its narrow interval from the other plane, by way of a node. So the links of its own plane
+// are summed too. Each leads to a better candidate for root, so no figure can come round again.
+double Follower::error_within(LocalTime now, std::span<const Neighbour> neighbours, Plane plane) const {
+  if (timescale_.tenure.of_hosts()) return 0;
+  std::optional<double> least;
+  for (const Neighbour& neighbour : neighbours) {
+    if (!neighbour.is_router() || !neighbour.carries(plane) ||
+        ranking_.as_root(neighbour.peer()) > ranking_.as_root(self_))
+      continue;
+    const Advert* advert = neighbour.advert(now);
+    if (advert == nullptr) continue;
+    least = std::min(least.value_or(kUnknown),
+                     neighbour.link().estimate(now).error + advert->error_within[static_cast<int>(plane)]);
+  }
   return least.value_or(0);
 }
 
@@ -241,8 +259,9 @@ void Follower::cross_check(LocalTime now, const Offer& chosen) {
     }
     // A leaf's time is second hand, so a dispute with one is not remembered.
     if (doubt > 0 && !(offer.direct && chosen.direct)) continue;
+    // An echo of a leaf's own time has one more detour. Only a router must go by the hops.
     const bool independent =
-        offer.hops <= chosen.hops + 1 && offer.timescale.detours <= chosen.timescale.detours;
+        (!router_ || offer.hops <= chosen.hops + 1) && offer.timescale.detours <= chosen.timescale.detours;
     disputes_.compare(now, {chosen.port, offer.port, to_double(abs(other.value - base.value)),
                             base.error + other.error, doubt, independent});
   }
@@ -387,13 +406,15 @@ bool Follower::awaits_check(LocalTime now, std::span<const Neighbour> neighbours
   });
 }
 
-Advert Follower::advert(LocalTime now) const {
+Advert Follower::advert(LocalTime now, std::span<const Neighbour> neighbours) const {
   Advert advert{.has_time = trusted_, .hops = hops_, .leader = election_.leader()};
   if (!trusted_) {
     advert.grade = best_known_.first;
     advert.hops = static_cast<std::uint16_t>(best_known_.second);
     return advert;
   }
+  for (const Plane plane : kPlanes)
+    advert.error_within[static_cast<int>(plane)] = error_within(now, neighbours, plane);
   advert.timescale = timescale_;
   advert.timescale.base = timescale_.base.moved_to(now, assumed_.wander);
   return advert;

@@ -87,7 +87,7 @@ class Follower {
   std::optional<bool> accords(LocalTime now, const Neighbour& neighbour) const;
 
   bool awaits_check(LocalTime now, std::span<const Neighbour> neighbours) const;
-  Advert advert(LocalTime now) const;
+  Advert advert(LocalTime now, std::span<const Neighbour> neighbours) const;
 
  private:
   struct Offer {
@@ -101,6 +101,7 @@ class Follower {
   bool live(const Timescale& timescale, LocalTime now) const;
   double base_error(const Timescale& timescale, LocalTime now) const;
   double cost(const Timescale& timescale, LocalTime now) const;
+  double error_within(LocalTime now, std::span<const Neighbour> neighbours, Plane plane) const;
   bool host_is_refuted(const Estimate<BaseTime>& host, LocalTime now) const;
   void consider_host(LocalTime now, LocalTime confirmed);
   void keep_host_time(const Estimate<BaseTime>& host, LocalTime confirmed);
@@ -116,6 +117,7 @@ class Follower {
   void beat(LocalTime now, LocalTime confirmed);
 
   ProcessId self_;
+  bool router_;
   std::size_t processes_;
   const Assumptions& assumed_;
   Io& io_;

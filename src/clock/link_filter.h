@@ -79,6 +79,7 @@ class LinkFilter {
   double excess_in(const Crossing& in) const { return level_in(inward(in)) - level_in(best_.in); }
   double excess_out(const Crossing& out) const { return level_out(outward(out)) - level_out(best_.out); }
   double tolerance() const { return tolerance_; }
+  double path_change() const { return path_change_; }  // the asymmetry that it may have gained
   double one_way() const { return floor_ / 2; }
 
   // It would show a step of one audio sample.

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 286, 0, -6}, {0x8, 44, 2, -6}, {0xB, 234, 5, -4}, {0xC, 286, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 294, 0, -6}, {0x8, 44, 2, -6}, {0xB, 242, 5, -4}, {0xC, 286, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -254,6 +254,7 @@ void extension_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
+  for (auto& error : advert.error_within) codec.error(error);
   for (auto* objection : {&advert.objection, &advert.returned_objection}) {
     codec.error(objection->doubt);
     codec.template number<1>(objection->witness);

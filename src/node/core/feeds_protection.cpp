@@ -47,7 +47,6 @@ void Feeds::note_path(std::size_t index, Plane plane, std::span<const Port> path
     watch.leg.start_again(lines_[index].delivered[static_cast<int>(plane)]);
     watch.moved_by = held_[index].cadence.next_after(paid_at_ + round_trip(*plant_, path));
   }
-  watch.lost_at = {};
   watch.links.clear();
   for (const Port& port : path) watch.links.push_back(port.link);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "clock/assumptions.h"
+#include "clock/expected_leans.h"
 #include "clock/stamp.h"
 #include "plant/cheapest.h"
 
@@ -10,7 +12,10 @@ namespace fabric {
 bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
-  if (edited) ranking_.reset();
+  if (edited || !ranking_) {
+    ranking_.emplace(plant);
+    loosest_host_ = clock::Assumptions(plant).loosest_host;
+  }
   if (std::exchange(version_, paths.version()) != paths.version() || edited) {
     known_.clear();
     bounds_.clear();
@@ -18,29 +23,57 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
     const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
-    const auto mutes = [&](Plane plane) { return would_mute(plant, paths, route, plane); };
-    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, mutes)};
+    const auto fails = [&](Plane plane) {
+      return would_mute(plant, paths, route, plane) ||
+             would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
+    };
+    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};
   }
   return known.one_left;
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
                             Plane plane) {
-  return has_clocks_too_wide(plant, route,
-                             [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
+  return has_clocks_too_wide(plant, route, [&](ProcessId node) {
+    return least_bound(plant, paths, node, plane, Asymmetry::declared);
+  });
 }
 
-// By declared asymmetries alone: from the nearest host clock, or else from the root that the plane would
+// The clocks lean only by the better plane's links now, but would come to lean by this one's.
+bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, const Destination& destination,
+                                    std::span<const FlowId> route, Plane plane) {
+  const auto lean = [&](ProcessId node) {
+    return clock::lean_for(least_bound(plant, paths, node, plane, Asymmetry::possible) - loosest_host_);
+  };
+  const auto more_lean = [&](FlowId flow) {
+    if (flow >= plant.flows.size()) return 0ns;
+    return std::max(
+        lean(plant.flows[flow].node) + lean(destination.node) - lean_between(paths, flow, destination.node),
+        0ns);
+  };
+  if (std::ranges::all_of(route, [&](FlowId flow) { return more_lean(flow) == 0ns; })) return false;
+  std::vector<Transits> alone;
+  for (const FlowId flow : route) {
+    if (flow >= plant.flows.size()) continue;
+    auto& in_plane = alone.emplace_back(transits(plant, paths, destination, flow)).in_plane;
+    in_plane[1 - static_cast<int>(plane)].reset();
+    if (auto& transit = in_plane[static_cast<int>(plane)]) *transit += more_lean(flow);
+  }
+  return readiness(plant, destination, alone).unmet.has_value();
+}
+
+// By asymmetries alone: from the nearest host clock, or else from the root that the plane would
 // have.
-Nanos LonePlanes::least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane) {
-  const auto [known, added] = bounds_.try_emplace({node, plane});
+Nanos LonePlanes::least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane,
+                              Asymmetry counted) {
+  const auto [known, added] = bounds_.try_emplace({node, plane, counted});
   if (!added) return known->second;
-  if (!ranking_) ranking_.emplace(plant);
   const auto step = [&](ProcessId at, const Port& port, Nanos so_far) -> std::optional<Nanos> {
     const Link& link = plant.links[port.link];
     const bool relays = at == node || plant.processes[at].role == Role::router;
     if (!relays || !link.planes.has(plane) || !paths.link_up(port.link)) return std::nullopt;
-    return so_far + link.max_asymmetry / 2;
+    return so_far +
+           (counted == Asymmetry::declared ? link.max_asymmetry : clock::possible_asymmetry(link)) / 2;
   };
   const auto ways = cheapest_ways<Nanos>(plant, node, step);
   std::optional<Nanos> from_host;

@@ -19,8 +19,9 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   if (packets == 0) return;
   lost_[static_cast<int>(plane)] += packets;
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
-  if (is_within(kOneOutage, watch.lost_at, now)) return;
-  if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
+  PlantTime& lost_at = lost_at_[{origin, plane}];
+  if (is_within(kOneOutage, lost_at, now)) return;
+  if (is_within(kMemory, std::exchange(lost_at, now), now)) lossy_at_[{origin, plane}] = now;
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {

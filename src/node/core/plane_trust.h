@@ -26,7 +26,6 @@ class PlaneTrust {
   struct Watch {
     Leg leg;
     boost::container::small_vector<LinkId, 8> links;  // of its path
-    PlantTime lost_at;                                // on that path
     PlantTime vouched_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
 
@@ -58,7 +57,9 @@ class PlaneTrust {
   };
 
   std::unordered_map<LinkId, Standing> links_;
-  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
+  // By source node, so that they outlive flows and paths.
+  std::map<std::pair<ProcessId, Plane>, PlantTime> lost_at_;
+  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

@@ -58,6 +58,8 @@ class Inquiry {
     } else if (seen.losses.frames > 0 && seen.mark == Mark::none) {
       examine_losses(seen);
     } else {
+      if (seen.mark == Mark::none && status.protection == Protection::single)
+        wide_planes_ = wide_planes(snapshot, status.active);
       examine(seen, seen);
     }
     if (snapshot.confirmed()) find_input_troubles(status.active);
@@ -140,6 +142,8 @@ class Inquiry {
                                                  : scene_.losses(marked),
           spec_.levels[output.marked_level].name);
     }
+    unprotected_ = unprotected_ || !wide_planes_.empty();
+    for (const Finding& finding : wide_planes_) add(finding);
     if (planes.protection == Protection::both) return;
     for (std::size_t level = 0; level < planes.active.size(); ++level) {
       if (!is_flow(planes.active[level])) continue;
@@ -152,6 +156,26 @@ class Inquiry {
          .remedy = "its node's metrics `fabric_packets_lost_red` and `fabric_packets_lost_blue` show a plane "
                    "that loses packets; if neither grows, one is late, or one leg of its plain RTP is not "
                    "being sent"});
+  }
+
+  std::vector<Finding> wide_planes(const StatusSnapshot& snapshot, std::span<const FlowId> route) const {
+    std::vector<Finding> findings;
+    for (const Plane plane : kPlanes) {
+      if (!snapshot.would_mute_alone(route, plane)) continue;
+      const auto bound = [&](FlowId flow) {
+        return is_flow(flow) ? snapshot.bound_by(plant_.flows[flow].node, plane) : 0ns;
+      };
+      const FlowId widest = std::ranges::max(route, {}, bound);
+      const std::string& node = plant_.processes[plant_.flows[widest].node].name;
+      findings.push_back(
+          {.clock = node,
+           .cause = fmt::format(
+               "by the {} plane alone, the clock of \"{}\" could be {} us out, which would mute the sound",
+               name_of(plane), node, bound(widest) / 1us),
+           .remedy = "look in that plane for a link with jitter, a queue, or a `max_asymmetry` that is large "
+                     "or not stated; its routers log those that have changed"});
+    }
+    return findings;
   }
 
   // They come and go, so they are told whether or not the latest frame was marked.
@@ -215,6 +239,7 @@ class Inquiry {
   PlantTime time_;
   Scene scene_;
   Explanation out_;
+  std::vector<Finding> wide_planes_;  // only the present status knows of these
   bool unprotected_ = false;
 };
 

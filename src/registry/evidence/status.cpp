@@ -53,13 +53,18 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
   std::ranges::sort(unprotected_);
 }
 
+Nanos StatusSnapshot::bound_by(ProcessId node, Plane plane) const {
+  return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)] : 0ns;
+}
+
+bool StatusSnapshot::would_mute_alone(std::span<const FlowId> route, Plane plane) const {
+  return has_clocks_too_wide(plant_, route, [&](ProcessId node) { return bound_by(node, plane); });
+}
+
 Protection StatusSnapshot::protection_of(const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
-    return has_clocks_too_wide(plant_, {seen.active.data(), seen.active.size()}, [&](ProcessId node) {
-      return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
-                                            : 0ns;
-    });
+    return would_mute_alone({seen.active.data(), seen.active.size()}, plane);
   };
   if (seen.protection != Protection::both) return seen.protection;
   return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)

@@ -130,6 +130,8 @@ class StatusSnapshot {
   void prefetch_for(DestinationId destination) const;  // fetches what that will read, for a long list
   Presence flow(FlowId flow) const;
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
+  Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one
+  bool would_mute_alone(std::span<const FlowId> route, Plane plane) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   bool can_store(ProcessId replica) const { return contents_.latest[replica].stored.has_value(); }

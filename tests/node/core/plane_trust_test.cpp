@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/hand_over_state.pb.h"
+#include "tests/known_issue.h"
 
 namespace fabric {
 namespace {
@@ -166,6 +167,27 @@ TEST_F(PlaneTrustTest, ASenderThatWasFarAheadLeavesNoGapForGood) {
   pass(old_, 1s);
   EXPECT_FALSE(old_.watch.leg.unsettled());
   EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, LossesCountTogetherThoughATakeCameBetween) {
+  Stream next = over({1, 2, 3});
+  for (Stream* stream : {&old_, &next}) {
+    pass(*stream, 500ms);
+    pass(*stream, 1ms, Fate::lost);
+    pass(*stream, 2s);
+  }
+  EXPECT_FALSE(trusted(next));
+}
+
+TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareLosses) {
+  const test::KnownIssue issue("between its losses");
+  pass(old_, 2s);
+  ASSERT_TRUE(trusted(old_));
+  for (int loss = 0; loss < 10; ++loss) {
+    pass(old_, 1ms, Fate::lost);
+    pass(old_, 6s);
+  }
+  EXPECT_FALSE(trusted(old_)) << "between its losses";
 }
 
 }  // namespace

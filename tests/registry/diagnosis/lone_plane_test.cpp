@@ -145,5 +145,33 @@ TEST(LonePlane, NorIsOneWhoseRouterHasItsNarrowBoundFromTheOther) {
   EXPECT_FALSE(loses_nothing_if_protected(rig, "venue-red"));
 }
 
+void delay_one_way(SmallPlant& rig, Nanos delay) {
+  rig.sim.inject({.kind = FaultKind::link_impair,
+                  .start = rig.sim.now(),
+                  .targets = {rig.process("venue-blue")},
+                  .peers = {rig.process("core-blue")},
+                  .one_way = true,
+                  .impairment = {.delay = delay}});
+  rig.run(10s);
+}
+
+TEST(LonePlane, NorIsOneWhoseRouterTakesTheOthersTimeFromANode) {
+  SmallPlant rig(venue(R"(max_asymmetry = "1us")"));
+  delay_one_way(rig, 100us);
+  EXPECT_EQ(readings_of_both(rig), 0);
+  EXPECT_EQ(rig.marked_in(1s), 0U);
+}
+
+TEST(LonePlane, WhyNamesTheClockThatOnePlaneCouldNotProve) {
+  for (const bool declared : {true, false}) {
+    SmallPlant rig(venue(declared ? R"(max_asymmetry = "40us")" : R"(max_asymmetry = "1us")"));
+    if (!declared) delay_one_way(rig, 50us);
+    const auto findings = why(rig);
+    ASSERT_EQ(findings.size(), 1U) << declared;
+    EXPECT_EQ(findings[0].clock, "booth");
+    EXPECT_TRUE(findings[0].cause.starts_with("by the blue plane alone")) << findings[0].cause;
+  }
+}
+
 }  // namespace
 }  // namespace fabric::test

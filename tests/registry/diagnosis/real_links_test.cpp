@@ -32,14 +32,6 @@ constexpr std::string_view kUnstated = R"(hidden_delay = "30ms")";
 constexpr std::string_view kLatencyAlone = R"(hidden_delay = "30ms", latency = "30ms")";
 constexpr std::string_view kStated = R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "1ms")";
 
-std::vector<diagnosis::Finding> why(SmallPlant& rig) {
-  const ProcessId reg = rig.process("reg");
-  const auto status = rig.status(reg);
-  return diagnosis::explain(rig.plant, *status, rig.registry(reg).annals(),
-                            rig.plant.destination_ids.at("mon"), {})
-      .findings;
-}
-
 Answer take_spare(SmallPlant& rig) {
   return rig.submit(rig.process("reg"), {.id = "take", .routes = {rig.route("spare", "cam")}});
 }
@@ -203,6 +195,15 @@ TEST(RealLinks, CheckCountsTheLeanThatTheFileImplies) {
   EXPECT_EQ(first_route(R"(latency = "30ms")", 63), "");
   EXPECT_EQ(first_route(R"(latency = "30ms", max_asymmetry = "1ms")", 35), "");
   EXPECT_EQ(first_route(kUnstated, 10), "");  // nothing but the runtime knows of it
+}
+
+TEST(RealLinks, APlaneByWhichTheClocksWouldLeanTooFarIsNoProtection) {
+  for (const auto& [blue, offset_ms, shown] :
+       {std::tuple(kStated, 40, Protection::both), std::tuple(kLatencyAlone, 40, Protection::single),
+        std::tuple(kLatencyAlone, 80, Protection::both)}) {
+    SmallPlant rig(across(kStated, blue, offset_ms));
+    EXPECT_EQ(rig.row("mon").protection, shown) << blue << ", " << offset_ms;
+  }
 }
 
 }  // namespace

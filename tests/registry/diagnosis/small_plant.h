@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "registry/diagnosis/why.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -51,5 +52,13 @@ class SmallPlant : public Rig {
 
   std::shared_ptr<const StatusSnapshot> snapshot_;
 };
+
+inline std::vector<diagnosis::Finding> why(SmallPlant& rig) {
+  const ProcessId reg = rig.process("reg");
+  const auto status = rig.status(reg);
+  return diagnosis::explain(rig.plant, *status, rig.registry(reg).annals(),
+                            rig.plant.destination_ids.at("mon"), {})
+      .findings;
+}
 
 }  // namespace fabric::test
