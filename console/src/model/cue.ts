@@ -4,14 +4,26 @@ import { changed } from "./changes";
 
 export class Cue {
   at = ""; // as typed. Only the operator, or the take that used it, empties it
+  typings = 0; // tells a time that was typed again from the one that a take used
   force = false;
   overridden = ""; // names the locks that were in sight when Override was ticked
   sending = false;
   checking = false;
 
-  set(fields: Partial<Pick<Cue, "at" | "force" | "overridden" | "sending" | "checking">>): void {
+  set(fields: Partial<Pick<Cue, "force" | "overridden" | "sending" | "checking">>): void {
     Object.assign(this, fields);
     changed();
+  }
+
+  type(at: string): void {
+    this.at = at;
+    this.typings += 1;
+    changed();
+  }
+
+  /** Empties the time, unless it has been typed since the take was sent. */
+  useUp(typings: number): void {
+    if (typings === this.typings) this.type("");
   }
 
   /** Force and Override were given for particular routes, and end with them. */

@@ -1,7 +1,7 @@
 // The plant as the catalog describes it. Everything is named by its place in these lists.
 // What has been removed from a running plant leaves a hole, which `map` keeps and `filter` and `forEach` skip.
 import type { Rate } from "./time";
-import { searchable } from "./words";
+import { matcher, wordsOf } from "./words";
 
 export interface Process {
   name: string;
@@ -81,9 +81,7 @@ export function complete(plant: Plant): Plant {
   for (const list of [plant.sources, plant.destinations]) {
     list.forEach((endpoint: Endpoint, id) => {
       const node = at(plant.processes, endpoint.node);
-      const written = searchable(`${endpoint.name} ${endpoint.label}`);
-      // Or "cam1" would find "cam10", and not "cam01".
-      const words = `${written} ${written.replace(/\d+/g, (digits) => digits.replace(/^0+\B/, ""))}`;
+      const words = wordsOf(`${endpoint.name} ${endpoint.label}`);
       Object.assign(endpoint, { id, site: node.site, words });
     });
   }
@@ -95,10 +93,8 @@ export function search<T extends Pick<Endpoint, "site" | "words">>(
   query: string,
   site = "",
 ): T[] {
-  const terms = searchable(query).split(/\s+/);
-  return list.filter(
-    (each) => (!site || each.site === site) && terms.every((term) => each.words.includes(term)),
-  );
+  const matches = matcher(query);
+  return list.filter((each) => (!site || each.site === site) && matches(each.words));
 }
 
 export const processName = (plant: Plant, id: number): string => at(plant.processes, id).name;
@@ -130,6 +126,8 @@ function named<T extends Endpoint>(list: T[], name: string): T | undefined {
   if (!indexes.has(list)) indexes.set(list, new Map(present(list).map((each) => [each.name, each])));
   return indexes.get(list)?.get(name) as T | undefined;
 }
+
+export const sourceNamed = (plant: Plant, name: string): Source | undefined => named(plant.sources, name);
 
 export const destinationNamed = (plant: Plant, name: string): Destination | undefined =>
   named(plant.destinations, name);

@@ -1,6 +1,7 @@
 // The routes that are set up on the panel and not yet taken.
 import { changed } from "./changes";
 import { Cue } from "./cue";
+import { partOf, pickOf, redraft, type Draft } from "./draft";
 import { destinationNamed, levelLetter, NO_FLOW, type Destination, type Plant } from "./plant";
 import type { Named, Verdict } from "./salvos";
 import type { Row } from "./status";
@@ -23,125 +24,152 @@ export function removesPicture(plant: Plant, rows: Row[], route: Route): boolean
   return name === null && (wanted ?? NO_FLOW) !== NO_FLOW;
 }
 
-/** The part of the route that is for these of its destination's levels, if it has any. */
-function onLevels(route: Route, chosen: string[], all: string[]): Route | undefined {
-  if (chosen.length === all.length) return route;
-  const sources = chosen
-    .map((level) => [level, level in route ? route[level] : route.source] as const)
-    .filter(([, source]) => source !== undefined);
-  return sources.length > 0 ? { destination: route.destination, ...Object.fromEntries(sources) } : undefined;
+/** How the preset stood when it was sent. The answer may be late, and must leave alone what was set since. */
+export interface Mark {
+  picks: number;
+  typings: number;
+  editing?: Named;
+  requireAll: boolean;
 }
 
 export class Preset {
   readonly cue = new Cue();
   selected = new Set<Destination>();
+  selectionUsed = false; // by a take or a save
   readonly heldBack = new Set<string>(); // levels that a breakaway leaves as they are
-  routes = new Map<string, Route>();
+  routes = new Map<string, Route>(); // the drafts, without the levels that are off
   verdict?: Verdict; // on these routes
   editing?: Named; // the named salvo that they came from
   requireAll = true;
-  private readonly whole = new Map<string, Route>(); // the selection's routes, with the levels that are held back
+  private plant!: Plant; // a session gives it before anything is drawn
+  private readonly drafts = new Map<string, Draft>();
+  private picks = 0;
+  private picksBeforeSelection = 0;
 
   select(destinations: Iterable<Destination>): void {
+    // A level switched off just after a pick is no part of that pick, as if it had been off before. Otherwise,
+    // switching it on for the next destination would turn this one's breakaway into a whole take.
+    for (const draft of this.drafts.values()) {
+      if (draft.pick > this.picksBeforeSelection)
+        this.trim(draft, (level) => !draft.off.includes(level) || pickOf(draft, level) < draft.pick);
+    }
+    this.picksBeforeSelection = this.picks;
     this.selected = new Set(destinations);
-    this.whole.clear();
+    this.selectionUsed = false;
     changed();
   }
 
   /** A level that is off leaves the selection's routes, and returns to them if it is switched on again. */
-  toggleLevels(levels: string[]): void {
-    const allOn = levels.every((level) => !this.heldBack.has(level));
-    for (const level of levels) this.heldBack[allOn ? "add" : "delete"](level);
-    if ([...this.selected].some(({ name }) => this.wholeRoute(name))) this.fitToLevels();
-    changed();
+  toggleLevels(toggled: string[]): void {
+    const allOn = toggled.every((level) => !this.heldBack.has(level));
+    for (const level of toggled) this.heldBack[allOn ? "add" : "delete"](level);
+    for (const draft of this.drafts.values())
+      draft.off = draft.off.filter((level) => this.heldBack.has(level));
+    for (const { name, levels } of this.selected) {
+      const draft = this.drafts.get(name);
+      if (draft) this.drafts.set(name, { ...draft, levels, off: [...this.heldBack] });
+    }
+    this.show();
   }
 
   /** Presets the source on the chosen levels of the selected destinations. False if there are none. */
   assign(source: string | null): boolean {
-    const reached = [...this.selected].filter((destination) => this.levelsOn(destination).length > 0);
-    for (const destination of reached) {
-      const { name, levels } = destination;
-      const chosen = this.levelsOn(destination);
-      const before = chosen.length < levels.length ? this.wholeRoute(name) : undefined;
-      this.whole.set(name, {
-        ...before,
-        destination: name,
-        ...onLevels({ destination: name, source }, chosen, levels),
-      });
-    }
-    if (reached.length > 0) this.fitToLevels();
-    return reached.length > 0;
+    const off = [...this.heldBack];
+    const reached = [...this.selected].filter(({ levels }) => levels.some((level) => !off.includes(level)));
+    if (reached.length === 0) return false;
+    const choice = { source, off, pick: ++this.picks };
+    for (const each of reached)
+      this.drafts.set(each.name, redraft(this.plant, this.drafts.get(each.name), each, choice));
+    this.cue.revoke();
+    this.show();
+    return true;
   }
 
   remove(destination: string): void {
-    this.whole.delete(destination);
-    this.load([...this.routes.values()].filter((route) => route.destination !== destination));
+    this.drafts.delete(destination);
+    this.show();
+    if (this.routes.size === 0) this.clear();
   }
 
   clear(): void {
-    this.whole.clear();
-    this.load([]);
+    this.drafts.clear();
+    this.editing = undefined;
+    this.requireAll = true;
+    this.cue.revoke();
+    this.show();
   }
 
   edit(saved: Named, routes: Route[], at: string): void {
-    this.whole.clear();
-    this.load(routes);
+    this.clear();
+    const pick = ++this.picks;
+    this.picksBeforeSelection = pick;
+    for (const whole of routes) {
+      const levels = destinationNamed(this.plant, whole.destination)?.levels ?? [];
+      this.drafts.set(whole.destination, { whole, levels, off: [], pick, earlier: {} });
+    }
     this.editing = saved;
     this.requireAll = saved.require === "all";
-    if (at) this.cue.set({ at });
+    if (at) this.cue.type(at);
+    this.show();
   }
 
-  /** What was rejected stays, with the reasons, and so does whatever has been preset since the button. */
-  fired(sent: Route[], verdict: Verdict): void {
-    const refused = new Set(
-      verdict.routes.flatMap((route) => (route.state === "rejected" ? route.destination : [])),
+  /** For a take or a save of the routes as they are now. */
+  mark(): Mark {
+    this.selectionUsed = true;
+    return {
+      picks: this.picks,
+      typings: this.cue.typings,
+      editing: this.editing,
+      requireAll: this.requireAll,
+    };
+  }
+
+  /** What was sent leaves, but for the routes that were refused. Whatever has been preset since stays. */
+  release(sent: Mark, refused = new Set<string>()): void {
+    for (const [name, draft] of this.drafts) {
+      if (refused.has(name)) continue;
+      if (draft.pick > sent.picks) this.trim(draft, (level) => pickOf(draft, level) > sent.picks);
+      else this.drafts.delete(name);
+    }
+    if (this.editing === sent.editing) this.editing = undefined;
+    if (this.picks === sent.picks && this.requireAll === sent.requireAll) this.requireAll = true;
+    this.show();
+  }
+
+  /** What was rejected stays, with the reasons. */
+  fired(sent: Mark, verdict: Verdict): void {
+    const refused = verdict.routes.filter(({ state }) => state === "rejected");
+    this.release(sent, new Set(refused.map(({ destination }) => destination)));
+    const routes = refused.filter(
+      ({ destination }) => (this.drafts.get(destination)?.pick ?? 0) <= sent.picks,
     );
-    const taken = new Set(sent.filter((route) => !refused.has(route.destination)));
-    for (const { destination } of taken) this.whole.delete(destination);
-    this.load([...this.routes.values()].filter((route) => !taken.has(route)));
-    this.forgetOrigin();
-    this.verdict = verdict;
+    this.verdict = { ...verdict, routes };
     // Routes that stay keep their time, or the next press would cut them at once.
-    if (this.routes.size === 0) this.cue.set({ at: "" });
+    if (this.drafts.size === 0) this.cue.useUp(sent.typings);
   }
 
   /** Carries the selection over to a changed plant. Routes hold names, and the registry checks those. */
   follow(plant: Plant): void {
+    this.plant = plant;
     this.selected = new Set([...this.selected].flatMap(({ name }) => destinationNamed(plant, name) ?? []));
     this.verdict = undefined;
   }
 
-  private levelsOn({ levels }: Destination): string[] {
-    return levels.filter((level) => !this.heldBack.has(level));
+  private trim(draft: Draft, stays: (level: string) => boolean): void {
+    const whole = partOf(this.plant, draft, stays);
+    if (whole) draft.whole = whole;
+    else this.drafts.delete(draft.whole.destination);
   }
 
-  private wholeRoute(destination: string): Route | undefined {
-    return this.whole.get(destination) ?? this.routes.get(destination);
-  }
-
-  private fitToLevels(): void {
-    const routes = new Map(this.routes);
-    for (const destination of this.selected) {
-      const whole = this.wholeRoute(destination.name);
-      if (!whole) continue;
-      this.whole.set(destination.name, whole);
-      const route = onLevels(whole, this.levelsOn(destination), destination.levels);
-      if (route) routes.set(destination.name, route);
-      else routes.delete(destination.name);
+  private show(): void {
+    const routes = [...this.drafts.values()].flatMap(
+      (draft) => partOf(this.plant, draft, (level) => !draft.off.includes(level)) ?? [],
+    );
+    if (JSON.stringify(routes) !== JSON.stringify([...this.routes.values()])) {
+      this.routes = new Map(routes.map((route) => [route.destination, route]));
+      this.verdict = undefined;
+      this.cue.revoke();
     }
-    this.load([...routes.values()]);
-  }
-
-  private load(routes: Route[]): void {
-    this.routes = new Map(routes.map((route) => [route.destination, route]));
-    this.verdict = undefined;
-    if (routes.length === 0) this.forgetOrigin();
-    this.cue.revoke();
     changed();
-  }
-
-  private forgetOrigin(): void {
-    this.editing = undefined;
-    this.requireAll = true;
   }
 }

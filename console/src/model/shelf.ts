@@ -26,10 +26,11 @@ export class Shelf {
   }
 
   /** A second press would record a salvo that changes nothing, or cut what the first had only scheduled. */
-  fired(name: string): void {
-    if (this.picked?.name === name) this.picked.fired = true;
-    this.cue(name).revoke();
-    this.cue(name).set({ at: "" });
+  fired(sent: Picked, typings: number): void {
+    sent.fired = true;
+    if (this.picked !== sent && this.picked?.name === sent.name) return; // the cue is now the new pick's
+    this.cue(sent.name).revoke();
+    this.cue(sent.name).useUp(typings);
   }
 
   /** A forgotten pick must not lie in wait for a Ctrl+Enter. One with a time could only be scheduled. */

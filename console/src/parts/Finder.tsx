@@ -1,7 +1,7 @@
 // A search box and a filter by site, over sources or destinations.
 import { useMemo, useRef, useState, type KeyboardEvent, type RefObject } from "react";
 import { present, search, type Endpoint } from "../model/plant";
-import { searchable } from "../model/words";
+import { searchable, wholeNumbers, wordsOf } from "../model/words";
 
 export interface Finder<Item> {
   found: Item[];
@@ -14,7 +14,7 @@ export interface Finder<Item> {
 }
 
 const numbersIn = (text: string): string[] => text.match(/\d+/g) ?? [];
-const lettersOf = (text: string): string => searchable(text).replace(/[^\p{L}\p{N}]/gu, "");
+const lettersOf = (text: string): string => wholeNumbers(searchable(text)).replace(/[^\p{L}\p{N}\n]/gu, "");
 
 /** Each number, with the word before it, which says what it counts. */
 const countsIn = (text: string): { word: string; number: number }[] =>
@@ -100,7 +100,7 @@ export function useFinder<Item extends Endpoint>(
       </select>
     </>
   );
-  const finds = (name: string) => search([{ words: searchable(name), site: "" }], query, site).length > 0;
+  const finds = (name: string) => search([{ words: wordsOf(name), site: "" }], query, site).length > 0;
   return {
     found,
     search: `${site}\n${query}`,

@@ -15,7 +15,9 @@ interface Props {
   cue: Cue;
   held?: boolean; // it can be checked, but not taken
   change: Change;
-  heard: (verdict: Verdict, fired: boolean) => void;
+  heard: (verdict: Verdict) => void;
+  /** Called at the press. What it returns is called if the take is accepted, which may be much later. */
+  firing: () => (verdict: Verdict) => void;
   children?: ReactNode;
 }
 
@@ -49,7 +51,7 @@ function timed(session: Session, time: string): When | undefined {
 }
 
 export function Take(props: Props): React.JSX.Element {
-  const { verb, title, destinations, cue, held, change, heard, children } = props;
+  const { verb, title, destinations, cue, held, change, heard, firing, children } = props;
   const session = useSession();
   const time = useRef<HTMLInputElement>(null);
   const locks = destinations.flatMap((name) => session.records.lock(name) ?? []);
@@ -70,8 +72,10 @@ export function Take(props: Props): React.JSX.Element {
       force: cue.force,
       override: override && overrideOf(locks),
     };
+    const fired = dry_run ? undefined : firing();
     function conclude(verdict: Verdict): void {
-      heard(verdict, verdict.outcome === "accepted" && !dry_run);
+      heard(verdict);
+      if (verdict.outcome === "accepted") fired?.(verdict);
       // Routes that may have aired must leave the preset before the next press, or they would air again.
       cue.set({ [busy]: verdict.outcome === "unknown" && !dry_run });
     }
@@ -117,7 +121,7 @@ export function Take(props: Props): React.JSX.Element {
           title={`A time of day in ${session.plant.time_zone}`}
           placeholder="At HH:MM:SS:FF, or +SECONDS"
           value={cue.at}
-          onChange={(event) => cue.set({ at: event.target.value })}
+          onChange={(event) => cue.type(event.target.value)}
         />
         <button disabled={!ready || cue.checking} onClick={() => void send(true)}>
           Check

@@ -37,13 +37,16 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
   function pick(destination: Destination, gesture: Gesture): void {
     const key = "key" in gesture ? gesture.key : "";
     const ends = [anchor.current ?? destination, destination].map((each) => finder.found.indexOf(each));
-    const others = [...preset.selected].filter((each) => each !== destination);
+    // The last take's destinations stay selected for another source. They must not slip into the next selection.
+    const { selected, selectionUsed } = preset;
+    const kept = selectionUsed ? finder.found.filter((each) => selected.has(each)) : [...selected];
+    const others = kept.filter((each) => each !== destination);
     if (gesture.shiftKey && !ends.includes(-1)) {
       return preset.select(finder.found.slice(Math.min(...ends), Math.max(...ends) + 1));
     }
     anchor.current = destination;
-    if (gesture.ctrlKey || gesture.metaKey || key === " ") {
-      preset.select(preset.selected.has(destination) ? others : [...others, destination]);
+    if (gesture.ctrlKey || gesture.metaKey || (key === " " && !selectionUsed)) {
+      preset.select(selected.has(destination) ? others : [...others, destination]);
     } else {
       preset.select([destination]);
     }

@@ -1,7 +1,7 @@
 // The routes that wait for the take button.
 import { useState } from "react";
 import { changed } from "../model/changes";
-import { describeRoute, type Route } from "../model/preset";
+import { describeRoute, type Mark, type Route } from "../model/preset";
 import { apiPath, type Verdict } from "../model/salvos";
 import { count } from "../model/words";
 import { useKeys, useSession } from "../parts/hooks";
@@ -20,16 +20,19 @@ function titleOf(routes: Route[]): string {
 
 export function PresetPane(): React.JSX.Element {
   const { preset, mayTake } = useSession();
-  const [saving, setSaving] = useState(false);
+  const [saving, setSaving] = useState<Mark>();
   const routes = [...preset.routes.values()];
   const body = { routes, require: preset.requireAll ? "all" : "any" };
-  const save = () => setSaving(mayTake && routes.length > 0);
+  const save = () => setSaving(mayTake && routes.length > 0 ? preset.mark() : undefined);
   useKeys({ Delete: () => preset.clear(), n: save });
 
   const sent = preset.routes;
-  function heard(verdict: Verdict, fired: boolean): void {
-    if (fired) preset.fired(routes, verdict);
-    else if (preset.routes === sent) preset.verdict = verdict;
+  function heard(verdict: Verdict): void {
+    if (preset.routes === sent) preset.verdict = verdict;
+  }
+  function firing(): (verdict: Verdict) => void {
+    const mark = preset.mark();
+    return (verdict) => preset.fired(mark, verdict);
   }
 
   const requireAll = (on: boolean) => {
@@ -65,6 +68,7 @@ export function PresetPane(): React.JSX.Element {
         cue={preset.cue}
         change={{ path: apiPath("salvos"), body }}
         heard={heard}
+        firing={firing}
       >
         <Option text="All or nothing" on={preset.requireAll} set={requireAll} />
       </Take>
@@ -73,8 +77,8 @@ export function PresetPane(): React.JSX.Element {
           title="Save"
           contents={body}
           editing={preset.editing}
-          close={() => setSaving(false)}
-          saved={() => preset.clear()}
+          close={() => setSaving(undefined)}
+          saved={() => preset.release(saving)}
         />
       )}
     </section>

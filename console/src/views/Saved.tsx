@@ -6,7 +6,7 @@ import type { Picked } from "../model/shelf";
 import { Dialog } from "../parts/Dialog";
 import { bestMatch, isEnter } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
-import { count, searchable } from "../model/words";
+import { count, matcher, wordsOf } from "../model/words";
 import { usePoll, useSession } from "../parts/hooks";
 import { Latest } from "../parts/Latest";
 import { Routes } from "../parts/Routes";
@@ -29,9 +29,9 @@ function Details({ named, picked }: { named: Named; picked: Picked }): React.JSX
     location.hash = "panel";
   }
 
-  function heard(answer: Verdict, fired: boolean): void {
-    setVerdict(answer);
-    if (fired) shelf.fired(named.name);
+  function firing(): () => void {
+    const { typings } = cue;
+    return () => shelf.fired(picked, typings);
   }
 
   return (
@@ -67,7 +67,8 @@ function Details({ named, picked }: { named: Named; picked: Picked }): React.JSX
         cue={cue}
         held={edited === true || picked.fired}
         change={{ path: `${path}/fire`, body: { revision: full?.revision } }}
-        heard={heard}
+        heard={setVerdict}
+        firing={firing}
       />
       {asking === "edit" && (
         <Dialog title="Replace the preset" close={() => setAsking(undefined)} submit={edit}>
@@ -98,9 +99,8 @@ export function Saved(): React.JSX.Element {
   useEffect(() => () => shelf.leave(), [shelf]);
   const [saving, setSaving] = useState(false);
   const all = list.last ?? [];
-  const found = all.filter(({ name, description }) =>
-    searchable(`${name} ${description}`).includes(searchable(query)),
-  );
+  const matches = matcher(query);
+  const found = all.filter(({ name, description }) => matches(wordsOf(`${name} ${description}`)));
   const named = all.find(({ name }) => name === picked?.name);
   const selected = [...preset.selected].map(({ name }) => name);
   const scope = selected.length > 0 ? `the ${selected.length} selected` : "every destination";

@@ -25,6 +25,13 @@ class WithSaved(WithConsole):
         self.page.see(".saved h2", name)
         self.page.see(".take:enabled")
 
+    def edit(self, name: str) -> None:
+        self.pick(name)
+        self.page.click("button", "Edit on the panel")
+        if self.page.texts("dialog"):
+            self.page.click("dialog .primary")
+        self.page.see(".preset h2", f"Editing {name}")
+
     def firings(self, name: str) -> list[Any]:
         """Once the page has had the answer to everything that it has sent."""
         self.page.click("button", "Check")

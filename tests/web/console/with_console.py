@@ -51,6 +51,10 @@ class WithConsole(unittest.TestCase):
     def preset(self, destinations: str, source: str) -> None:
         self.page.type(Keys.ESCAPE, "d", destinations, Keys.SHIFT + Keys.ENTER, source, Keys.ENTER)
 
+    def rows(self) -> list[str]:
+        """Of the preset."""
+        return [text.split("×")[0] for text in self.page.texts(".preset-row")]
+
     def schedule(self, at: str) -> None:
         self.page.type(Keys.ESCAPE, "t", at)
         self.page.take()
