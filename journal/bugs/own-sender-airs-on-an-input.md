@@ -11,3 +11,5 @@ Found by two models that tested NMOS and had written none of it.
 Refusing such an activation was considered. But a sender may be pointed at an input on purpose, so a stream with no `sender_id`, or a plant file's input, still plays whatever is sent to it.
 
 **Tests.** `nmos_node.OwnSenders`.
+
+**What the fix broke.** A model that tested it found that a gateway which keeps the SSRC was silenced too. Only packets from the node's own addresses are now dropped.

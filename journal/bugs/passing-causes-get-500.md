@@ -14,3 +14,6 @@ A first trial chose 503 by the words of the reason. Counting a spare as busy for
 **Cost.** A take over a link that has really just failed is rejected up to 0.6 s later. "None free" comes up to 1 s later on a node that has lent a spare.
 
 **Tests.** `PassingRefusal`, `nmos_node.OnlySpare`.
+
+**What the fix broke.** A model that tested it found that a receiver was free between the two tries. A later activation or cancel got 200, and the second try then overturned it. It now stays busy. See `nmos_node.AwaitedSpare`.
+An operator's take during that wait, of up to 1 s, still goes first: the activation has not been answered by then.

@@ -9,3 +9,5 @@ Found by a model that read the journal, and by one that tried faults known from 
 | In a plant file, a filter with a host's name let anybody in. | `check` and `apply` object to it. A plant that has run on the file plays on. |
 
 **Tests.** `nmos_node.BarredSender`, `Sdp.ASectionTakesEveryFilterOfItsOwnGroupAndNoOther`, `Networks.ASourceFilterThatNamesAHostIsObjectedTo`.
+
+**What the fix broke.** A model that tested it found that an exclusion for another group or for IPv6 was applied, and that `EXCL` was read as `incl`. See `Sdp.AFilterForAnotherGroupOrFamilyBarsNobody`.

@@ -14,3 +14,6 @@ Each device has its own queue, with eight fetches at once. If one gets no answer
 **Cost.** A node with `sender` sources reads every active sender's SDP once for each version. A rival whose SDP cannot be read is not seen.
 
 **Tests.** `nmos_node.Crowded`, `RivalAfterCrash`.
+
+**What the fix broke.** A model that tested it found two things. A failed fetch rested for 10 s, so one dropped request let a rival air. It now rests only after 30 failures (`nmos_node.SlowRival`).
+And a restarted sender waited for every SDP of a slow gateway, 16 s in all. After 2.2 s it now plays as if no replica had answered, so that a rival's SDP can still stop it (`SenderCheck.WaitsForOther*`).

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 
 #include "plant/sdp.h"
@@ -96,22 +97,26 @@ void read_media_clock(SdpMedia& media) {
 }
 
 // A filter reads: incl IN IP4 GROUP SENDER..., or excl (RFC 4570). A section's own override the session's.
-// Those for its group apply. If its own are all for other addresses, as behind a NAT, the first does.
+// Those for its group apply. If its own are all for other addresses, as behind a NAT, the first does if it
+// includes.
 void read_senders(Section& section, const Section& session) {
   constexpr std::size_t kFirstSender = 4;
   SdpMedia& media = section.media;
   std::vector<Words> filters = section.filters.empty() ? session.filters : section.filters;
-  std::erase_if(filters, [&](const Words& filter) { return filter.size() <= kFirstSender; });
+  std::erase_if(filters,
+                [&](const Words& filter) { return filter.size() <= kFirstSender || filter[2] == "IP6"; });
   const auto is_anothers = [&](const Words& filter) {
     return filter[3] != "*" && cut(filter[3], "/").first != media.address.address;
   };
-  if (!section.filters.empty() && !filters.empty() && std::ranges::all_of(filters, is_anothers)) {
+  const auto excludes = [](const Words& filter) { return boost::iequals(filter.front(), "excl"); };
+  if (!section.filters.empty() && !filters.empty() && !excludes(filters.front()) &&
+      std::ranges::all_of(filters, is_anothers)) {
     filters.resize(1);
   } else {
     std::erase_if(filters, is_anothers);
   }
   for (const Words& filter : filters) {
-    std::vector<std::string>& hosts = filter.front() == "excl" ? media.barred : media.senders;
+    std::vector<std::string>& hosts = excludes(filter) ? media.barred : media.senders;
     for (const std::string_view host : std::span(filter).subspan(kFirstSender)) {
       if (std::ranges::count(hosts, host) == 0) hosts.emplace_back(host);
     }

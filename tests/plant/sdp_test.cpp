@@ -101,6 +101,13 @@ TEST(Sdp, ASectionTakesEveryFilterOfItsOwnGroupAndNoOther) {
   EXPECT_EQ(media.at(0).address.barred, Hosts{htonl(0x7F000004)});
 }
 
+TEST(Sdp, AFilterForAnotherGroupOrFamilyBarsNobody) {
+  const std::string section = "v=0\nm=audio 5002 RTP/AVP 97\nc=IN IP4 233.252.0.2/32\na=source-filter: ";
+  EXPECT_EQ(parse_sdp(section + "excl IN IP4 233.252.0.1 127.0.0.1").at(0).barred.size(), 0U);
+  EXPECT_EQ(parse_sdp(section + "excl IN IP6 * 2001:db8::1").at(0).barred.size(), 0U);
+  EXPECT_EQ(parse_sdp(section + "EXCL IN IP4 * 127.0.0.1").at(0).barred.size(), 1U);
+}
+
 TEST(Sdp, RefusalsNameTheCause) {
   const std::pair<Change, std::string> cases[] = {{{"raw", "jxsv"}, "the encoding jxsv is not supported"},
                                                   {{"YCbCr-4:2:2", "RGB"}, "sampling RGB is not supported"},

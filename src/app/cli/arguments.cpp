@@ -22,6 +22,9 @@ std::string shielded(const std::string& word) {
 }
 
 bool may_be_empty(const CLI::Option& option) { return option.check_lname("description"); }
+bool may_be_in_file(const CLI::Option& option) {
+  return option.check_lname("force") || option.check_lname("dry-run") || option.check_lname("override");
+}
 bool is_flag(const CLI::Option& option) { return option.get_items_expected_max() == 0; }
 
 // A misspelt one counts too. Prose that begins with dashes does not.
@@ -89,6 +92,7 @@ std::vector<std::string> plain_words(const CLI::App& command, std::span<const st
       if (flags.emplace(name, on).first->second != on)
         throw CLI::ValidationError(name, "it is given as both true and false");
       if (on) plain.push_back(name);  // some flags count by being there
+      if (!on && may_be_in_file(*option)) plain.push_back(name + "=false");
     } else if (option == nullptr ||
                (!joined && (option->get_expected_min() == 0 || word + 1 == words.end()))) {
       plain.push_back(shielded(*word));

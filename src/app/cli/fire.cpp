@@ -152,6 +152,7 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
   if (options.frame) salvo["frame"] = *options.frame;
   if (options.delay_s) salvo["frame"] = frame_after(replicas, *options.delay_s);
   if (!options.require.empty()) salvo["require"] = options.require;
+  for (const std::string& key : options.denied) salvo.erase(key);
   if (options.force) salvo["force"] = true;
   if (options.dry_run) salvo["dry_run"] = true;
   if (!options.timecode.empty()) salvo["timecode"] = options.timecode;

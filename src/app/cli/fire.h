@@ -19,6 +19,7 @@ struct FireOptions {
   bool force = false;
   bool dry_run = false;
   bool override_locks = false;
+  std::vector<std::string> denied;  // the keys of those that were given as false, which overrules a file
 };
 
 std::size_t bytes_to_send(const boost::json::object& salvo);  // at most

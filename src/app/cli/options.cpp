@@ -41,9 +41,17 @@ void declare_options(CLI::App& app, FireOptions& options) {
 void declare_route_options(CLI::App& app, FireOptions& options) {
   app.add_option("--require", options.require, "all: one bad route rejects every route (any by default)")
       ->check(CLI::IsMember({"all", "any"}));
-  app.add_flag("--force", options.force, "Take sources that are known to be absent");
-  app.add_flag("--dry-run", options.dry_run, "Check the routes and change nothing");
-  app.add_flag("--override", options.override_locks, "Switch locked destinations too; this is recorded");
+  const auto declare_flag = [&](const char* name, const char* key, bool& flag, const char* help) {
+    const auto note = [&options, &flag, key](std::int64_t count) {
+      flag = count > 0;
+      if (!flag) options.denied.emplace_back(key);
+    };
+    app.add_flag_function(name, note, help);
+  };
+  declare_flag("--force", "force", options.force, "Take sources that are known to be absent");
+  declare_flag("--dry-run", "dry_run", options.dry_run, "Check the routes and change nothing");
+  declare_flag("--override", "override", options.override_locks,
+               "Switch locked destinations too; this is recorded");
   declare_edit_options(app, options);
 }
 

@@ -306,6 +306,9 @@ void Inputs::read_due(PlantTime now) {
 // may listen.
 void Inputs::note_own_senders(const Plant& plant, ProcessId self) {
   own_ssrcs_.clear();
+  const Process& node = plant.processes[self];
+  own_hosts_ =
+      hosts_of(std::array{interface_in(node, Plane::red).address, interface_in(node, Plane::blue).address});
   const auto is_spare = [&](FlowId flow) { return plant.flows[flow].spare; };
   if (std::ranges::none_of(plant.processes[self].flows, is_spare)) return;
   for (const FlowId flow : present(plant.flows)) {
@@ -315,7 +318,8 @@ void Inputs::note_own_senders(const Plant& plant, ProcessId self) {
   std::ranges::sort(own_ssrcs_);
 }
 
-bool Inputs::is_plants_own(Bytes packet) const {
+bool Inputs::is_plants_own(Bytes packet, EdgePeer from) const {
+  if (std::ranges::count(own_hosts_, host_of(from)) == 0) return false;  // a gateway may keep the SSRC
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
   return parts && std::ranges::binary_search(own_ssrcs_, parts->header.ssrc);
 }
@@ -343,8 +347,8 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if (foreign->is_third_partys && is_plants_own(packet)) {
-      if (!foreign->stream->active(arrived)) foreign->stream->note_filtered(arrived, host_of(from));
+    } else if (foreign->is_third_partys && is_plants_own(packet, from)) {
+      continue;
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);

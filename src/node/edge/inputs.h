@@ -92,7 +92,7 @@ class Inputs {
   void leave(Foreign& foreign, bool left);
   void find_patient();
   void note_own_senders(const Plant& plant, ProcessId self);
-  bool is_plants_own(Bytes packet) const;
+  bool is_plants_own(Bytes packet, EdgePeer from) const;
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
@@ -105,6 +105,7 @@ class Inputs {
   std::vector<Foreign*> patient_;                       // audio that shares no socket
   std::map<FlowId, std::pair<Flow, Binding>> awaited_;  // until their ports are free
   std::vector<std::uint32_t> own_ssrcs_;                // sorted
+  Hosts own_hosts_;
   PlantTime tried_at_;
   PlantTime cohorts_reviewed_;
   bool rebound_ = false;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kMostSenders = 4;  // two legs, each before and after a restart
 
+// The newest SDPs are fetched first, and a fetch ends within 2 s. The rest of a large plant's are not waited
+// for.
+constexpr Nanos kLongestFetch = 2200ms;
+
 template <class Item>
 void keep(std::vector<Item>& items, Item item) {
   if (items.size() == kMostSenders) items.erase(items.begin());
@@ -24,7 +28,9 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     has_news_ = true;
     return false;
   }
-  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp) return false;
+  if (stranger->refused || is_anothers(sender) ||
+      abs(now - stranger->since) < (stranger->awaits_sdp ? kLongestFetch : kLongestLookUp))
+    return false;
   const std::vector<Identity> own = heard_as_own();
   const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
   if (!own.empty() && std::ranges::none_of(own, is_same_host)) return false;
@@ -51,7 +57,8 @@ std::vector<Identity> SenderCheck::strangers() const {
 bool SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
   if (stranger == strangers_.end()) return false;
-  stranger->refused = true;
+  stranger->awaits_sdp = verdict == PortVerdict::unread;
+  stranger->refused = stranger->refused || !stranger->awaits_sdp;
   const bool was_playing = std::erase(known_, sender) != 0;
   // A rival's registration does not mute the sender that played before the node restarted.
   const std::vector<Identity> own = heard_as_own();

@@ -55,6 +55,7 @@ class SenderCheck {
     Identity sender;
     PlantTime since;
     bool refused = false;
+    bool awaits_sdp = false;
   };
 
   bool is_anothers(const Identity& sender) const;

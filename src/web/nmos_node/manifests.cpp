@@ -8,6 +8,8 @@ namespace fabric::nmos_node {
 namespace {
 
 constexpr std::size_t kFetchesPerDevice = 8;
+constexpr int kPromptTries =
+    30;  // a device may register well before it serves its SDP, and be a rival meanwhile
 
 std::string origin_of(const RegisteredSender& sender) {
   const auto url = boost::urls::parse_uri(sender.manifest);
@@ -24,8 +26,8 @@ std::vector<SdpMedia> streams_of(const std::string& sdp) try {
 
 const Manifests::Manifest& Manifests::of(const RegisteredSender& sender, Nanos rest) {
   Manifest& manifest = manifests_[sender.id];
-  const bool is_resting =
-      manifest.tried == sender.version && std::chrono::steady_clock::now() - manifest.tried_at < rest;
+  const bool is_resting = manifest.tried == sender.version && manifest.failures >= kPromptTries &&
+                          std::chrono::steady_clock::now() - manifest.tried_at < rest;
   if (manifest.awaited || manifest.version == sender.version || is_resting) return manifest;
   manifest.awaited = true;
   const std::string origin = origin_of(sender);
@@ -66,6 +68,7 @@ void Manifests::conclude(Device& device, const RegisteredSender& sender, const h
   Manifest& manifest = manifests_.at(sender.id);
   manifest.awaited = false;
   manifest.tried_at = std::chrono::steady_clock::now();
+  manifest.failures = manifest.tried == sender.version ? manifest.failures + 1 : 0;
   device.has_news = std::exchange(manifest.tried, sender.version) != sender.version || device.has_news;
   manifest.failure = failure_of(result);
   if (!manifest.failure.empty() || !result.response) return;

@@ -18,6 +18,7 @@ class Manifests {
     std::string tried;              // the version for which a fetch last ended
     std::string failure;            // of that
     std::chrono::steady_clock::time_point tried_at;
+    int failures = 0;      // in a row, of that version
     bool awaited = false;  // it is being fetched, or is queued
   };
 
@@ -25,7 +26,8 @@ class Manifests {
   Manifests(Service& service, std::function<void()> on_read)
       : service_(service), on_read_(std::move(on_read)) {}
 
-  // What is known so far. Another version is fetched, and one that failed is tried again after `rest`.
+  // What is known so far. Another version is fetched, and one that keeps failing is tried again only after
+  // `rest`.
   const Manifest& of(const RegisteredSender& sender, Nanos rest);
 
   void forget_all_but(const SenderWatch::Senders& senders);

@@ -177,7 +177,12 @@ void check_for_earlier_routes(std::string_view text, std::size_t header, const R
           is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
         return true;
     }
-    return false;
+    // Those of a sheet that was joined on above may be in other columns.
+    const auto named = std::ranges::find_if(
+        row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });
+    return named != row.end() && std::ranges::any_of(row, [&](const std::string& cell) {
+             return &cell != &*named && !cell.empty() && is_source(cell);
+           });
   };
   for (const char separator : kSeparators) {
     const std::vector<Row> above = rows_above(header, text, separator);

@@ -80,6 +80,9 @@ class AsTyped(unittest.TestCase):
         self.assertEqual(self.sent(*TAKE, "--id=--in=60")["id"], "--in=60")
         self.assertEqual(self.sent(*TAKE, "--frame", "010")["frame"], 10)
         self.assertNotIn("override", self.sent(*TAKE, "--override=false"))
+        file = json.dumps({"override": True, "routes": [{"destination": "mon1", "source": "cam2"}]})
+        self.assertNotIn("override", self.sent("salvo", "-", "--override=false", stdin=file))
+        self.assertTrue(self.sent("salvo", "-", stdin=file)["override"])
         self.assertTrue(self.sent(*TAKE, "--dry-run=Yes", "--dry-run")["dry_run"])
         names = ["[pgm]", "[a,b]", "[]", "++", "%%", "{}", "status"]
         lock = self.sent("lock", *names, "--reason", "-- on air [A]")

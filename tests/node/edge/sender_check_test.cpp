@@ -57,6 +57,15 @@ TEST(SenderCheck, ANamedSourcesLastDeviceIsAStrangerOnceItIsBoundAfresh) {
   EXPECT_FALSE(check.admits(kStart + 1h, kOwn));
 }
 
+TEST(SenderCheck, WaitsForOtherSendersSdpsOnlyAsLongAsOneFetchTakes) {
+  SenderCheck check = knowing_its_own();
+  EXPECT_FALSE(check.admits(kStart, kRestarted));
+  check.note_verdict(kRestarted, PortVerdict::unread);
+  EXPECT_FALSE(check.admits(kStart + 2s, kRestarted));
+  EXPECT_TRUE(check.admits(kStart + 3s, kRestarted));
+  EXPECT_TRUE(check.note_verdict(kRestarted, PortVerdict::contested));
+}
+
 TEST(SenderCheck, RecallsWhichDeviceASenderLastPlayedAs) {
   constexpr StreamTag kEarlier = 10;
   constexpr StreamTag kLater = 20;

@@ -149,6 +149,19 @@ class FrozenReplica(OnAir):
                 self.never_hear(0x22)
 
 
+class SlowRival(OnAir):
+    def test_an_sdp_that_could_not_be_read_is_soon_asked_for_again(self) -> None:
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
+        refusals = [503] * 7  # at one try in 10 s, these would outlast the test's patience
+        sdp = audio_sdp(self.legs["/B"])
+        rival = self.enterContext(Device(lambda *_: (refusals.pop() if refusals else 200, sdp)))
+        self.add_sender(self.owner, rival.url, "B", "Talkback")
+        wait_until(lambda: len(rival.heard) > 7, "it has been read")
+        with tone(0x22, self.legs["/B"]):
+            self.never_hear(0x22)
+
+
 class Crowded(OnAir):
     def test_many_other_senders_and_a_device_that_hangs_do_not_keep_it_silent(self) -> None:
         """One SDP a second, or one batch for each timeout, would outlast the test's patience."""

@@ -7,7 +7,8 @@ from typing import Any
 from editions import Applying
 from keeping import Keeping
 from known_issue import known_issue
-from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, packets, request, rtp, sending, tone, with_file
+from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, listener, packets, port_of, request, rtp
+from nmos_plant import sending, tone, with_file
 from running_plant import true_time, wait_until
 from streams import VIDEO_SDP
 
@@ -46,6 +47,21 @@ class OwnSenders(Receiving):
         self.assertEqual(self.heard(), {0})
         with sending(250, lambda n: [(rtp(97, n, 192 * n, bytes([0x11]) * 1152), leg)]):
             self.hear(0x11)
+
+    def test_it_hears_a_gateway_that_keeps_the_ssrc_of_one(self) -> None:
+        with listener() as udp:
+            legs = [{"destination_ip": "127.0.0.1", "destination_port": port_of(udp)}] * 2
+            patch = {"master_enable": True, "transport_params": legs, "activation": NOW}
+            self.patch(self.sender("small audio"), patch)
+            ssrc = udp.recv(2000)[8:12]
+        leg = ("127.0.0.1", free_port())
+        self.join("speaker", leg, audio_sdp(leg, source="127.0.0.2"))
+
+        def relayed(n: int) -> list[tuple[bytes, tuple[str, int]]]:
+            return [(rtp(101, n, 192 * n, b"")[:8] + ssrc + bytes([0x33]) * 1152, leg)]
+
+        with sending(250, relayed, "127.0.0.2"):
+            self.hear(0x33)
 
     def test_one_keeps_off_the_port_of_an_input_that_was_added(self) -> None:
         sender = self.sender("cam2 audio")

@@ -88,8 +88,8 @@ TEST(Sheet, NamesTheCause) {
 }
 
 TEST(Sheet, RefusesARouteAboveTheHeader) {
-  for (const std::string above :
-       {"mon1,cam1", "mon1,cma1", "mno1,cam1", "mno1,,cam1:audio2", "mno1,(none)", "mon1;cam1"}) {
+  for (const std::string above : {"mon1,cam1", "mon1,cma1", "mno1,cam1", "mno1,,cam1:audio2", "mno1,(none)",
+                                  "mon1;cam1", "cam1,mon1"}) {
     for (const char* below : {"mon2,cam2\n", ""}) {
       EXPECT_THAT([&] { read_sheet("Act 1\n" + above + "\ndestination,source,audio\n" + below); },
                   testing::ThrowsMessage<SheetError>(HasSubstr("row 2: it looks like a route")))
