@@ -24,3 +24,6 @@ Before it decides, the replica asks the others to refuse proposals. That is no p
 changes that a restore which succeeds would set aside.
 
 What remains is the stated cost of forcing: a replica that is cut off as it announces answers `accepted`, and the others lose what they accept until they hear of it.
+
+A model that tested this found a second cost. If the others are gone for good, nobody can consent to a late epoch, so it never begins, though `fabric recover` lists its replica as the leader. A second recovery with a quicker write mends it.
+That is open (`FailedEpoch.KnownIssue`). The survivor cannot tell dead replicas from ones that have carried on out of its reach, but it could say that it waits for them.

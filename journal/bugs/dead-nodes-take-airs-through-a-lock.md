@@ -15,3 +15,6 @@ The old mark is no longer read, so a take that 0.7.0 had marked does not air eit
 The lock names that take as cancelled, and unconfirmed.
 
 **Tests.** `registry.DeadNode.*`.
+
+**What the fix broke.** A model that tested it showed that cost on real processes, where 0.7.0 resumed the take. It is open: `DeadNode.KnownIssue`. The fix stays, since the old fault took only a restart of the replicas, at any time.
+Left to try: a node writes each cut to its own disk, or no replica shows a cut until the log has it.

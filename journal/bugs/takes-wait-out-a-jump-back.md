@@ -26,3 +26,6 @@ such a destination wait until its takes are in order. A node starts on a take wh
 Such a cue that has cut is settled at once only if it is over 10 s ahead.
 
 **Tests.** `registry.Seconds/SetBackBy.*`, for jumps of 8 s, 12 s and an hour, and `SetBack.ANodeStartsOnATakeThatCutJustBeforeThePowerWent`.
+
+**What a second model found.** It tested the fix on real processes. A cue that had just cut before a power cut, or that fell due while its node was dead, waits again after the time goes back, and the earlier source airs.
+After a jump of 11 s a take at once aired its earlier source for 34 frames. These are open, and have no test of their own: a node starts on a take only if it was named soon and the jump is over 10 s.

@@ -191,7 +191,8 @@ std::string lack_of_room_to_cut(const Plant& plant, const Paths& paths, std::spa
     if (after[id] == before[id]) continue;
     if (const Admitted admitted = admission.check(id, after[id]); !may_be_forced(admitted)) {
       return admitted.refusal +
-             ". What plays now counts until the cut, so disconnect some of the destinations first";
+             ". What plays now counts until the cut, so disconnect some of the destinations first, after "
+             "`fabric recover` if there is no quorum";
     }
     for (const FlowId flow : after[id]) admission.reserve(id, flow, Use::planned);
   }

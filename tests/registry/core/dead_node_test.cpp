@@ -1,4 +1,5 @@
 // What a node starts on, after a take that came due while it was down has been stopped.
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -58,6 +59,20 @@ TEST_F(DeadNode, ATakeThatCutBehindOneThatWasMissingStays) {
   restart_replicas_in_turn();
   submit(lock("bob", "mon1"));
   expect_it_to_start_on("cam1 cam3");
+}
+
+// No disk has the cut, so it cannot be told from a take that missed.
+TEST_F(DeadNode, KnownIssueATakeThatCutJustBeforeAPowerCutStays) {
+  const KnownIssue issue("Actual: \"cam1 cam1\"");
+  ASSERT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
+  for (int waited = 0; waited < 1000 && playing("mon1") != "cam2 cam2"; ++waited) run(1ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  sim.kill(process("out1"), true);
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  run(3s);
+  submit(lock("bob", "mon1"));
+  expect_it_to_start_on("cam2 cam2");
 }
 
 }  // namespace

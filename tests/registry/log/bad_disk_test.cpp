@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "registry/log/peer.pb.h"
+#include "tests/known_issue.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -304,6 +305,17 @@ TEST_P(FailedEpoch, BeginsLateIfNobodyHasCarriedOn) {
   cluster.run(2 * kTimeToWriteEpoch);
   ASSERT_TRUE(cluster.settle());
   EXPECT_THAT(cluster.state(other), ElementsAre("one"));
+}
+
+TEST_P(FailedEpoch, KnownIssueBeginsLateAtTheOnlySurvivor) {
+  const test::KnownIssue issue("serving()");
+  cluster.commit(a, 10);
+  ASSERT_TRUE(cluster.settle());
+  cluster.stop(c);
+  cluster.stop(other);
+  hang_in_restore();
+  cluster.run(4 * kTimeToWriteEpoch);
+  EXPECT_TRUE(cluster.log(starter).serving());
 }
 
 // Either the others have heard of it, and wait, or what they go on to confirm stands.
