@@ -66,6 +66,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)
 - [A registry that went back in time](gone-back.md)
+- [What may be playing](what-may-be-playing.md)
 - [Recovery copies the nodes' timelines](copying-timelines.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)

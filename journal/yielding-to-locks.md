@@ -34,7 +34,7 @@ Its take then `yields`: it stays on the timeline and sets nothing. 276 lines of 
 withheld takes went.
 
 **The cost.** If the take that a salvo passed by misses after all, the salvo goes ahead without that route, as it does after an override. 0.6.0 stopped it
-whole, but only with a quorum and a node that answered.
+whole, but only with a quorum and a node that answered. That has since been [treated as a bug](bugs/whole-salvo-passes-by-a-missed-take.md).
 
 ## Wrong guesses
 

@@ -289,6 +289,8 @@ void Ledger::add_takes(Salvo& salvo, const json::value& routes) {
 }
 
 void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
+  // A registry that knows of a loss says this with 504. It has forgotten the salvo all the same.
+  constexpr std::string_view kNotOnRecord = "no salvo with this id is on record, but part";
   if (!salvo.posted) return salvo.early.push_back(exchange);
   const std::string_view outcome = text(field(reply, "outcome"));
   if (exchange.method == "GET") salvo.sought = std::max(salvo.sought, exchange.due);
@@ -301,7 +303,7 @@ void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json:
       salvo.cancel_stored = std::min(salvo.cancel_stored.value_or(exchange.answered), exchange.answered);
     if (outcome != "accepted" && exchange.status / 100 != 4 && outcome != "rejected")
       salvo.cancel_unanswered = exchange.answered;
-  } else if (exchange.status == 404) {
+  } else if (exchange.status == 404 || text(field(reply, "reason")).starts_with(kNotOnRecord)) {
     salvo.forgotten = std::max(salvo.forgotten, exchange.due);
   } else if (exchange.status == 200) {
     salvo.found = std::max(salvo.found, exchange.due);

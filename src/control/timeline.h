@@ -155,11 +155,16 @@ bool changes_nothing(const Flows& route, const Changes& changes) {
                             [](FlowId now, FlowId next) { return next == kKeepFlow || next == now; });
 }
 
-// The route after every take that was asked for at once, or is placed no later than `frame`.
+// Whether it sets anything, and was asked for at once or is placed no later than `frame`.
+inline bool is_wanted_at(const Take& take, FrameNumber frame) {
+  return !take.yields && (take.immediate || take.place <= frame);
+}
+
+// The route after every such take.
 inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   Flows flows = timeline.base;
   for (const Take& take : timeline.takes) {
-    if (!take.yields && (take.immediate || take.place <= frame)) overlay(flows, take.flows);
+    if (is_wanted_at(take, frame)) overlay(flows, take.flows);
   }
   return flows;
 }

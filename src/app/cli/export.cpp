@@ -6,7 +6,7 @@
 #include "app/cli/options.h"
 #include "app/cli/print.h"
 #include "control/salvo.h"
-#include "registry/evidence/estranged.h"
+#include "registry/evidence/standing.h"
 #include "web/http/server.h"
 #include "web/sheet/sheet.h"
 
@@ -14,7 +14,6 @@ namespace fabric::cli {
 namespace {
 
 namespace json = boost::json;
-using registry::kEstranged;
 
 // Their names say nothing of which streams they will have.
 std::set<std::string> spares_among(const json::array& inputs) {
@@ -67,8 +66,9 @@ struct Export {
     if (const auto name = selection.lacking_from(body.as_array()))
       throw Failure(Exit::error, fmt::format("no destination matches \"{}\"", *name));
     for (const json::value& destination : body.as_array()) {
-      if (text_of(destination, "reason") == kEstranged)
-        throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), kEstranged));
+      const std::string reason = text_of(destination, "reason");
+      if (reason == registry::kEstranged || reason == registry::kUnadopted)
+        throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), reason));
     }
     const json::object salvo =
         as_salvo(body.as_array(), spares_among(replicas.read("/api/v1/inputs").body.as_array()));

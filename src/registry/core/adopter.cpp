@@ -13,12 +13,17 @@ void Adopter::adopt() {
   if (!restore) gathering_since_.reset();
   std::optional<FrameNumber> frame;
   for (const auto& [name, unadopted] : context_.state.unadopted()) {
+    if (adopting_.contains(name)) continue;
+    pb::Entry entry;
     const auto found = context_.plant.process_ids.find(name);
-    if (found == context_.plant.process_ids.end()) continue;
+    if (found == context_.plant.process_ids.end()) {  // it has been removed, so nothing is to wait for it
+      entry.mutable_adopt()->set_node(name);
+      if (!restore) propose(entry);
+      continue;
+    }
     const ProcessId node = found->second;
     const pb::Holdings* held = holdings_to_adopt(context_, node);
-    if (held == nullptr || adopting_.contains(node)) continue;
-    pb::Entry entry;
+    if (held == nullptr) continue;
     pb::AdoptEntry& adoption = *entry.mutable_adopt() =
         adoption_of(context_.plant, context_.state, context_.sittings, node, *held);
     if (restore) {
@@ -28,8 +33,15 @@ void Adopter::adopt() {
     }
     if (unadopted.has_restore())
       note_unawaited(digest(unadopted.restore().salvo().result().id()), node, adoption);
-    if (leader_.propose(entry, [this, node] { adopting_.erase(node); })) adopting_.insert(node);
+    propose(entry);
   }
+}
+
+bool Adopter::propose(pb::Entry& entry) {
+  const std::string node = entry.adopt().node();
+  if (!leader_.propose(entry, [this, node] { adopting_.erase(node); })) return false;
+  adopting_.insert(node);
+  return true;
 }
 
 // So that every node that is heard is adopted at once. Each is asked at its next report, whose ticket may

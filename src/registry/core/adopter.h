@@ -16,6 +16,7 @@ class Adopter {
   void forget() { gathering_since_.reset(); }
 
  private:
+  bool propose(pb::Entry& entry);
   bool awaits_holdings();
   FrameNumber frame_for_restore(const Record& salvo);
   void note_unawaited(SalvoKey restore, ProcessId node, pb::AdoptEntry& entry);
@@ -23,7 +24,7 @@ class Adopter {
   Context& context_;
   CutScheduler& frames_;
   Leader& leader_;
-  std::set<ProcessId> adopting_;
+  std::set<std::string> adopting_;
   std::optional<SteadyTime> gathering_since_;
 };
 

@@ -139,10 +139,11 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_judged_at(state.revision());
   entry.set_spares_resends(true);
   entry.set_dates_locks(true);
+  entry.set_stops_rejected(true);
   for (const pb::Timeline& timeline : held.timelines()) {
     if (!lead.covers(timeline) || !fits_node(plant, node, timeline)) continue;
     leave_out_removed(plant, *entry.add_timelines() = timeline);
-    // A registry that has gone back takes locks, though it gives this node none.
+    // A registry that has gone back takes locks until it hears the node, though it gives it none.
     const auto& lock = state.timeline(timeline.destination()).lock;
     if (lead.is_in_all() && lock && sittings.has_opened_between(held.sitting(), decode_time(lock->since())))
       entry.add_relocked(timeline.destination());

@@ -12,6 +12,8 @@ class Amendments {
 
   void propose(pb::Entry& entry) {
     const SalvoKey key = entry.amend().key();
+    entry.mutable_amend()->set_stops_unsupported(
+        entry.amend().withdrawn_size() + entry.amend().failed_size() > 0);
     if (leader_.propose(entry, [this, key] { salvos_.erase(key); })) salvos_.insert(key);
   }
   bool has(SalvoKey key) const { return salvos_.contains(key); }

@@ -37,6 +37,23 @@ void note_heard(const Context& context, std::span<const DestinationId> locked, p
   }
 }
 
+// A lock binds a node's scheduled takes only once it is given it. An estranged node is given nothing.
+void note_standing(const Context& context, SalvoResult& edit) {
+  if (edit.verb != Verb::lock && edit.verb != Verb::unlock) return;
+  for (std::uint32_t place = 0; place < edit.routes.size(); ++place) {
+    RouteResult& route = edit.routes[place];
+    if (route.destination == kNoDestination) continue;
+    const Standing standing = context.standing(context.plant.destinations[route.destination].node);
+    if (standing == Standing::estranged) {
+      route.state = TakeState::rejected;
+      route.reason = kEstranged;
+    } else if (standing == Standing::unadopted && edit.verb == Verb::lock) {
+      route.reason = "any take there that a forced recovery has lost is cancelled";
+      edit.stopped.push_back({.route = place});
+    }
+  }
+}
+
 }  // namespace
 
 void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
@@ -72,6 +89,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
     plan.result.routes.clear();
     salvo.clear_third_parties();
   }
+  note_standing(context_, plan.result);
   encode(plan.result, *salvo.mutable_result());
   encode(request.intent, *salvo.mutable_intent());
   salvo.mutable_intent()->set_override_locks(request.override_locks);
@@ -80,6 +98,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   salvo.set_call(forwarded.call);
   salvo.set_force(request.force);
   salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
+  salvo.set_keeps_cues(salvo.clears_settings());
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(
       epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));

@@ -34,6 +34,11 @@ std::uint64_t lineage_to_begin(const Context& context, const Restored* restored)
   return latest.lineage != 0 ? latest.lineage : context.io.random() | 1U;
 }
 
+bool lacks_nothing(const Context& context) {
+  return context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
+         !nodes_are_estranged(context);
+}
+
 struct Salvage {
   State state;
   Sittings sittings;
@@ -54,6 +59,7 @@ Salvage salvage(Context& context, const Restored* restored) {
   encode(Era{state.lineage(), context.log->epoch()}, *end.mutable_era());
   end.set_term(context.log->status().last_term);
   end.set_revision(state.revision());
+  end.set_whole(lacks_nothing(context));
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry(context);
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
@@ -228,9 +234,7 @@ bool nodes_are_estranged(const Context& context) {
 
 Salvaged held_routes(Context& context, const Restored* restored) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
-  const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
-                     !nodes_are_estranged(context);
-  if (sound && context.state.unadopted().empty())
+  if (lacks_nothing(context) && context.state.unadopted().empty())
     return wanted_routes(context, context.state, restored != nullptr);
   auto [state, sittings] = salvage(context, restored);
   const Timelines own = state.freeze_timelines();

@@ -228,7 +228,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
-          .overbooked = overbooking_.links()});
+          .overbooked = overbooking_.links(),
+          .unadopted = context.unadopted()});
   return status_;
 }
 

@@ -6,6 +6,7 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/planning/intents.h"
+#include "registry/planning/lost_salvos.h"
 
 namespace fabric::registry {
 namespace {
@@ -240,7 +241,11 @@ void RequestTracker::give_up(SalvoKey key, const Waiting& waiting, const char* c
   ++context_.counts.requests_unanswered;
   if (in_doubt_.size() == kMaxWaiting) in_doubt_.pop_front();
   in_doubt_.push_back(key);
-  waiting.done(no_answer(id));
+  const auto holder = may_hold(context_, *waiting.forwarded.request);
+  if (!holder || waiting.forwarded.cancel || lacks_quorum()) return waiting.done(no_answer(id));
+  waiting.done(
+      bare_result(id, Outcome::unknown, Refusal::none,
+                  describe_unadopted(context_.plant.processes[*holder], "may hold a salvo with this id")));
 }
 
 void RequestTracker::on_applied(const pb::Entry& entry) {

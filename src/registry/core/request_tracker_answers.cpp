@@ -9,17 +9,28 @@
 #include "registry/state/heading.h"
 
 namespace fabric::registry {
+namespace {
+
+// `not_found` says that it will never cut.
+std::shared_ptr<const SalvoResult> not_on_record(const Context& context, const std::string& id) {
+  std::string doubt;
+  if (nodes_are_estranged(context)) {
+    doubt = ", but part of the record is lost; see `fabric recover`";
+  } else if (const std::vector<ProcessId> away = context.unadopted(); !away.empty()) {
+    doubt = ", but " + describe_unadopted(context.plant.processes[away.front()],
+                                          "may hold one, which a cancel stops when it returns");
+  }
+  return bare_result(id, doubt.empty() ? Outcome::not_found : Outcome::unknown, Refusal::none,
+                     "no salvo with this id is on record" + doubt);
+}
+
+}  // namespace
 
 std::shared_ptr<const SalvoResult> RequestTracker::on_record(const std::string& id) const {
   const SalvoKey key = digest(id);
   if (const auto record = context_.state.history().record(key)) return {record, &record->result};
   const Stub* stub = context_.state.history().stub(key);
-  if (stub == nullptr) {
-    const char* doubt =
-        nodes_are_estranged(context_) ? ", but part of the record is lost; see `fabric recover`" : "";
-    return bare_result(id, Outcome::not_found, Refusal::none,
-                       std::string("no salvo with this id is on record") + doubt);
-  }
+  if (stub == nullptr) return not_on_record(context_, id);
   return std::make_shared<const SalvoResult>(
       SalvoResult{.id = id,
                   .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,

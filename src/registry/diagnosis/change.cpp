@@ -8,16 +8,25 @@
 namespace fabric::diagnosis {
 namespace {
 
-std::string who_is_cut_off(const Plant& next, std::size_t known, const Remainder& before,
+// One that is stopped or out of touch must still be able to come back. It hears of the change only by a link
+// that it knows.
+std::string who_is_cut_off(const Plant& running, const Plant& next, const Remainder& before,
                            const Remainder& meanwhile) {
   if (!meanwhile.has_quorum()) return "the registry would lose its quorum";
+  const Remainder was_whole(running, {}, {});
   const Remainder whole(next, {}, {});
+  const auto stays = [&](const Port& port) { return !next.links[port.link].removed; };
+  const auto could_return = [&](ProcessId id) {
+    return whole.is_in_touch(id) && std::ranges::any_of(running.processes[id].ports, stays);
+  };
   for (const ProcessId id : present(next.processes)) {
     const std::string& name = next.processes[id].name;
-    if (id >= known && !whole.is_in_touch(id))
-      return fmt::format("no link would lead from \"{}\" to the registry", name);
-    if (id < known && before.is_in_touch(id) && !meanwhile.is_in_touch(id))
+    if (id >= running.processes.size()) {
+      if (!whole.is_in_touch(id)) return fmt::format("no link would lead from \"{}\" to the registry", name);
+    } else if (before.is_in_touch(id) ? !meanwhile.is_in_touch(id)
+                                      : was_whole.is_in_touch(id) && !could_return(id)) {
       return fmt::format("\"{}\" would be cut off from the registry", name);
+    }
   }
   return {};
 }
@@ -87,8 +96,7 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   const bool rebuilds = !before.has_quorum() && running.replicas != next.replicas &&
                         std::ranges::none_of(running.replicas, is_lost);
   std::string cut_off = rebuilds ? "" : too_few_replicas_stay(running, next, off);
-  if (cut_off.empty())
-    cut_off = who_is_cut_off(next, running.processes.size(), before, rebuilds ? *after : *meanwhile);
+  if (cut_off.empty()) cut_off = who_is_cut_off(running, next, before, rebuilds ? *after : *meanwhile);
   if (!cut_off.empty()) return {std::move(cut_off)};
 
   const bool adds_links = next.links.size() > running.links.size();

@@ -7,17 +7,6 @@
 namespace fabric::diagnosis {
 namespace {
 
-// What the destination plays now, and after each take that is waiting.
-std::vector<Route> routes_of(const Timeline& timeline) {
-  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
-  for (const Take& take : timeline.takes) {
-    routes.push_back(routes.back());
-    overlay(routes.back(), take.flows);
-  }
-  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
-  return routes;
-}
-
 std::string loss_of(const Destination& destination, const std::string& cause) {
   return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
 }
@@ -160,7 +149,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   for (DestinationId id = 0; id < timelines.size(); ++id) {
     bool loses = false;
     bool weakens = false;
-    for (const Route& route : routes_of(*timelines[id])) {
+    for (const Route& route : status.possible_routes(id).all()) {
       const bool plays = before.admit(id, route).empty();
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
@@ -185,10 +174,9 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
-  harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
-                                                                   const Timeline& timeline) {
-    const std::vector<Route> judged = routes_of(*timelines[id]);
-    for (const Route& route : routes_of(timeline)) {
+  harm.judge_later = [&plant, &status, empty, admit, if_mended](DestinationId id, const Timeline& timeline) {
+    const std::vector<Route> judged = status.possible_routes(id).all();
+    for (const Route& route : status.possible_routes(id, timeline).all()) {
       if (std::ranges::count(judged, route) != 0) continue;
       const auto cause = empty->admit(id, route).empty() ? admit(id, route) : if_mended(id, route);
       if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);

@@ -48,7 +48,7 @@ class Remainder {
 // As Remainder::admit, or nothing at all for a route that is not to be judged.
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
-// Tries every current and scheduled route. One that a fault has stopped must be able to play again, so it is
+// Tries every route that may play. One that a fault has stopped must be able to play again, so it is
 // tried with `admit_mended`, for which every link and all but the drained processes work.
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Admit& admit_mended);

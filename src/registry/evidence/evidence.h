@@ -3,7 +3,7 @@
 
 #include "control/observation.h"
 #include "control/steady.h"
-#include "registry/evidence/estranged.h"
+#include "registry/evidence/standing.h"
 #include "registry/state/paged.h"
 #include "registry/state/take_reports.h"
 

@@ -120,8 +120,9 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     status.reason = "this replica cannot confirm with a quorum that its routes are current";
     return status;
   }
+  const bool unadopted = standing(spec.node) == registry::Standing::unadopted;
   if (age(spec.node) > timing::kEvidenceAge) {
-    status.reason = "its node has not been heard from";
+    status.reason = unadopted ? registry::kUnadopted : "its node has not been heard from";
     return status;
   }
 
@@ -136,7 +137,8 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     status.status = Liveness::pending;
     status.reason =
         seen.active.empty() ? describe(Mark::no_routes_yet) : "the take has not been seen to fire";
-    if (shuns(said.era, contents_.era)) status.reason = registry::kEstranged;
+    if (standing(spec.node) == registry::Standing::estranged) status.reason = registry::kEstranged;
+    if (unadopted) status.reason = registry::kUnadopted;
   } else if (std::ranges::none_of(wanted.flows, is_flow)) {
     status.status = Liveness::idle;
   } else if (seen.losses.frames > 0 && !seen.losses.unbroken) {

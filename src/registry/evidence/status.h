@@ -9,6 +9,7 @@
 #include "base/media/mark.h"
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
+#include "registry/evidence/possible_routes.h"
 #include "registry/state/state.h"
 
 namespace fabric {
@@ -120,7 +121,8 @@ class StatusSnapshot {
     std::vector<Strain> strains;  // by process, or none
     Measurements measured;
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
-    bool overtaken = false;  // by a later edition of the plant
+    std::vector<ProcessId> unadopted;  // the nodes of that standing
+    bool overtaken = false;            // by a later edition of the plant
   };
 
   StatusSnapshot(const Plant& plant, Contents contents);
@@ -128,6 +130,16 @@ class StatusSnapshot {
   const Plant& plant() const { return plant_; }
   DestinationStatus destination(DestinationId destination) const;
   void prefetch_for(DestinationId destination) const;  // fetches what that will read, for a long list
+  registry::Standing standing(ProcessId node) const {
+    return registry::standing_of(confirmed(), contents_.latest[node].era, contents_.era,
+                                 std::ranges::count(contents_.unadopted, node) != 0);
+  }
+  registry::PossibleRoutes possible_routes(DestinationId id) const {
+    return possible_routes(id, *contents_.timelines[id]);
+  }
+  registry::PossibleRoutes possible_routes(DestinationId id, const Timeline& later) const {
+    return {plant_, id, later, contents_.takes, *contents_.observations[id]};
+  }
   Presence flow(FlowId flow) const;
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
   Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one

@@ -9,6 +9,7 @@
 #include "registry/evidence/evidence.h"
 #include "registry/evidence/gleanings.h"
 #include "registry/evidence/lateness.h"
+#include "registry/evidence/possible_routes.h"
 #include "registry/evidence/sittings.h"
 #include "registry/evidence/transit.h"
 #include "registry/migration/migration.h"
@@ -90,8 +91,23 @@ struct Context {
   bool is_drained(ProcessId process) const {
     return state.drains()->names.contains(plant.processes[process].name);
   }
+  PossibleRoutes possible_routes(DestinationId id) const {
+    return {plant, id, state.timeline(id), evidence.takes(), *evidence.observation(id)};
+  }
+  // For a replica that leads, or has just been confirmed.
+  Standing standing(ProcessId node) const {
+    return standing_of(true, evidence.of(node).era, era(), state.may_be_ahead(plant.processes[node].name));
+  }
+  std::vector<ProcessId> unadopted() const {  // and in the plant
+    std::vector<ProcessId> nodes;
+    for (const auto& [name, node] : state.unadopted()) {
+      const auto id = plant.process_ids.find(name);
+      if (id != plant.process_ids.end() && state.may_be_ahead(name)) nodes.push_back(id->second);
+    }
+    return nodes;
+  }
   // Whether it plays routes that this registry has lost, and so is to be given no others.
-  bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
+  bool is_estranged(ProcessId node) const { return standing(node) == Standing::estranged; }
   // After a forced recovery it may hold timelines that were lost. It is given no others until those are
   // copied.
   bool awaits_adoption(ProcessId node) const {

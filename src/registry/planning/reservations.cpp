@@ -4,6 +4,7 @@
 
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/evidence/possible_routes.h"
 
 namespace fabric::registry {
 namespace {
@@ -114,11 +115,6 @@ std::uint32_t Reservations::held(DestinationId destination, FlowId flow) const {
   return std::ranges::count_if(claims_[destination], [flow](Claim claim) { return claim.flow == flow; });
 }
 
-bool Reservations::is_astray(DestinationId destination) const {
-  return evidence_.takes().is_astray(plant_, destination) ||
-         std::ranges::any_of(state_.timeline(destination).takes, &Take::repair);
-}
-
 void Reservations::touch_all() {
   all_touched_ = true;
   touched_.clear();
@@ -211,14 +207,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   };
   claim(timeline.base);
   for (const Take& take : timeline.takes) claim(take.flows);
-  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
-  Flows astray;
-  for (const Withdrawal& each : timeline.withdrawn)
-    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
-  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
-  for (const FlowId flow : astray) {
-    if (flow < plant_.flows.size() && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
-  }
+  const PossibleRoutes possible{plant_, destination, timeline, evidence_.takes(),
+                                *evidence_.observation(destination)};
+  for (const Flows& flows : possible.strays()) claim(flows);
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
   replace_claims(destination, claims);

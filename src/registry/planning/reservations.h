@@ -41,7 +41,6 @@ class Reservations {
   void adopt(DestinationId destination, FlowId flow);
 
   std::uint32_t held(DestinationId destination, FlowId flow) const;  // how many reservations it has of that
-  bool is_astray(DestinationId destination) const;  // it fired a withdrawn take, and is not yet put back
 
   // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
   // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.

@@ -4,13 +4,28 @@
 
 namespace fabric::registry {
 
-void UnderWay::hold(const RouteRequest& route) {
-  ++takes_[route.destination];
+void UnderWay::hold(const RouteRequest& route, FrameNumber place, bool immediate) {
+  takes_[route.destination].push_back({&route, place, immediate});
   Admission& admission = reservations_.admission();
   for (const FlowId flow : route.flows) {
     if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
     if (is_flow(flow) && plant_.flows[flow].spare) spares_.insert(flow);
   }
+}
+
+Flows UnderWay::wanted_at(DestinationId destination, const Timeline& timeline, FrameNumber frame) const {
+  if (!is_changing(destination)) return fabric::wanted_at(timeline, frame);
+  Timeline expected{.base = timeline.base, .takes = timeline.takes};
+  for (const Held& held : takes_[destination]) {
+    Take take{.place = held.place,
+              .flows = {held.route->flows.begin(), held.route->flows.end()},
+              .immediate = held.immediate};
+    for (const Take& earlier : expected.takes) {  // takes that are asked for at once keep their order
+      if (take.immediate && earlier.immediate) take.place = std::max(take.place, earlier.place);
+    }
+    expected.takes.insert(std::ranges::upper_bound(expected.takes, take.place, {}, &Take::place), take);
+  }
+  return fabric::wanted_at(expected, frame);
 }
 
 void UnderWay::borrow(FlowId spare, Plan& plan) {
@@ -22,8 +37,11 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
   for (const FlowId spare : plan.borrowed) spares_.erase(spares_.find(spare));
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
-    assert(is_changing(request.routes[i].destination));
-    if (--takes_[request.routes[i].destination] == 0) {
+    auto& takes = takes_[request.routes[i].destination];
+    const auto held = std::ranges::find(takes, &request.routes[i], &Held::route);
+    assert(held != takes.end());
+    takes.erase(held);
+    if (takes.empty()) {
       reservations_.expect_no_take(request.routes[i].destination);
       swapping_.erase(request.routes[i].destination);
     }

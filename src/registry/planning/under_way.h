@@ -15,11 +15,13 @@ class UnderWay {
   void take_edition() { takes_.resize(plant_.destinations.size()); }
 
   // An accepted route holds its capacity, and any spare input, until its plan is released.
-  void hold(const RouteRequest& route);
+  void hold(const RouteRequest& route, FrameNumber place, bool immediate);  // the route must last till then
   void borrow(FlowId spare, Plan& plan);  // for a third party, or to wake it
   void release(const SalvoRequest& request, const Plan& plan);
-  std::uint32_t takes(DestinationId destination) const { return takes_[destination]; }
+  std::uint32_t takes(DestinationId destination) const { return takes_[destination].size(); }
   bool is_changing(DestinationId destination) const { return takes(destination) > 0; }
+  // As the free function, once these takes are on the timeline too.
+  Flows wanted_at(DestinationId destination, const Timeline& timeline, FrameNumber frame) const;
   // The accounts cannot tell that a swap's flows are unsettled until its entry is applied.
   void note_swap(DestinationId destination) { swapping_.insert(destination); }  // which is changing
   bool is_swapping_any() const { return !swapping_.empty(); }
@@ -37,9 +39,15 @@ class UnderWay {
   bool is_locking_any() const { return !locking_.empty(); }
 
  private:
+  struct Held {
+    const RouteRequest* route = nullptr;
+    FrameNumber place;  // if `immediate`, the earliest that it could be given
+    bool immediate = false;
+  };
+
   const Plant& plant_;
   Reservations& reservations_;
-  std::vector<std::uint32_t> takes_;  // by destination
+  std::vector<boost::container::small_vector<Held, 1>> takes_;  // by destination
   std::set<DestinationId> swapping_;
   std::map<std::string, int> inputs_;  // by key
   std::multiset<FlowId> spares_;

@@ -23,12 +23,8 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   LastChange last{timeline.last_salvo, timeline.before_last, timeline.base, true, timeline.tags_before_last};
   Flows played = timeline.base;
   StreamTags tags = timeline.tags;
-  const auto may_have_cut = [&](const Withdrawal& each) {
-    return each.due <= due_at(context.plant.destinations[id], last_due + 1);
-  };
-  bool certain = std::ranges::none_of(timeline.withdrawn, may_have_cut) &&
-                 std::ranges::none_of(timeline.takes, &Take::repair) &&
-                 !context.evidence.takes().is_astray(context.plant, id);
+  bool certain =
+      context.possible_routes(id).strays(due_at(context.plant.destinations[id], last_due + 1)).empty();
   bool restarted = false;  // then only the log works out which levels are in doubt
   // A scheduled take that is not yet due still plays before any that was asked for at once and follows it.
   const auto is_ahead = [&](const Take& take) {

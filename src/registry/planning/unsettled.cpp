@@ -29,7 +29,7 @@ std::vector<Unsettled> unsettled_flows(const Context& context, DestinationId des
                    : scheduled.insert(take.flows.begin(), take.flows.end());
   }
   for (const Withdrawal& each : timeline.withdrawn) add_outcome(each.key, each.flows);
-  if (context.reservations.is_astray(destination))
+  if (context.possible_routes(destination).is_astray())
     add_outcome(std::nullopt, context.evidence.observation(destination)->active);
 
   std::set<FlowId> all(timeline.base.begin(), timeline.base.end());

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/codec.h"
+#include "registry/state/translation.h"
 
 namespace fabric::registry {
 namespace {
@@ -67,6 +68,23 @@ InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const
   }
   if (count > 1) first.cause += fmt::format("; and {} more like that", count - 1);
   return first;
+}
+
+InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+                        PlantTime now, PlantTime gone_by) {
+  std::set<std::string_view> added;
+  for (int id = before.destinations_size(); id < after.destinations_size(); ++id)
+    added.insert(after.destinations(id).name());
+  for (int id = 0; id < before.destinations_size(); ++id) {
+    const pb::Catalog::Item& destination = before.destinations(id);
+    const auto is_undecided = [&](const Take& take) {
+      const PlantTime due = due_in(before.shapes(static_cast<int>(destination.shape())), take.place);
+      return !take.yields && (take.closing ? !take.aired : !take.immediate && due >= now && due <= gone_by);
+    };
+    if (added.contains(destination.name()) && std::ranges::any_of(timelines[id]->takes, is_undecided))
+      return {fmt::format("\"{}\" may be about to cut; ask again in a moment", destination.name()), true};
+  }
+  return {};
 }
 
 }  // namespace fabric::registry

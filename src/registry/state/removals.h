@@ -7,11 +7,16 @@ namespace fabric::registry {
 
 struct InUse {
   std::string cause;      // empty if nothing is
-  bool settling = false;  // only by takes away from it, which have yet to be seen cutting
+  bool settling = false;  // only by takes that will be decided in a moment
 };
 
 // With `force`, destinations go even while they are routed, as those of a node that is gone for good must.
 InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
                       bool force);
+
+// A destination that is replaced goes on with what it plays at `now`. That is not known while a scheduled
+// take is too near to cancel, being due by `gone_by`, or a stopped one may yet cut.
+InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+                        PlantTime now, PlantTime gone_by);
 
 }  // namespace fabric::registry

@@ -21,8 +21,7 @@ const std::string& Schedule::name_of(const RouteResult& route) const {
 }
 
 PlantTime Schedule::due(DestinationId destination, FrameNumber frame) const {
-  const pb::Catalog::Shape& shape = shape_of(destination);
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+  return due_in(shape_of(destination), frame);
 }
 
 FrameNumber Schedule::first_due(DestinationId destination, PlantTime time) const {

@@ -21,6 +21,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kSalvo:
       return apply_salvo(entry.salvo());
     case pb::Entry::kCancel:
+      keep_for_unadopted(entry.cancel());
       return takes().cancel(entry.cancel());
     case pb::Entry::kAmend:
       return takes().amend(entry.amend());

@@ -80,6 +80,7 @@ class State {
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
   const UnadoptedNodes& unadopted() const { return unadopted_; }
   std::shared_ptr<const Record> unsent_restore() const;  // its salvo, until any node has been adopted
+  bool may_be_ahead(const std::string& node) const;      // it is one of those, and entries may have been lost
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
@@ -98,6 +99,7 @@ class State {
   Changed apply_adoption(const pb::AdoptEntry& entry, PlantTime made);
   Changed send_restore(const pb::AdoptEntry& entry);
   void put_off_inputs(PlantTime restored, Nanos delay);
+  void keep_for_unadopted(const pb::CancelEntry& cancel);
   pb::Unadopted* unadopted_of(DestinationId destination);
   void note_lost_takes(const pb::Record& heading);
   LostTakes locked_out() const;

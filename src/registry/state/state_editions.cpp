@@ -21,7 +21,8 @@ std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const Catal
 // A destination that replaces another of its name keeps that one's route, on each level that is as it was and
 // whose source stays. The file's `route` is only for one that is new.
 std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catalog& after,
-                                      std::span<const DestinationId> removed, const Schedule& schedule) {
+                                      std::span<const DestinationId> removed, const Schedule& schedule,
+                                      std::optional<PlantTime> now) {
   std::map<std::string_view, DestinationId> replaced;
   for (const DestinationId id : removed) replaced[before.destinations(static_cast<int>(id)).name()] = id;
   std::set<FlowId> gone;
@@ -35,10 +36,11 @@ std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catal
     const auto old = replaced.find(destination.name());
     if (old == replaced.end()) continue;
     const Timeline& was = schedule[old->second];
-    const Flows flows = wanted_at(was, {});
+    const FrameNumber last_due = now ? schedule.first_due(old->second, *now) - 1 : FrameNumber{};
+    const Flows flows = wanted_at(was, last_due);
     StreamTags tags = was.tags;
     for (const Take& take : was.takes) {
-      if (take.immediate && !take.yields) overlay(tags, take);
+      if (is_wanted_at(take, last_due)) overlay(tags, take);
     }
     const auto& had =
         before.shapes(static_cast<int>(before.destinations(static_cast<int>(old->second)).shape())).levels();
@@ -123,9 +125,18 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
   if (InUse use = removals_in_use(*before, after, schedule_.timelines(), entry.force()); !use.cause.empty())
     return use.cause;
 
+  const PlantTime gone_by = decode_time(entry.binds_from()) + timing::kContact;
+  std::optional<PlantTime> now;
+  if (entry.keeps_cues()) {
+    now = decode_time(entry.result().asked());
+    if (InUse use = replaced_in_doubt(*before, after, schedule_.timelines(), *now, gone_by);
+        !use.cause.empty())
+      return use.cause;
+  }
+
   const auto removed = newly_removed(before->destinations(), after.destinations());
-  takes().abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
-  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_);
+  takes().abandon_removed(removed, gone_by);
+  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_, now);
   schedule_.set_catalog(edition.catalog);
   forget_removed(*before, removed);
   for (Timeline& timeline : added) {

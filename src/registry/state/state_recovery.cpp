@@ -15,6 +15,11 @@ void State::await_adoption(const std::string& node, const pb::Unadopted::Log& re
   if (noted.has_restore()) noted.mutable_restore()->set_unsent(false);  // lost entries may have sent it
 }
 
+bool State::may_be_ahead(const std::string& node) const {
+  const auto found = unadopted_.find(node);
+  return found != unadopted_.end() && !std::ranges::all_of(found->second.logs(), &pb::Unadopted::Log::whole);
+}
+
 // The node's own lock must not replace one that has been made or lifted since the recovery.
 void State::note_relocked(std::span<const DestinationId> destinations) {
   if (unadopted_.empty()) return;
@@ -25,6 +30,15 @@ void State::note_relocked(std::span<const DestinationId> destinations) {
   for (auto& [node, relocked] : by_node) {
     relocked.insert(node->relocked().begin(), node->relocked().end());
     node->mutable_relocked()->Assign(relocked.begin(), relocked.end());
+  }
+}
+
+// Any of them may hold the salvo. The first cancel is the one that could be in time.
+void State::keep_for_unadopted(const pb::CancelEntry& cancel) {
+  if (cancel.kept_since() == 0) return;
+  for (auto& [name, node] : unadopted_) {
+    if (std::ranges::count(node.cancels(), cancel.key(), &pb::CancelEntry::key) == 0)
+      *node.add_cancels() = cancel;
   }
 }
 
@@ -147,9 +161,19 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   }
   Changed changed = takes().adopt(entry, node, locked_out(), made);
   if (node.restore().overrides()) note_unseen_overrides(node, changed);
-  Changed all;
-  std::ranges::set_union(changed, put_off, std::back_inserter(all));
-  return all;
+  for (pb::CancelEntry& cancel : *node.mutable_cancels()) {
+    const auto is_its_salvo = [&](const pb::Record& each) {
+      return digest(each.result().id()) == cancel.key();
+    };
+    const auto held = std::ranges::find_if(entry.salvos(), is_its_salvo);
+    if (held == entry.salvos().end()) continue;
+    cancel.set_near(held->result().time() <= cancel.kept_since());  // then what has cut stands
+    std::ranges::copy(takes().cancel(cancel), std::back_inserter(changed));
+  }
+  changed.insert(changed.end(), put_off.begin(), put_off.end());
+  std::ranges::sort(changed);
+  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  return changed;
 }
 
 // Of locks that only the node knew when the restore was made.

@@ -233,6 +233,11 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
     change_take(*route, drafts_.record(restore)->entry,
                 [&](Timeline&, auto take) { take->awaited &= ~each.levels(); });
   }
+  for (const pb::Timeline& held : entry.timelines()) {
+    for (const pb::Take& take : held.takes()) {
+      if (entry.stops_rejected()) stop_if_rejected(held.destination(), take.key());
+    }
+  }
   // These locks came before any node had told of the salvos.
   for (const pb::Unadopted::LostTake& lost : locked_out) {
     if (!stand_in_for(lost)) continue;
@@ -255,6 +260,18 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
     drop_settings_if_void(record);
   }
   return commit();
+}
+
+// The salvo was lost, sent again, and put on record without this take. A salvo's second route to a
+// destination is rejected too, and that comes after its take.
+void TakeChanges::stop_if_rejected(DestinationId id, SalvoKey key) {
+  const Record* salvo = drafts_.record(key);
+  if (salvo == nullptr) return;
+  const auto first = std::ranges::find(salvo->result.routes, id, &RouteResult::destination);
+  const Take* take = take_of(schedule_[id], key);
+  if (take == nullptr || first == salvo->result.routes.end() || first->state != TakeState::rejected) return;
+  stop_take(id, key, "it was rejected when its salvo was sent again",
+            schedule_.due(id, take->place) <= salvo->result.asked);
 }
 
 // Puts a take that sets nothing in its place, for a lock to stop as it would any other. Its node then learns
@@ -282,10 +299,9 @@ bool TakeChanges::stand_in_for(const pb::Unadopted::LostTake& lost) {
   return true;
 }
 
-void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes,
-                          const std::set<SalvoKey>& spared) {
+void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {
   const Record& salvo = *drafts_.record(key);
-  for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true, spared);
+  for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true);
   for (const RouteRequest& route : routes)
     add_take_of(key, route.destination, {route.flows.begin(), route.flows.end()}, route.tags);
   commit();
@@ -310,11 +326,10 @@ Changed TakeChanges::put_off(SalvoKey restore, FrameNumber frame, PlantTime time
 
 // A take whose frame has come stands if it cut, so that what is left as it plays is not put back. One that is
 // under way may still cut too, unless that would be after the restore's own take.
-void TakeChanges::cancel_for(const Record& restore, DestinationId id, bool is_left,
-                             const std::set<SalvoKey>& spared) {
+void TakeChanges::cancel_for(const Record& restore, DestinationId id, bool is_left) {
   const auto takes = schedule_[id].takes;  // a copy, since stopping one edits them
   for (const Take& take : takes) {
-    if (take.repair || take.entry == kGap || take.key == restore.key || spared.contains(take.key)) continue;
+    if (take.repair || take.entry == kGap || take.key == restore.key) continue;
     const PlantTime due = schedule_.due(id, take.place);
     const bool is_under_way = take.immediate && (is_left || due <= restore.result.time);
     stop_take(id, take.key, kCancelledByRestore, due <= restore.result.asked || is_under_way);

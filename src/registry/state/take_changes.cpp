@@ -52,6 +52,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return commit();
+  const auto supports = entry.stops_unsupported() ? supports_of(*record) : std::vector<Support>();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
   if (entry.stops_all()) stop_for_refusal(entry, *record);
 
@@ -99,6 +100,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     set_closing(*record, *route, false);
   }
   withdraw_closing(entry, *record);
+  stop_unsupported(*record, supports);
   return commit();
 }
 

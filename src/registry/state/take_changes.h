@@ -44,6 +44,14 @@ class TakeChanges {
   class Locking;
 
   void note_aired(DestinationId destination, SalvoKey key);
+  // In take_supports.cpp.
+  struct Support {
+    std::uint32_t place = 0;  // of a route whose take is under way
+    SalvoKey of = 0;          // the salvo that passed a lock by it
+  };
+  std::vector<Support> supports_of(const Record& salvo) const;
+  void stop_unsupported(const Record& salvo, std::span<const Support> supports);
+
   void confirm(SalvoKey key, const pb::TakeReport& report);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
   void abandon(DestinationId destination, const Withdrawal& withdrawal);
@@ -54,6 +62,7 @@ class TakeChanges {
   void cancel_for(const Record& restore, DestinationId destination, bool is_left,
                   const std::set<SalvoKey>& spared = {});
   void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);
+  void stop_if_rejected(DestinationId destination, SalvoKey key);
   void stop_take(DestinationId destination, SalvoKey key, const std::string& cause, bool near);
 
   void cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause);

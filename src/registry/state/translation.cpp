@@ -22,10 +22,6 @@ std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string
   return std::nullopt;
 }
 
-PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
-}
-
 StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
   StreamTags moved;
   for (int i = 0; !tags.empty() && i < to.levels_size(); ++i) {
@@ -40,6 +36,10 @@ FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb:
 }
 
 }  // namespace
+
+PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
+  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+}
 
 bool is_consistent(const pb::Catalog& catalog) {
   const auto has_shape = [&](const pb::Catalog::Item& item) {

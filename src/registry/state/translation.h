@@ -10,6 +10,8 @@ namespace fabric::registry {
 // Whether every position in it points at something.
 bool is_consistent(const pb::Catalog& catalog);
 
+PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame);
+
 // A level whose flow is gone, or no longer fits it, becomes unrouted. Both catalogs must outlive this.
 class Translation {
  public:

@@ -3,6 +3,7 @@
 #include "plant/names.h"
 #include "registry/planning/context.h"
 #include "web/api/front.h"
+#include "web/api/known.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
 
@@ -38,10 +39,7 @@ void with_case(const Front& front, ProcessId process, const web::Reply& reply,
       stale.again = true;
       return reply(web::Ready{std::move(stale)});
     }
-    if (!status->confirmed())
-      return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
-    if (front.registry.nodes_are_estranged())
-      return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
+    if (auto refusal = unless_known(*status)) return reply(web::Ready{std::move(*refusal)});
     const Plant& plant = front.names->plant();
     const std::string sending = front.sender_on_air == nullptr || !status->process(process).alive
                                     ? ""

@@ -10,10 +10,6 @@
 
 namespace fabric::api {
 
-// Why nothing may be judged by this registry's routes, or copied from them.
-inline constexpr const char* kRoutesAreLost =
-    "nodes play routes that this registry has lost; see `fabric recover`";
-
 struct Front {
   Io& io;
   Registry& registry;

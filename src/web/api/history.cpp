@@ -2,6 +2,7 @@
 #include "control/digest.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
+#include "web/api/known.h"
 #include "web/api/level_runs.h"
 #include "web/api/operations_json.h"
 #include "web/api/words.h"
@@ -68,10 +69,11 @@ web::Response write_one(const Names& names, SalvoKey key, const StatusSnapshot& 
           .close('}');
     return finish(json.close(']').close('}'), status);
   }
-  return status.confirmed()
-             ? http::error_response(404, "no recent salvo has this id")
-             : http::error_response(
-                   503, "this replica has no quorum, or a request with this id may still be under way");
+  if (!status.confirmed())
+    return http::error_response(
+        503, "this replica has no quorum, or a request with this id may still be under way");
+  return unless_known(status, status.contents().unadopted)
+      .value_or(http::error_response(404, "no recent salvo has this id"));
 }
 
 void show_one(const Front& front, const Call& call, const web::Reply& reply) {

@@ -8,6 +8,7 @@
 #include "web/api/backup_json.h"
 #include "web/api/front.h"
 #include "web/api/json_text.h"
+#include "web/api/known.h"
 #include "web/api/restoring.h"
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
@@ -56,12 +57,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   void back_up(const Call&, web::Reply reply) {
     with_status([self = shared_from_this(), reply = std::move(reply)](LocalTime, Snapshot status) {
-      if (!status->confirmed()) {
-        return reply(
-            web::Ready{http::error_response(503, "it has no quorum, so its routes may be out of date")});
-      }
-      if (self->registry_.nodes_are_estranged())
-        return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
+      if (auto refusal = unless_known(*status, status->contents().unadopted))
+        return reply(web::Ready{std::move(*refusal)});
       reply([self, status = std::move(status), settings = self->all_settings()] {
         return write_backup(*self->names_, *status, settings);
       });

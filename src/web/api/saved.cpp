@@ -7,6 +7,7 @@
 #include "web/api/backup_json.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
+#include "web/api/known.h"
 #include "web/api/operations_json.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
@@ -53,6 +54,9 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
                   const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
+  std::vector<ProcessId> nodes;
+  nodes.reserve(destinations.size());
+  for (const DestinationId id : destinations) nodes.push_back(front.names->plant().destinations[id].node);
   const SaveOrder::Task release = front.saves->hold(std::get<ask::Save>(request.intent).name);
   auto save = [front, request = std::move(request), destinations = std::move(destinations), reply,
                release](const std::shared_ptr<const StatusSnapshot>& status) mutable {
@@ -64,14 +68,13 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
     front.submit_now(std::move(request), reply);
     front.io.post([release](LocalTime) { release(); });  // this thread is too lowly to hold a take up
   };
-  front.with_status([front, reply, release, save = std::move(save)](auto status) mutable {
-    const bool lost = front.registry.nodes_are_estranged();
-    if (!lost && status->confirmed())
-      return front.in_background(std::bind_front(std::move(save), std::move(status)));
-    reply(web::Ready{lost ? http::error_response(409, kRoutesAreLost)
-                          : http::error_response(503, "it has no quorum, so its routes may be out of date")});
-    release();
-  });
+  front.with_status(
+      [front, reply, release, nodes = std::move(nodes), save = std::move(save)](auto status) mutable {
+        auto refusal = unless_known(*status, nodes);
+        if (!refusal) return front.in_background(std::bind_front(std::move(save), std::move(status)));
+        reply(web::Ready{std::move(*refusal)});
+        release();
+      });
 }
 
 void save(const Front& front, const Call& call, const web::Reply& reply) {

@@ -7,6 +7,7 @@
 #include "plant/change.h"
 #include "registry/admission/reach.h"
 #include "registry/diagnosis/change.h"
+#include "registry/diagnosis/doubts.h"
 #include "registry/state/removals.h"
 #include "web/editions/senders.h"
 
@@ -14,6 +15,9 @@ namespace fabric::editions {
 namespace {
 
 constexpr std::size_t kMaxCatalogBytes = 60 << 20;  // it goes to the leader in one message
+
+// The entry refuses a cue within kContact of itself. This leaves it time to be made.
+constexpr Nanos kTooNearToReplace = timing::kContact + 500ms;
 
 std::vector<std::string> restart_causes(const Plant& running, const Plant& next) {
   std::vector<std::string> causes = needs_restart(running, next);
@@ -45,10 +49,15 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
 
   for (const std::string& cause : next->edition.objections) object(cause);
   const pb::Catalog after = make_catalog(*next);
-  const registry::InUse use =
-      registry::removals_in_use(before, after, now.status->contents().timelines, force);
+  const registry::Timelines& timelines = now.status->contents().timelines;
+  const PlantTime time = now.status->time();
+  registry::InUse use = registry::removals_in_use(before, after, timelines, force);
+  if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, *next, force);
+  if (use.cause.empty())
+    use = registry::replaced_in_doubt(before, after, timelines, time, time + kTooNearToReplace);
   const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
   object(use.cause);
+  object(diagnosis::change_touches_unadopted(*now.status, *next, force));
   object(awaited_by_third_party(running, *next, now.status->third_parties()));
   const auto settings_of = [&](ProcessId node) -> const SettingsByKey& { return now.settings[node]; };
   if (!force) object(removed_sender_on_air(running, *next, settings_of, now.status->time()));

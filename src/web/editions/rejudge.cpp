@@ -2,6 +2,7 @@
 
 #include "plant/change.h"
 #include "registry/diagnosis/change.h"
+#include "registry/diagnosis/doubts.h"
 #include "registry/planning/context.h"
 #include "web/editions/senders.h"
 
@@ -57,10 +58,15 @@ Verdict judge_edition(const registry::Context& context, const ask::NewEdition& e
   if (next->edition.number() <= running.edition.number())
     return {status->revision(), "the plant has been changed meanwhile"};
   diagnosis::Harm harm{awaited_by_third_party(running, *next, status->third_parties())};
+  if (harm.objection.empty()) harm.objection = diagnosis::strays_removed(*status, *next, force).cause;
   if (harm.objection.empty() && may_harm_routes(running, *next))
     harm = diagnosis::judge_change(running, *next, *status, links_up);
-  return {status->revision(), harm.objection, std::move(harm.judge_later),
-          [&context, &running, next, status, force] {
+  const auto judge_later = [next, status, force, by_routes = std::move(harm.judge_later)](
+                               DestinationId id, const Timeline& timeline) {
+    const std::string cause = diagnosis::stray_removed(status->possible_routes(id, timeline), *next, force);
+    return cause.empty() && by_routes ? by_routes(id, timeline) : cause;
+  };
+  return {status->revision(), harm.objection, judge_later, [&context, &running, next, status, force] {
             std::string cause =
                 awaited_by_third_party(running, *next, third_parties_if_changed(context, status->revision()));
             if (!cause.empty() || force) return cause;

@@ -10,6 +10,7 @@
 #include "registry/core/founding.h"
 #include "registry/core/recovery.h"
 #include "web/api/field.h"
+#include "web/api/known.h"
 #include "web/api/plant_text.h"
 #include "web/api/words.h"
 #include "web/editions/proposal.h"
@@ -134,10 +135,7 @@ void change(const Front& front, Editions& editions, const Hooks& hooks, const Ca
       [front, &editions, hooks, order, reply = front.expecting(order.request, answer)](auto status) {
         if (status->contents().overtaken)
           return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
-        if (!status->confirmed())
-          return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
-        if (front.registry.nodes_are_estranged())
-          return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
+        if (auto refusal = api::unless_known(*status)) return reply(web::Ready{std::move(*refusal)});
         front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
           try {
             decide(front, editions, order.request, *now.status,

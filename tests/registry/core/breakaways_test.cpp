@@ -48,6 +48,19 @@ TEST_F(Breakaway, AScheduledOneIsCheckedAgainstWhatPlaysOnItsFrame) {
   EXPECT_EQ(send("before", sound("cam2"), 500ms).state, TakeState::accepted);
 }
 
+TEST_F(Breakaway, IsCheckedWithATakeThatIsStillBeingStored) {
+  for (const std::string source : {"cam4", "cam2"}) {
+    send("back-" + source, route("mon", "cam1"));
+    run(1s);
+    on(leader(), [&](LocalTime now) {
+      registry(leader()).submit(now, {.id = "picture-" + source, .routes = {route("mon", "cam3")}},
+                                [](auto) {});
+    });
+    EXPECT_EQ(submit(leader(), {.id = source, .routes = {sound(source)}})->outcome,
+              source == "cam4" ? Outcome::accepted : Outcome::rejected);
+  }
+}
+
 TEST_F(Breakaway, ATakeThatSpoilsAScheduledOneSaysSo) {
   send("cue", sound("cam2"), 1h);
   EXPECT_EQ(send("harmless", route("mon", "cam2")).reason, "");

@@ -134,6 +134,7 @@ TEST_F(RestatedOverride, ThatMissesAfterAllLetsNothingThroughTheLock) {
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
   override.routes[0].flows[1] = route("mon1", "cam3").flows[1];
   SalvoRequest salvo = fire("cam4");
+  salvo.require_all = false;
   salvo.routes[0].flows[1] = kKeepFlow;
   lose("cam3", 4s);
   salvo.frame = frame_in(500ms);
@@ -157,6 +158,7 @@ TEST_F(RestatedOverride, ThatMissesStillCutsAfterTheSalvosFrame) {
 
 TEST_F(RestatedOverride, ThatCutsOnlyAfterTheSalvosFrameDoesNotMakeItsTakeNeedless) {
   SalvoRequest salvo = fire("cam4");
+  salvo.require_all = false;
   lose("cam4", 800ms);
   salvo.frame = frame_in(400ms);
   post(overriding(by("bob", {route("mon1", "cam4")})));
@@ -425,6 +427,7 @@ TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALock
 
 TEST_F(SavedSalvo, IsPutBackWhereANodeThatHeardOfNoLockFiredIt) {
   SalvoRequest salvo = fire("cam4");
+  salvo.require_all = false;
   salvo.frame = frame_in(5s);
   salvo.routes[1] = route("far1", "cam2");
   submit(salvo);
@@ -632,19 +635,51 @@ TEST_F(SavedSalvo, IsNamedForEachDestinationOfTheLockThatStopsIt) {
               testing::ElementsAre(testing::Field(&Stoppage::route, 0), testing::Field(&Stoppage::route, 1)));
 }
 
-TEST_F(SavedSalvo, GoesAheadWithoutARouteThatPassedByATakeWhichTheLockThenWithdraws) {
+class PassedByATake : public SavedSalvo, public testing::WithParamInterface<bool> {};
+
+TEST_P(PassedByATake, ThatTheLockThenWithdrawsASalvoGoesAheadOnlyIfItRequiresAny) {
+  const bool whole = GetParam();
   SalvoRequest salvo = fire("cam3");
   salvo.frame = frame_in(5s);
+  salvo.require_all = whole;
   submit(salvo);
   take("cam3");
   cut_off("out1");
   const Answer answer = submit(lock("bob", "mon1"));
-  EXPECT_EQ(std::ranges::count(answer->stopped, salvo.id, &Stoppage::salvo), 0);
+  EXPECT_EQ(std::ranges::count(answer->stopped, salvo.id, &Stoppage::salvo), whole ? 1 : 0);
   heal();
   run(4s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(state(salvo.id, 0), cancelled);
-  EXPECT_EQ(state(salvo.id, 1), cut);
+  EXPECT_EQ(state(salvo.id, 1), whole ? cancelled : cut);
+}
+
+INSTANTIATE_TEST_SUITE_P(SavedSalvo, PassedByATake, testing::Bool());
+
+TEST_F(RestatedOverride, ThatMissesAfterAllLetsNoWholeSalvoPass) {
+  SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
+  override.routes[0].flows[1] = route("mon1", "cam3").flows[1];
+  SalvoRequest salvo = later(fire("cam4"));
+  salvo.routes[0].flows[1] = kKeepFlow;
+  lose("cam3", 4s);
+  post(override);
+  EXPECT_EQ(submit(leader(), salvo)->outcome, Outcome::rejected);
+  run(3s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(SavedSalvo, DoesNotPassALockWhoseNodeMayHaveFiredAWithdrawnTake) {
+  SalvoRequest salvo = fire("cam1");
+  salvo.routes[1] = route("far1", "cam2");
+  take("cam3", 2s);
+  run(200ms);
+  cut_off("out1");
+  submit(lock("bob", "mon1"));
+  run(2s);
+  ASSERT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(submit(salvo)->outcome, Outcome::rejected);
+  heal();
+  EXPECT_EQ(submit(fire("cam1"))->routes.at(0).state, kept);
 }
 
 TEST_F(SavedSalvo, StandsUnderALockJustAfterItHasCutThoughItOncePassedAnother) {

@@ -342,8 +342,10 @@ TEST_F(LostReschedule, TheRecordDoubtsTheFrameOfATakeThatWasThenCancelled) {
 TEST_F(Adopted, ALockThatAnEmptyRegistryTookStaysAndStopsALostCue) {
   cut(first, "mon1", "cam3");
   cue(12s, {route("mon1", "cam2")});
+  cut_node_off();  // or else the lock is refused
   lose_every_disk();
   lock(survivor, "mon1");
+  tap = nullptr;
   confirm();
   EXPECT_THAT(watch("mon1", 6s), testing::ElementsAre("cam3 cam3"));
   EXPECT_THAT(serialize(await(take(survivor, "mon1", "cam4"))), HasSubstr("locked"));

@@ -47,6 +47,26 @@ TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
               testing::ElementsAre("started \"cam1\"", "cut \"cam2\"", "removed null", "started \"cam2\""));
 }
 
+TEST_F(ReplacedDestination, KeepsACueThatHasCutAndIsNotYetSettled) {
+  const Answer cue = submit({.id = "cue", .frame = frame_in(1s), .routes = {route("pgm", "cam2")}});
+  run(800ms);
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  sim.run_until(TrueTime{cue->time.time_since_epoch()} + 60ms);
+  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  tap = nullptr;
+  run(3s);
+  EXPECT_EQ(shown("pgm"), "live \"cam2\"");
+}
+
+TEST_F(ReplacedDestination, WaitsForACueThatIsTooNearToCancel) {
+  submit({.id = "cue", .frame = frame_in(500ms), .routes = {route("pgm", "cam2")}});
+  EXPECT_THAT(apply({{"60ms", "130ms"}}, {{"force", true}}), testing::HasSubstr("about to cut"));
+  run(600ms);
+  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  run(3s);
+  EXPECT_EQ(shown("pgm"), "live \"cam2\"");
+}
+
 // A replica holds a marked run for a while, in case it goes on, and its node repeats it for longer.
 TEST_F(ReplacedDestination, AnOutageKeepsTheNameOfASourceThatIsRemovedJustAfter) {
   await(take(leader(), "pgm", "cam4"));

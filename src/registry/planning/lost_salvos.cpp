@@ -1,0 +1,22 @@
+#include "registry/planning/lost_salvos.h"
+
+namespace fabric::registry {
+
+std::optional<ProcessId> may_hold(const Context& context, const SalvoRequest& request) {
+  if (is_edit(verb_of(request.intent))) return std::nullopt;
+  const Plant& plant = context.plant;
+  // As when the saved salvo that it fires, or the salvo that it undoes, was lost too.
+  const bool names_no_node = request.routes.empty() && request.settings.empty();
+  for (const ProcessId node : context.unadopted()) {
+    const auto is_there = [&](const RouteRequest& route) {
+      return route.destination < plant.destinations.size() &&
+             plant.destinations[route.destination].node == node;
+    };
+    if (names_no_node || std::ranges::any_of(request.routes, is_there) ||
+        std::ranges::count(request.settings, plant.processes[node].name, &SettingChange::node) != 0)
+      return node;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fabric::registry
