@@ -7,7 +7,29 @@
 
 namespace fabric::registry {
 
+// The node is the only one to have its routes and locks, and would lose them if it restarted before a
+// recovery.
+void Adopter::copy_estranged() {
+  std::erase_if(copied_, [&](ProcessId node) { return !context_.is_estranged(node); });
+  for (const auto& [node, of] : context_.gleanings.all()) {
+    if (!of.is_current() || !wants_copy_of(node)) continue;
+    pb::Unadopted since;
+    *since.add_logs() = end_of_log(context_, context_.state);
+    pb::Entry entry;
+    *entry.mutable_adopt() =
+        adoption_of(context_.plant, context_.state, context_.sittings, node, since, *of.holdings);
+    entry.mutable_adopt()->set_estranged(true);
+    if (propose(entry)) copied_.insert(node);
+  }
+}
+
+// The ids of one that runs a later edition mean nothing until this replica has taken that up.
+bool Adopter::wants_copy_of(ProcessId node) const {
+  return context_.is_estranged(node) && !copied_.contains(node) && !context_.gleanings.of(node).ahead_since;
+}
+
 void Adopter::adopt() {
+  copy_estranged();
   const auto restore = context_.state.unsent_restore();
   if (restore && (!adopting_.empty() || awaits_holdings())) return;
   if (!restore) gathering_since_.reset();
@@ -25,7 +47,7 @@ void Adopter::adopt() {
     const pb::Holdings* held = holdings_to_adopt(context_, node);
     if (held == nullptr) continue;
     pb::AdoptEntry& adoption = *entry.mutable_adopt() =
-        adoption_of(context_.plant, context_.state, context_.sittings, node, *held);
+        adoption_of(context_.plant, context_.state, context_.sittings, node, unadopted, *held);
     if (restore) {
       if (!frame) frame = frame_for_restore(*restore);
       adoption.set_restore_frame(frame->value);

@@ -13,9 +13,14 @@ class Adopter {
 
   void adopt();
   bool is_waiting() const { return gathering_since_.has_value(); }
-  void forget() { gathering_since_.reset(); }
+  bool wants_copy_of(ProcessId node) const;  // which has reported
+  void forget() {
+    gathering_since_.reset();
+    copied_.clear();
+  }
 
  private:
+  void copy_estranged();
   bool propose(pb::Entry& entry);
   bool awaits_holdings();
   FrameNumber frame_for_restore(const Record& salvo);
@@ -25,6 +30,7 @@ class Adopter {
   CutScheduler& frames_;
   Leader& leader_;
   std::set<std::string> adopting_;
+  std::set<ProcessId> copied_;  // estranged nodes, in this lead
   std::optional<SteadyTime> gathering_since_;
 };
 

@@ -78,7 +78,7 @@ std::set<std::string> keys_left(const Plant& plant, const pb::Unadopted::Restore
 }
 
 void add_settings(const Plant& plant, const State& state, const Lead& lead, const pb::Holdings& held,
-                  pb::AdoptEntry& entry) {
+                  const pb::Unadopted::Restore& restore, pb::AdoptEntry& entry) {
   const SettingsByKey& stored = state.settings().of(entry.node()).by_key;
   std::map<std::string, pb::Setting> later;
   for (const auto& [key, setting] : stored) {
@@ -87,7 +87,6 @@ void add_settings(const Plant& plant, const State& state, const Lead& lead, cons
   for (const pb::Setting& setting : held.settings()) {
     if (lead.covers(setting)) later[setting.key()] = setting;
   }
-  const pb::Unadopted::Restore& restore = state.unadopted().at(entry.node()).restore();
   const bool is_restored = restore.has_settings() && restore.salvo().entry() > lead.recovered();
   const std::set<std::string> left = is_restored ? keys_left(plant, restore, entry) : std::set<std::string>();
   for (auto& [key, setting] : later) {
@@ -130,11 +129,19 @@ const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node) {
   return held.asked_epoch() == context.log->epoch() && !context.is_estranged(node) ? &held : nullptr;
 }
 
+pb::Unadopted::Log end_of_log(const Context& context, const State& state) {
+  pb::Unadopted::Log end;
+  encode(Era{state.lineage(), context.log->epoch()}, *end.mutable_era());
+  end.set_term(context.log->status().last_term);
+  end.set_revision(state.revision());
+  return end;
+}
+
 pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sittings& sittings, ProcessId node,
-                           const pb::Holdings& held) {
+                           const pb::Unadopted& since, const pb::Holdings& held) {
   pb::AdoptEntry entry;
   entry.set_node(plant.processes[node].name);
-  const Lead lead(state.unadopted().at(entry.node()), sittings, held);
+  const Lead lead(since, sittings, held);
   entry.set_recovered(lead.recovered());
   entry.set_judged_at(state.revision());
   entry.set_spares_resends(true);
@@ -148,7 +155,7 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
     if (lead.is_in_all() && lock && sittings.has_opened_between(held.sitting(), decode_time(lock->since())))
       entry.add_relocked(timeline.destination());
   }
-  add_settings(plant, state, lead, held, entry);
+  add_settings(plant, state, lead, held, since.restore(), entry);
   add_headings(state, held, entry);
   return entry;
 }

@@ -11,9 +11,11 @@ const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node);
 
 // The node must be among the state's unadopted.
 pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sittings& sittings, ProcessId node,
-                           const pb::Holdings& held);
+                           const pb::Unadopted& since, const pb::Holdings& held);
 
 // How long before its frame a restore's salvo must be at its nodes.
 Nanos longest_prefetch(const Plant& plant);
+
+pb::Unadopted::Log end_of_log(const Context& context, const State& state);
 
 }  // namespace fabric::registry

@@ -29,6 +29,7 @@ class Reconciler {
     reports_.hearsay().on_message(replica, message);
     on_news();
   }
+  bool wants_copy_of(ProcessId node) const { return adopter_.wants_copy_of(node); }
   SteadyTime poll();
 
  private:

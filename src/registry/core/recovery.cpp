@@ -55,10 +55,7 @@ Salvage salvage(Context& context, const Restored* restored) {
     if (!applied.entry.has_annex()) salvaged.sittings.apply(applied.entry, applied.revision);
   }
   migration.end(state);
-  pb::Unadopted::Log end;
-  encode(Era{state.lineage(), context.log->epoch()}, *end.mutable_era());
-  end.set_term(context.log->status().last_term);
-  end.set_revision(state.revision());
+  pb::Unadopted::Log end = end_of_log(context, state);
   end.set_whole(lacks_nothing(context));
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry(context);
@@ -242,7 +239,9 @@ Salvaged held_routes(Context& context, const Restored* restored) {
   for (const auto& [node, of] : context.gleanings.all()) {
     if (!of.holdings || !state.unadopted().contains(context.plant.processes[node].name)) continue;
     pb::Entry entry = new_entry(context);
-    *entry.mutable_adopt() = adoption_of(context.plant, state, sittings, node, *of.holdings);
+    *entry.mutable_adopt() =
+        adoption_of(context.plant, state, sittings, node,
+                    state.unadopted().at(context.plant.processes[node].name), *of.holdings);
     state.apply(entry);
   }
   Salvaged held = wanted_routes(context, state, restored != nullptr);

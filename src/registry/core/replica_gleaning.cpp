@@ -28,6 +28,7 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
   const bool adopts = leader_.active() && context.awaits_adoption(from) && !context.is_estranged(from) &&
                       context.evidence.age(from) <= timing::kContact &&
                       holdings_to_adopt(context, from) == nullptr;
+  if (leader_.active() && reconciler_.wants_copy_of(from)) ask_holdings(from, false, 0);
   if (!of.ahead_since && !adopts) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);

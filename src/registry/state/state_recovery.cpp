@@ -142,10 +142,17 @@ Changed State::send_restore(const pb::AdoptEntry& entry) {
 
 Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   note_relocked({entry.relocked().data(), static_cast<std::size_t>(entry.relocked_size())});
-  Changed put_off = send_restore(entry);
-  auto found = unadopted_.extract(entry.node());
-  if (!found) return put_off;
-  pb::Unadopted& node = found.mapped();
+  Changed put_off;
+  pb::Unadopted node;
+  if (entry.estranged()) {
+    *node.mutable_relocked() = entry.relocked();
+    std::sort(node.mutable_relocked()->begin(), node.mutable_relocked()->end());
+  } else {
+    put_off = send_restore(entry);
+    auto found = unadopted_.extract(entry.node());
+    if (!found) return put_off;
+    node = std::move(found.mapped());
+  }
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
   for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
   for (const pb::Record& heading : entry.salvos()) put_heading(heading);

@@ -88,6 +88,20 @@ TEST_F(GoneBack, ANodeThatWasAwayWhileTheRevisionsPassedItsOwnIsFoundOut) {
   expect_recovery();
 }
 
+TEST_F(GoneBack, ANodeThatThenRestartsKeepsItsRouteItsLockAndItsCue) {
+  copy_disks();
+  take("mon1", "cam3");
+  submit({.id = "lock", .who = "ada", .routes = {route("mon1", "cam3")}, .intent = ask::Lock{"on air"}});
+  submit({.id = "cue", .frame = frame_in(9s), .routes = {route("mon2", "cam2")}});
+  run(200ms);
+  restart_replicas(true);
+  sim.kill(process("out1"), true);
+  sim.start(process("out1"));
+  run(7s);
+  EXPECT_EQ(playing("mon1") + ", " + playing("mon2"), "cam3 cam3, cam2 cam2");
+  EXPECT_THAT(take("mon1", "cam4")->routes.at(0).reason, HasSubstr("locked by ada"));
+}
+
 TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {
   for (const char* source : {"cam2", "cam3", "cam4"}) {
     EXPECT_EQ(take("mon1", source)->outcome, Outcome::accepted);
