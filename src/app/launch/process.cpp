@@ -278,6 +278,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);
   plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
   boost::asio::steady_timer leaving(worker.context());
+  boost::asio::steady_timer retry(worker.context());
   const RunningRole* running = nullptr;
   const editions::Hooks hooks{
       .finish =
@@ -296,6 +297,13 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
             leaving.async_wait([&](boost::system::error_code) {
               remove_rings(options.plant.dir, *running->editions->latest(), self);
               loop.stop();
+            });
+          },
+      .in_a_while =
+          [&](const std::function<void()>& task) {
+            retry.expires_after(1s);
+            retry.async_wait([&loop, task](boost::system::error_code cancelled) {
+              if (!cancelled) loop.post([task](LocalTime) { task(); });
             });
           },
       .last_restart = [&] { return last_restart(options.plant.dir); },

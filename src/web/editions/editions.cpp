@@ -53,9 +53,10 @@ void Editions::take_up(LocalTime now, Built built) {
   }
   if (!built.failure.empty() && std::exchange(last_failure_, built.failure) != built.failure)
     spdlog::error("cannot take up the changed plant: {}", built.failure);
-  if (built.plant && hooks_.keep) io_.aside([this, plant = built.plant] { keep(*plant); }, {});
+  if (built.plant && hooks_.keep) keep(built.plant);
   if (built.plant || !built.failure.empty()) {
-    for (auto& done : std::exchange(awaiting_next_, {})) once_kept(false, std::move(done));
+    for (auto& done : std::exchange(awaiting_next_, {}))
+      built.plant ? once_kept(false, std::move(done)) : done(built.failure);
   }
   if (!built.plant) return;
 
@@ -75,16 +76,34 @@ void Editions::take_up(LocalTime now, Built built) {
 }
 
 // What is done aside is done in order.
-void Editions::once_kept(bool next, std::function<void()> done) {
-  if (!hooks_.keep) return done();
-  next ? awaiting_next_.push_back(std::move(done)) : io_.aside(std::move(done), {});
+void Editions::once_kept(bool next, Kept done) {
+  if (!hooks_.keep) return done({});
+  if (next) return awaiting_next_.push_back(std::move(done));
+  io_.aside([this, done = std::move(done)] { done(write_unkept()); }, {});
 }
 
-// Without it a restart begins with an earlier edition, and is then offered this one again.
-void Editions::keep(const Plant& plant) const try {
-  hooks_.keep(plant);
+// Without it a restart begins with an earlier edition, so it is tried until it succeeds. Null is such a
+// retry.
+void Editions::keep(std::shared_ptr<const Plant> plant) {
+  const auto failed = std::make_shared<bool>();
+  io_.aside(
+      [this, failed, plant = std::move(plant)] {
+        if (plant) unkept_ = plant;
+        const std::string failure = write_unkept();
+        *failed = !failure.empty();
+        if (*failed && plant) spdlog::warn("cannot keep the changed plant on disk: {}", failure);
+      },
+      [this, failed](LocalTime) {
+        if (*failed && hooks_.in_a_while) hooks_.in_a_while([this] { keep(nullptr); });
+      });
+}
+
+std::string Editions::write_unkept() try {
+  if (unkept_) hooks_.keep(*unkept_);
+  unkept_.reset();
+  return {};
 } catch (const std::exception& error) {
-  spdlog::warn("cannot keep the changed plant on disk: {}", error.what());
+  return error.what();
 }
 
 // Freeing a large plant takes milliseconds, as does unmapping a large ring.

@@ -14,11 +14,12 @@ namespace fabric::editions {
 
 // What a runtime adds to each change. Any may be unset.
 struct Hooks {
-  std::function<void(Plant&)> finish;       // before anything else sees the edition
-  std::function<void(const Plant&)> keep;   // off the machine's thread, once it is known to be in the log
-  std::function<void()> tidy;               // off it too, once the edition before is let go
-  std::function<void()> on_removed;         // this process is no longer in the plant
-  std::function<PlantTime()> last_restart;  // as for Registry::learn_restarts
+  std::function<void(Plant&)> finish;      // before anything else sees the edition
+  std::function<void(const Plant&)> keep;  // off the machine's thread, once it is known to be in the log
+  std::function<void()> tidy;              // off it too, once the edition before is let go
+  std::function<void()> on_removed;        // this process is no longer in the plant
+  std::function<void(std::function<void()>)> in_a_while;  // runs it on the machine's thread
+  std::function<PlantTime()> last_restart;                // as for Registry::learn_restarts
 
   // For a replica, off its thread: why the processes of `next` could not run, or nothing.
   std::function<std::string(const Plant& running, const Plant& next)> vet;
@@ -44,7 +45,8 @@ class Editions {
   void adopt(LocalTime now, const std::string& record);
 
   // Calls back once the edition that this process runs is kept, or with `next`, once the next has been tried.
-  void once_kept(bool next, std::function<void()> done);
+  using Kept = std::function<void(const std::string& failure)>;  // empty if it is on disk
+  void once_kept(bool next, Kept done);
 
   std::shared_ptr<const Plant> latest() const;
 
@@ -56,7 +58,8 @@ class Editions {
 
   Built build(const std::string& record) const;
   void take_up(LocalTime now, Built built);
-  void keep(const Plant& plant) const;
+  void keep(std::shared_ptr<const Plant> plant);
+  std::string write_unkept();
   void clear_away(std::shared_ptr<const Plant> before);
 
   ProcessId self_;
@@ -67,7 +70,8 @@ class Editions {
   std::shared_ptr<const Plant> latest_;
   bool busy_ = false;  // for good, once this process is removed
   std::string last_failure_;
-  std::vector<std::function<void()>> awaiting_next_;
+  std::vector<Kept> awaiting_next_;
+  std::shared_ptr<const Plant> unkept_;  // only for work that is done aside
 };
 
 // A handler that `make` builds afresh for each edition, at its first request. A reading that the next edition

@@ -77,12 +77,23 @@ SalvoCallback once_kept(Registry& registry, const registry::Context& context, Ed
   return [&registry, &context, &editions,
           done = std::move(done)](const std::shared_ptr<const SalvoResult>& result) {
     if (result->outcome != Outcome::accepted) return done(result);
-    const auto answer = [done, result, once = std::make_shared<std::once_flag>()] {
-      std::call_once(*once, done, result);
+    const auto answer = [done, result,
+                         once = std::make_shared<std::once_flag>()](const std::string& failure) {
+      SalvoResult told = *result;
+      if (!failure.empty()) {
+        told.outcome = Outcome::unknown;
+        told.reason = "the change is in the log, but this host has not kept the edition on disk (" + failure +
+                      "); send it again with the same id before you start any host with the new file";
+      }
+      std::call_once(*once, done, std::make_shared<const SalvoResult>(std::move(told)));
     };
     editions.once_kept(!context.same_plant(), answer);
     // One that is leaving may hear of the edition only much later, but those that stay have it by then.
-    if (!context.same_plant()) registry.after(context.now, kTimeToKeep, [answer](LocalTime) { answer(); });
+    if (!context.same_plant()) {
+      registry.after(context.now, kTimeToKeep, [answer, &context](LocalTime) {
+        if (!context.same_plant()) answer({});
+      });
+    }
   };
 }
 

@@ -847,6 +847,22 @@ class Commands(Hosts):
         self.must(*words)
         self.assertIn(b"cam{0..2}", (self.folder / "main/edition").read_bytes())
 
+    def test_a_change_is_not_accepted_while_its_edition_cannot_be_written(self) -> None:
+        self.start(PLANT, "main")
+        self.listed()
+        self.file.write_text(with_cam0(PLANT))
+        words = ["apply", str(self.file), "--no-wait", "--id", "change", "--timeout", "3"]
+        lock, edition = self.folder / "main/edition.lock", self.folder / "main/edition"
+        (self.folder / "nowhere").symlink_to(self.folder / "no/such/file")
+        (self.folder / "nowhere").replace(lock)  # as good as a full disk
+        codes = {self.fabric(*words).returncode}
+        while self.edition_of("r1") != 1:
+            codes.add(self.fabric(*words).returncode)
+        self.assertNotIn(0, codes)
+        lock.unlink()
+        wait_until(lambda: b"cam{0..2}" in edition.read_bytes(), "the edition is written unasked")
+        self.must(*words)
+
     def test_a_replica_that_a_change_removes_answers_though_its_vote_is_still_needed(self) -> None:
         self.start(PLANT, "main")
         listed = self.listed()
