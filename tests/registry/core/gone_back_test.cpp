@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "registry/evidence/sittings.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -100,6 +101,16 @@ TEST_F(GoneBack, ANodeThatThenRestartsKeepsItsRouteItsLockAndItsCue) {
   run(7s);
   EXPECT_EQ(playing("mon1") + ", " + playing("mon2"), "cam3 cam3, cam2 cam2");
   EXPECT_THAT(take("mon1", "cam4")->routes.at(0).reason, HasSubstr("locked by ada"));
+}
+
+TEST_F(GoneBack, KnownIssueANodeThatRestartsWithThemAirsItsOldRoute) {
+  const KnownIssue issue("the take is lost");
+  copy_disks();
+  ASSERT_EQ(take("mon1", "cam3")->outcome, Outcome::accepted);
+  sim.kill(process("out1"), true);
+  restart_replicas(true);
+  start();
+  EXPECT_EQ(playing("mon1"), "cam3 cam3") << "the take is lost";
 }
 
 TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {

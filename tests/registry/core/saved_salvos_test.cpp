@@ -1,6 +1,7 @@
 // A saved salvo meets a lock. Whether it passes is decided once, and its take there then changes nothing.
 #include <random>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -655,6 +656,19 @@ TEST_P(PassedByATake, ThatTheLockThenWithdrawsASalvoGoesAheadOnlyIfItRequiresAny
 }
 
 INSTANTIATE_TEST_SUITE_P(SavedSalvo, PassedByATake, testing::Bool());
+
+TEST_F(SavedSalvo, KnownIssueIsSplitIfItCutsBeforeTheTakeThatItPassedByIsWithdrawn) {
+  const KnownIssue issue("the salvo is split");
+  SalvoRequest salvo = fire("cam3");
+  salvo.routes[1] = route("far1", "cam2");
+  salvo.frame = frame_in(400ms);
+  ASSERT_EQ(submit(salvo)->outcome, Outcome::accepted);
+  take("cam3");
+  cut_off("out1");
+  submit(lock("bob", "mon1"));
+  heal();
+  EXPECT_EQ(playing("mon1") == "cam3 cam3", playing("far1") == "cam2 cam2") << "the salvo is split";
+}
 
 TEST_F(RestatedOverride, ThatMissesAfterAllLetsNoWholeSalvoPass) {
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
