@@ -70,7 +70,8 @@ TEST_F(GoneBack, TakesAreRefusedUntilARecoveryHoweverFarTheRevisionsRunOn) {
   for (int i = 0; i < 10; ++i) expect_refused();
   EXPECT_THAT(submit({.id = "trim", .settings = {{"out1", "key", "value"}}})->reason,
               HasSubstr("fabric recover"));
-  EXPECT_THAT(lookup("2")->reason, HasSubstr("part of the record is lost"));
+  EXPECT_EQ(lookup("2")->outcome, Outcome::accepted);  // its node still held it
+  EXPECT_THAT(lookup("none")->reason, HasSubstr("part of the record is lost"));
   restart_replicas(false);
   expect_refused();
   expect_recovery();
