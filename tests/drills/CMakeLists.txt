@@ -50,7 +50,7 @@ add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000000 --s
 add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)
 add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000000000 --seeds 12 --jobs 1 --theme kept-editions)
-add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks)
+add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
