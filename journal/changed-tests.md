@@ -784,3 +784,37 @@ Since then the exit code is checked again, and `LateSender` allows one start of 
 
 `nmos_node.FreshPreview` is **not as strict**: two of its three checked takes may now be left out of the preview if they were given a new frame, and that is read only after the take lands, so a fault that omits a take before it misses, or after it cuts on its new frame, could pass. A preview that always omits the take, or omits one never given a new frame, still fails; the one failure's cause is unproved and it may recur, since `wanted_routes` also leaves out a take reported only as accepted.
 A node reports a take as `accepted` only once it has been given a new frame, so that case is `renamed` too.
+
+## Twenty-fourth reading
+
+A model that had written none of them read the changes since 0.7.0. Nothing was built or run.
+
+### Looser, or showing no fix
+
+| Change | Verdict |
+|---|---|
+| `venue-blips-by-its-reroute`, with seed 4, was added as a drill that must pass, and the next change to the clocks deleted it | **Not as strict, and not declared.** A drill with another seed and other events took its name, and must fail with `misaligned`. Nothing says whether seed 4 still passes. `venue-blips-as-its-paths-grow` became the fix's test in its place, but it was still a limit just after the fix, so it may pass by chance. To mend it, put seed 4 back. |
+| seeds 1310002175, 610047317 and 8300028755 became ordinary drills | Stricter, with the same seeds and events, but none was traced, so they **show no fix**. Their three issues lost their words in the list and their expected failures. 610047317 was itself standing in for a seed that passed by chance. |
+| the plants of `nmos_node` are kept in `/dev/shm` | **Not as strict.** A sync now takes no time, so these suites cannot meet a race with a slow write. No failure was traced to a disk, and the whole check had passed without this. `.ci/run` does not check for room there, though one suite reads the as-run log, which needs 1 GiB free. |
+| three tests of saved salvos now `require any` | The old ones were wrong to let an all-or-nothing salvo split, and no assertion changed. **The replacement for `all` is not as strict:** `ThatMissesAfterAllLetsNoWholeSalvoPass` is due in 2 s for 500 ms, and does not watch the locked output. Nothing replaces the other two for `all`: an override that cuts late, and a cut-off node that fires. |
+| `sync_by_arrival` is false by default, and `Studio::play` mutes as playout does | Nine tests state their old setting, and are as strict. **Two that do not are now weaker.** `WrongRate.OfSoundIsMuted*` would be muted whatever its rate, and `LipSync.ASenderThatLocksToTheEpochIsPutRight` no longer has its sound on air before it locks. Both need `kByArrival`. |
+| judge: a 504 that says that part of the record is lost counts as `forgotten` | Right, since it was a 404. **Looser in one point:** the other new 504, for a node that has been away since a recovery, was a 404 too, and is not counted. Match the words that both begin with. |
+| the script for a lock after the time goes back needs a far take to be waiting, where it needed one to be accepted after the jump | The old condition was itself the bug that is fixed. The verdict and its limits are the same, and there are more takes. But no run of the new script on 0.7.0 is recorded, so it is **not yet shown to find the bug**. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `nmos_node.Backups` does not pad nanoseconds | As strict, and still exact. The old test was wrong: the product has never padded them. |
+| three drills of blips left `limits` | Stricter. Seeds and events are the same, and they must now pass. |
+| `leader-lost-under-a-big-salvo` strikes after 0.4 to 0.6 ms, where it spread over 8 | An expected failure, new since 0.7.0, that is aimed more closely at its bug. Its limit is the same. |
+| `Drift.CostsOneMarkedFrame*` finds a slip by its sound | Not declared, but stricter. The old test demanded the black frame, and the new one pins the picture that takes its place. |
+| `PassedByATake`; `Restore.MayFillALink*`; `Adopted.ALockStopsALostWholeCue*` | Stricter. The first two had demanded a split salvo and an overloaded link, and the third was an expected failure. |
+| `GoneBack.TakesAreRefused*` finds the lost salvo; `Adopted.ALockThatAnEmptyRegistryTook*` has its node away | As strict. The words for a lost record are asked of another id, and the lock's refusal has its own test. |
+| `nmos_node`'s plant states `sync_by_arrival`; `Pairs` runs without it, and one test first disconnects an unrelated sound | As strict. The sound that it listens for is the same. |
+| judge: `started_on_stopped` | Stricter. It only adds an accusation. |
+| `take.pml` has no `overdue` | It follows the product, and no assertion changed. |
+| the search has new themes and stories of clocks | Seeds below 30,000,000,000 draw what they drew. |
+| set-up takes are asserted; `RestoredDevice`; `Restarts` waits for the copy's content; GStreamer's lip sync | Stricter. GStreamer now gets `timestamp-offset=0`, as the manual says. |
+| `Ptp.Tshark*` expects 10 bytes more | Not declared. It is still exact. |
+| tests of plants reserve three CPUs; `.ci/run` checks for room; helpers moved or gained parameters | No limit or assertion changed, and nothing is retried or skipped. |

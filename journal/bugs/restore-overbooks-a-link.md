@@ -13,4 +13,4 @@ Leaving only some destinations as they play was weighed: their old flows need ro
 
 **What is left.** Links that are down count as up, since a restore must work in a broken plant: see [detours](detour-is-overloaded.md). Old and new flows may overlap for a moment.
 
-**Tests.** `editions.Restore.IsRefusedIfItWouldOverbookALink` and `MayFillALinkAndReplaceWhatFillsIt`.
+**Tests.** `editions.Restore.IsRefusedIfItWouldOverbookALink` and `MayFillALinkButReplacesWhatFillsItOnlyAsASalvoCould`.

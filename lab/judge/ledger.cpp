@@ -290,7 +290,7 @@ void Ledger::add_takes(Salvo& salvo, const json::value& routes) {
 
 void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
   // A registry that knows of a loss says this with 504. It has forgotten the salvo all the same.
-  constexpr std::string_view kNotOnRecord = "no salvo with this id is on record, but part";
+  constexpr std::string_view kNotOnRecord = "no salvo with this id is on record";
   if (!salvo.posted) return salvo.early.push_back(exchange);
   const std::string_view outcome = text(field(reply, "outcome"));
   if (exchange.method == "GET") salvo.sought = std::max(salvo.sought, exchange.due);

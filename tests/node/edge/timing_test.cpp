@@ -295,7 +295,7 @@ TEST(WrongSampling, IsNamedAndNotTakenForAnotherSize) {
 TEST(WrongRate, OfSoundIsMutedAndNamedUntilItIsPutRight) {
   for (const std::int64_t rate : {32'000, 44'100, 96'000}) {
     SCOPED_TRACE(rate);
-    Studio studio;
+    Studio studio(kByArrival);
     studio.audio({.until = Nanos{3s} * rate / kSampleRate, .offset = kRandom});
     for (auto& [time, packet] : std::exchange(studio.arrivals, {}))
       studio.arrivals.insert({kBegin + (time - kBegin) * kSampleRate / rate, std::move(packet)});
@@ -327,7 +327,7 @@ TEST(Reports, CountOnTheMediaPortAndAfterAnotherPart) {
 }
 
 TEST(LipSync, ASenderThatLocksToTheEpochIsPutRight) {
-  Studio studio;
+  Studio studio(kByArrival);
   studio.video({.until = 2s, .offset = kRandom, .delay = 90ms});
   studio.audio({.until = 2s, .offset = 7 * kRandom});
   studio.video({.from = 2s, .delay = 90ms});
