@@ -299,9 +299,10 @@ bool TakeChanges::stand_in_for(const pb::Unadopted::LostTake& lost) {
   return true;
 }
 
-void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes) {
+void TakeChanges::restore(SalvoKey key, std::span<const RouteRequest> routes,
+                          const std::set<SalvoKey>& spared) {
   const Record& salvo = *drafts_.record(key);
-  for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true);
+  for (const DestinationId id : schedule_.busy().all()) cancel_for(salvo, id, true, spared);
   for (const RouteRequest& route : routes)
     add_take_of(key, route.destination, {route.flows.begin(), route.flows.end()}, route.tags);
   commit();
@@ -326,10 +327,11 @@ Changed TakeChanges::put_off(SalvoKey restore, FrameNumber frame, PlantTime time
 
 // A take whose frame has come stands if it cut, so that what is left as it plays is not put back. One that is
 // under way may still cut too, unless that would be after the restore's own take.
-void TakeChanges::cancel_for(const Record& restore, DestinationId id, bool is_left) {
+void TakeChanges::cancel_for(const Record& restore, DestinationId id, bool is_left,
+                             const std::set<SalvoKey>& spared) {
   const auto takes = schedule_[id].takes;  // a copy, since stopping one edits them
   for (const Take& take : takes) {
-    if (take.repair || take.entry == kGap || take.key == restore.key) continue;
+    if (take.repair || take.entry == kGap || take.key == restore.key || spared.contains(take.key)) continue;
     const PlantTime due = schedule_.due(id, take.place);
     const bool is_under_way = take.immediate && (is_left || due <= restore.result.time);
     stop_take(id, take.key, kCancelledByRestore, due <= restore.result.asked || is_under_way);
