@@ -4,7 +4,7 @@ Each page records a design decision: the problem, the options with their figures
 [the manual](../README.md#manual) has the current ones. The experiments hold the comparisons and the designs that lost.
 
 [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, the fix and its test. Those that are open are in
-[the known issues](../docs/known-issues.md). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
+[the known issues](../README.md#known-issues). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
 
 ## Media
 
