@@ -426,9 +426,11 @@ TEST_F(SavedSalvo, IsStoppedWholeIfOnlyASilentNodeCanTellWhetherTheTakeThatALock
   EXPECT_EQ(std::ranges::count(lookup(locking.id)->stopped, salvo.id, &Stoppage::salvo), 1);
 }
 
-TEST_F(SavedSalvo, IsPutBackWhereANodeThatHeardOfNoLockFiredIt) {
+class PassedByATake : public SavedSalvo, public testing::WithParamInterface<bool> {};
+
+TEST_P(PassedByATake, IsPutBackWhereANodeThatHeardOfNoLockFiredIt) {
   SalvoRequest salvo = fire("cam4");
-  salvo.require_all = false;
+  salvo.require_all = GetParam();
   salvo.frame = frame_in(5s);
   salvo.routes[1] = route("far1", "cam2");
   submit(salvo);
@@ -443,7 +445,7 @@ TEST_F(SavedSalvo, IsPutBackWhereANodeThatHeardOfNoLockFiredIt) {
   EXPECT_EQ(state(before), cancelled);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(state(salvo.id, 0), reverted);
-  EXPECT_EQ(state(salvo.id, 1), cut);
+  EXPECT_EQ(state(salvo.id, 1), salvo.require_all ? cancelled : cut);
 }
 
 TEST_F(SavedSalvo, FarOffOutlastsALockWhoseTakeOnlyASilentNodeKnowsToHaveCut) {
@@ -636,8 +638,6 @@ TEST_F(SavedSalvo, IsNamedForEachDestinationOfTheLockThatStopsIt) {
               testing::ElementsAre(testing::Field(&Stoppage::route, 0), testing::Field(&Stoppage::route, 1)));
 }
 
-class PassedByATake : public SavedSalvo, public testing::WithParamInterface<bool> {};
-
 TEST_P(PassedByATake, ThatTheLockThenWithdrawsASalvoGoesAheadOnlyIfItRequiresAny) {
   const bool whole = GetParam();
   SalvoRequest salvo = fire("cam3");
@@ -673,12 +673,25 @@ TEST_F(SavedSalvo, KnownIssueIsSplitIfItCutsBeforeTheTakeThatItPassedByIsWithdra
 TEST_F(RestatedOverride, ThatMissesAfterAllLetsNoWholeSalvoPass) {
   SalvoRequest override = overriding(by("bob", {route("mon1", "cam4")}));
   override.routes[0].flows[1] = route("mon1", "cam3").flows[1];
-  SalvoRequest salvo = later(fire("cam4"));
+  SalvoRequest salvo = fire("cam4");
   salvo.routes[0].flows[1] = kKeepFlow;
   lose("cam3", 4s);
+  salvo.frame = frame_in(500ms);
   post(override);
   EXPECT_EQ(submit(leader(), salvo)->outcome, Outcome::rejected);
+  for (int i = 0; i < 50; ++i, run(100ms)) ASSERT_EQ(playing("mon1"), "cam1 cam1") << i;
+  EXPECT_EQ(state(override.id), failed);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(RestatedOverride, ThatCutsOnlyAfterTheSalvosFrameLetsNoWholeSalvoPass) {
+  SalvoRequest salvo = fire("cam4");
+  lose("cam4", 800ms);
+  salvo.frame = frame_in(400ms);
+  post(overriding(by("bob", {route("mon1", "cam4")})));
+  EXPECT_EQ(submit(leader(), salvo)->outcome, Outcome::rejected);
   run(3s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
   EXPECT_EQ(playing("mon2"), "cam1 cam1");
 }
 
