@@ -18,7 +18,7 @@ a change that is read from such a connection is not looked at.
 registry directly. The same handler also went on recording a lagging replica's unknown names.
 
 **What is left.** A cancel, a drain, a plant change and an IS-05 activation get a fresh 2.5 s once they have passed the first check, so 5 s at most.
-A body that is too large for the socket's buffer counts from its last bytes.
+A body that is too large for the socket's buffer counted from its last bytes, which [has since been fixed](large-salvo-airs-after-a-404.md).
 
 **Rejected.** Taking a closed connection for a client that has given up: scripts that pipe a request into `nc` close their side at once.
 

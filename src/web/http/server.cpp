@@ -19,7 +19,8 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
       : context_(context),
         service_(std::make_shared<Service>(options, std::move(handler))),
         acceptor_(context),
-        pause_(context) {
+        pause_(context),
+        pulse_(context) {
     try {
       const tcp::endpoint endpoint(asio::ip::make_address(options.address), options.port);
       acceptor_ = tcp::acceptor(context, endpoint);
@@ -43,6 +44,14 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
                            });
   }
 
+  void beat() {
+    const std::lock_guard lock(mutex_);
+    if (!acceptor_.is_open()) return;
+    service_->hold_ups().beat(HoldUps::Clock::now());
+    pulse_.expires_after(HoldUps::kBeat);
+    pulse_.async_wait([self = shared_from_this()](error_code) { self->beat(); });
+  }
+
   // The port is free as soon as this returns, whether or not the context still runs.
   void stop() {
     {
@@ -50,6 +59,7 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
       error_code ignored;
       acceptor_.close(ignored);
       pause_.cancel();
+      pulse_.cancel();
     }
     service_->stop();
   }
@@ -68,12 +78,14 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
   std::mutex mutex_;
   tcp::acceptor acceptor_;
   asio::steady_timer pause_;
+  asio::steady_timer pulse_;
   std::uint16_t port_ = 0;
 };
 
 Server::Server(asio::io_context& context, const ServerOptions& options, web::Handler handler)
     : listener_(std::make_shared<Listener>(context, options, std::move(handler))) {
   listener_->accept();
+  listener_->beat();
 }
 
 Server::~Server() { listener_->stop(); }

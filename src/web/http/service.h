@@ -14,6 +14,7 @@
 
 #include "host/security/socket.h"
 #include "web/http/handshakes.h"
+#include "web/http/hold_ups.h"
 #include "web/http/idlers.h"
 #include "web/http/query_queue.h"
 #include "web/http/quota.h"
@@ -67,6 +68,7 @@ class Service {
   Quota& bodies() { return bodies_; }
   Quota& replies() { return replies_; }
   Handshakes& handshakes() { return handshakes_; }
+  HoldUps& hold_ups() { return hold_ups_; }
 
   // At a limit, a connection that is only waiting for its client makes way. Null if all are at work.
   Quota::Share find_place(const std::string& client);
@@ -106,6 +108,7 @@ class Service {
   Quota replies_ = quota_of(limits_.bytes_in_transit);
   Idlers idlers_;
   Handshakes handshakes_;
+  HoldUps hold_ups_{HoldUps::Clock::now()};
   RateLimit reads_{limits_.requests_per_second, limits_.requests_per_second};
   RateLimit changes_{limits_.requests_per_second, limits_.requests_per_second};
 

@@ -28,6 +28,7 @@ constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts
 constexpr char kTlsHandshake = 22;             // the type of a client's first record
 constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
 constexpr std::chrono::seconds kLinger{1};
+constexpr std::chrono::seconds kToCatchUp{1};  // for a server that wakes to reach each of its sockets
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 web::Response too_many_requests(const Limits& limits) {
@@ -178,6 +179,7 @@ class Session : public Connection {
   void on_first_bytes(error_code error, std::size_t size) {
     if (error) return disconnect();
     buffer_.commit(size);
+    first_read_ = std::chrono::steady_clock::now();
     set_deadline(limits_.transfer, &Session::interrupt_read);
     beast::http::async_read_header(socket_, buffer_, *parser_, then(&Session::on_header));
   }
@@ -255,6 +257,18 @@ class Session : public Connection {
     beast::http::async_read(socket_, buffer_, *parser_, then(&Session::on_request));
   }
 
+  // The kernel dates only a connection's last bytes, which may be far later than the request. So one that may
+  // have waited through a hold-up counts as having waited through all of it. A slow client's time is not
+  // counted.
+  std::chrono::steady_clock::time_point arrival(std::size_t body_bytes) const {
+    const auto now = std::chrono::steady_clock::now();
+    const auto last = last_received(descriptor_);
+    // The end of a body that overfills the socket comes only after the hold-up.
+    const auto here_by = std::min(last, body_bytes > kLargeBytes ? first_read_ - kToCatchUp : first_read_);
+    service_->hold_ups().beat(now);  // its timer may be behind this request
+    return std::min(last, now - service_->hold_ups().longest_since(here_by));
+  }
+
   void on_request(error_code error, std::size_t) {
     if (!seat_.leave()) return disconnect();
     if (error || too_slow_) return refuse_request(error);
@@ -267,7 +281,8 @@ class Session : public Connection {
     if (!service_->rate_of(request.method == "GET").admit(peer_, std::chrono::steady_clock::now()))
       return reply(web::Ready{too_many_requests(limits_)});
     if (changes_plant(request)) {
-      request.age = [came = last_received(descriptor_)] { return std::chrono::steady_clock::now() - came; };
+      const auto came = arrival(request.body.size());
+      request.age = [came] { return std::chrono::steady_clock::now() - came; };
       if (request.age() >= timing::kRequestLife)
         return refuse(
             503,
@@ -380,6 +395,7 @@ class Session : public Connection {
   BeastResponse response_;
   std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
   std::chrono::steady_clock::time_point deadline_;
+  std::chrono::steady_clock::time_point first_read_;  // of this request
   void (Session::*expired_)() = nullptr;
   std::uint64_t waits_ = 0;
   std::size_t body_limit_ = 0;

@@ -10,6 +10,7 @@
 #include <list>
 #include <semaphore>
 
+#include "tests/known_issue.h"
 #include "tests/web/http/served.h"
 #include "web/http/client.h"
 
@@ -98,6 +99,70 @@ TEST(Server, DoesNotLookAtAChangeWhoseClientHasResetItsConnection) {
   woken.count_down();
   RawClient(served, change).read_all();
   EXPECT_EQ(changes, 1);
+}
+
+std::string change_of(std::size_t bytes) {
+  return "POST /api/v1/salvos HTTP/1.1\r\nConnection: close\r\nContent-Length: " + std::to_string(bytes) +
+         "\r\n\r\n" + std::string(bytes, ' ');
+}
+
+TEST(Server, CountsAFreezeAgainstAChangeWhoseConnectionGotBytesLater) {
+  std::counting_semaphore<> stuck(0);
+  std::latch thaw(1);
+  const Served served([&](const web::Request& request, const web::Reply& reply) {
+    if (request.method == "GET") {
+      stuck.release();
+      thaw.wait();
+    }
+    reply(web::Ready{});
+  });
+  const std::string large = change_of(3 << 20);
+  RawClient begun(served, large.substr(0, 1000));
+  const RawClient one_thread(served, "GET / HTTP/1.1\r\n\r\n");
+  stuck.acquire();
+  const RawClient the_other(served, "GET / HTTP/1.1\r\n\r\n");
+  stuck.acquire();
+  RawClient followed(served, change_of(10));
+  RawClient overfull(served);
+  {
+    const std::jthread rest([&] { begun.send(large.substr(1000)); });
+    const std::jthread whole([&] { overfull.send(large); });
+    std::this_thread::sleep_for(2600ms);
+    followed.send("GET / HTTP/1.1\r\n\r\n");
+    std::this_thread::sleep_for(50ms);
+    thaw.count_down();
+  }
+  for (RawClient* client : {&begun, &followed, &overfull})
+    EXPECT_THAT(client->read_all(), HasSubstr("the request was not looked at"));
+  std::this_thread::sleep_for(50ms);  // the kernel's clock is coarse
+  EXPECT_THAT(RawClient(served, change_of(10)).read_all(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(Server, DoesNotCountASlowUploadAgainstAChange) {
+  const Served served(echo);
+  const std::string change = change_of(200'000);
+  RawClient client(served, change.substr(0, 100'000));
+  std::this_thread::sleep_for(2600ms);
+  client.send(change.substr(100'000));
+  EXPECT_THAT(client.read_all(), StartsWith("HTTP/1.1 200"));
+}
+
+// The handler cannot know of the change, so it says on another connection that there is none.
+TEST(Server, KnownIssueAPipelinedChangeActsAfterA404) {
+  const test::KnownIssue issue("it acted after the 404");
+  std::promise<web::Reply> slow;
+  std::atomic<bool> acted = false;
+  const Served served([&](const web::Request& request, const web::Reply& reply) {
+    if (request.target == "/slow") return slow.set_value(reply);
+    if (request.method == "POST") acted = true;
+    reply(web::Ready{{.status = acted ? 200 : 404}});
+  });
+  RawClient client(served, "GET /slow HTTP/1.1\r\n\r\n" + change_of(10));
+  const web::Reply reply = slow.get_future().get();
+  ASSERT_THAT(RawClient(served, "GET /it HTTP/1.0\r\n\r\n").read_all(), HasSubstr(" 404 "));
+  reply(web::Ready{});
+  client.read_all();
+  EXPECT_FALSE(acted) << "it acted after the 404";
 }
 
 // Answers with a stream, and hands it to the test.
