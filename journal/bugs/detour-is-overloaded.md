@@ -16,3 +16,4 @@ went from `live` to `marked`, since a link may carry more than its stated capaci
 The other cure is to route by capacity, which needs every router to know every link's load.
 
 **Test.** It now has [an alarm](../measured-links.md#overbooked-links): `FullLinks.ADetourThatIsOverbookedHasAnAlarmUntilTheRouterIsBack`.
+`registry.FullLinks.KnownIssueADetourIsOverbooked` asks for no overload, and is expected to fail.

@@ -22,3 +22,4 @@ A new failure still moves flows to a detour that nobody has checked.
 
 **Tests.** `registry.FullLinks.RoutesFitWhicheverDeadRouterComesBackFirst` and `RoutesFitWhicheverOfManyDeadRoutersComesBackFirst`.
 What is left has an alarm: `TheFirstOfManyDeadRoutersToComeBackHasAnAlarmIfItIsOverbooked`.
+`registry.FullLinks.KnownIssueTheFirstOfManyDeadRoutersToComeBackIsOverbooked` asks for no overload, and is expected to fail.

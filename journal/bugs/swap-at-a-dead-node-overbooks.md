@@ -40,3 +40,4 @@ first bug on this page. Routers that hold back what a link has no capacity for [
 **Tests.** `tests/registry/core/swaps_test.cpp`. `ARescueBehindAnotherCostsLittleForEachRoute` reads the counter `reservation_changes`. It fails on the code before,
 and its case of one source fails there without the cache. Thirteen parts of these fixes were taken out in turn, and each time a test failed.
 The random mix of swaps and cancels fails in 6 of 150 seeds without the worst case, and in none of 450 with it.
+`registry.FullLinks.KnownIssueARescueThatCutsInPartOverbooksALink` asks for no overload, and is expected to fail.

@@ -1,4 +1,5 @@
 """A command sends what was typed, or sends nothing and names the cause. The replica here is a script."""
+import csv
 import json
 import os
 import re
@@ -9,6 +10,7 @@ from datetime import datetime
 from typing import Any
 from urllib.parse import unquote
 
+from known_issue import known_issue
 from running_plant import FABRIC, PATIENCE_S
 from true_answers import fabric, serve
 
@@ -165,6 +167,18 @@ class Periods(unittest.TestCase):
                 asked, done = self.asked(now, "--since", since, "--until", until)
                 self.assertEqual((asked, done.returncode), (period, 0))
                 self.assertRegex(done.stderr, says)
+
+    @known_issue("an hour apart")
+    def test_known_issue_a_csv_gives_both_passes_of_a_repeated_hour_one_time(self) -> None:
+        first = int(datetime.fromisoformat("2027-10-31 00:30+00:00").timestamp()) + 37
+        take = {"local_time": "2027-10-31 01:30:00:00", "level": "video", "from": "cam1", "to": "cam2"}
+        lines = [{**take, "action": "take", "result": "cut", "time": f"{tai}:0", "frame": tai * 25}
+                 for tai in (first + 3600, first)]
+        url = serve(self, lambda *_: (200, json.dumps(lines)), "Europe/London")
+        done = fabric("as-run", "--csv", "--url", url)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        earlier, later = ({**row, "frame": ""} for row in csv.DictReader(done.stdout.splitlines()))
+        self.assertNotEqual(earlier, later, "only their frames show that they are an hour apart")
 
     def test_a_period_that_ends_before_it_begins_is_refused(self) -> None:
         asked, done = self.asked("01-05 22:00", "--since", "5m", "--until", "2h")

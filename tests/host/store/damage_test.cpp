@@ -8,6 +8,7 @@
 
 #include "host/store/as_run_store.h"
 #include "host/store/store.h"
+#include "tests/known_issue.h"
 
 namespace fabric::store {
 namespace {
@@ -96,6 +97,16 @@ TEST_F(Damage, SoIsOneInTheLastCommitAndAFileThatIsCutShortOrLost) {
     harm();
     EXPECT_NE(damage(), "") << &harm - harms;
   }
+}
+
+TEST_F(Damage, KnownIssueAfterAPowerCutItPassesForATornWrite) {
+  const test::KnownIssue issue("a synced entry is lost unnoticed");
+  crash(false);
+  flip(frames() * kFrame);
+  const log::Stored stored = open(left)->load();
+  ASSERT_GE(stored.entries.size(), kWritten - 1);
+  EXPECT_TRUE(stored.entries.size() == kWritten || !stored.damage.empty())
+      << "a synced entry is lost unnoticed";
 }
 
 TEST_F(Damage, WhatIsLeftIsKeptAndCountsAsDamagedUntilItIsMended) {

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "registry/diagnosis/change.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -228,6 +229,23 @@ TEST(FullLinks, TheFirstOfManyDeadRoutersToComeBackHasAnAlarmIfItIsOverbooked) {
   take_while_down_and_mend_the_narrow_way(rig, 16);
   EXPECT_GT(narrow_load(rig), 250);
   EXPECT_THAT(alarm_of(rig, "mon1"), testing::StartsWith(kNarrowAlarm));
+}
+
+TEST(FullLinks, KnownIssueADetourIsOverbooked) {
+  const KnownIssue issue("the link is overbooked");
+  Rig rig("", three_ways("last2"));
+  rig.start(4s);
+  take_four(rig);
+  ASSERT_LE(narrow_load(rig), 250);
+  rig.sim.kill(rig.process("best"), true);
+  EXPECT_LE(narrow_load(rig), 250) << "the link is overbooked";
+}
+
+TEST(FullLinks, KnownIssueTheFirstOfManyDeadRoutersToComeBackIsOverbooked) {
+  const KnownIssue issue("the link is overbooked");
+  Rig rig("", three_ways("{in,out}"));
+  take_while_down_and_mend_the_narrow_way(rig, 16);
+  EXPECT_LE(narrow_load(rig), 250) << "the link is overbooked";
 }
 
 // The second salvo's live media would leave the first's backfill almost nothing. The third follows it on one

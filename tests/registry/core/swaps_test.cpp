@@ -4,6 +4,7 @@
 #include <random>
 
 #include "plant/timing.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/narrow.h"
 
 namespace fabric::test {
@@ -262,8 +263,7 @@ TEST(FullLinks, NoMixOfSwapsCancelsAndDeafNodesOverbooksALink) {
 }
 
 // Two outputs leave one dead source together. One's node hears nothing, and the salvo is cancelled.
-TEST(FullLinks, ARescueThatCutsInPartHasAnAlarmIfItOverbooksALink) {
-  Narrow rig(kRoomForTwo);
+void rescue_in_part(Narrow& rig) {
   rig.submit({.id = "fill", .routes = {rig.route("mon2", "first"), rig.route("mon1", "cam1")}});
   rig.run(1s);
   rig.sim.kill(rig.process("in1"), true);
@@ -275,6 +275,18 @@ TEST(FullLinks, ARescueThatCutsInPartHasAnAlarmIfItOverbooksALink) {
   rig.tap = {};
   rig.sim.start(rig.process("in1"));
   rig.run(5s);
+}
+
+TEST(FullLinks, KnownIssueARescueThatCutsInPartOverbooksALink) {
+  const KnownIssue issue("the link is overbooked");
+  Narrow rig(kRoomForTwo);
+  rescue_in_part(rig);
+  EXPECT_LE(rig.packets_to("red2", 1s), 250) << "the link is overbooked";
+}
+
+TEST(FullLinks, ARescueThatCutsInPartHasAnAlarmIfItOverbooksALink) {
+  Narrow rig(kRoomForTwo);
+  rescue_in_part(rig);
   EXPECT_GT(rig.packets_to("red2", 1s), 250);
   const auto status = rig.status(rig.leader());
   for (const char* name : {"pgm", "mon1", "mon2"}) {

@@ -1,4 +1,5 @@
 // A restore whose replica's disk is full or slow, in virtual time.
+#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -54,6 +55,30 @@ TEST_F(FailedRestore, NothingIsConfirmedWhileItIsWrittenThatItThenSetsAside) {
       EXPECT_EQ(playing("mon1"), "cam2 cam2");
     }
   }
+}
+
+// The replica is cut off while its disk writes the epoch.
+TEST_F(FailedRestore, KnownIssueOneThatIsCutOffSetsAsideWhatIsConfirmedAfterIt) {
+  const KnownIssue issue("a confirmed take is lost");
+  const json::value backup = get("/api/v1/admin/backup");
+  const ProcessId alone = follower();
+  const ProcessId other = leader();
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 100ms,
+              .targets = {alone},
+              .amount = 500ms});
+  const Reply restored = send(alone, "POST", "/api/v1/admin/restore?confirm=0", backup);
+  run(200ms);
+  tap = [alone](ProcessId from, ProcessId to, std::string_view) { return from != alone && to != alone; };
+  await(restored);
+  run(10s);
+  ASSERT_EQ(verdict(await(take(other, "mon1", "cam2"))), "\"accepted\"");
+  run(1s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  tap = {};
+  run(10s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2") << "a confirmed take is lost";
 }
 
 }  // namespace
