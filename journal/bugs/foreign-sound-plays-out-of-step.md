@@ -13,7 +13,7 @@ Found by a model that tested NMOS and plain RTP, and had written none of it.
 **Fix.** [The destination decides, and needs evidence](../pairs-need-evidence.md). Sound that the buffer cannot hold beside its picture stays where it is, and remembers where it belongs.
 A stream whose numbers and timestamps run on is the same stream, however late, and a report that agrees with the last is kept.
 
-Two more were found by reading. If one stream restarted while the other was lost, the other was not placed again when it came back. And a queue that grew slowly passed for a second clock for good.
+Four more were found by reading. Sound in an audio delay line stayed where it was when its picture moved, and is now marked until the line has run through. A node that started after its sender had stalled refused all its reports. If one stream restarted while the other was lost, the other was not placed again when it came back. And a queue that grew slowly passed for a second clock for good.
 
 **Tests.** `Drawn.PairsPlayOnlyInStepAndSoundAloneAlwaysPlays` judges every picture beside every sound by their true times of capture. The rest of `pairs_test.cpp` has single cases, and
 `e2e.Senders` runs the manual's commands. The drawn test first failed for a fault of its own: multiples of one constant, used as random offsets, passed for one clock.

@@ -10,8 +10,10 @@ and a locked picture's small step had the same fault.
 **Fix.** Sound cannot overlap, so a jump back is a step at any size over one sample. So is a small jump of less than a packet. Any other is a pause on trial: nothing plays
 for 120 ms, or 500 ms for a small one, and one packet that comes sooner than the path allows makes it a step. A small pause also ends `proven`. A locked picture's small step is judged by arrival, as a larger one was.
 
+A picture that stepped by whole frames, with its first packet late, passed for dropped frames in the same way. It gets the same trial, but plays meanwhile, since senders drop frames often.
+
 **Cost.** A true pause of sound is marked for that much longer.
 
 **Wrong first try.** One odd packet, 5 samples out, then passed for a step, since the next packet agreed with it to within 1 ms. A packet that is back on the old count now confirms nothing.
 
-**Tests.** `Step.OfAnySizeIsTakenOffThoughThePathJitters`, `Pause.OfSoundIsNoStepThoughThePathJitters`.
+**Tests.** `Step.OfAnySizeIsTakenOffThoughThePathJitters`, `Pause.OfSoundIsNoStepThoughThePathJitters`, `Step.OfAPictureByWholeFramesIsTakenOffThoughItsFirstPacketIsLate`.

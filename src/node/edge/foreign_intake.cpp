@@ -171,6 +171,7 @@ ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
   if (steps_.follows_odd_size(piece)) buffer_->drop_from(piece.place.ticks);
   const bool stepped = steps_.follow(piece);
   if (stepped) {
+    if (const auto from = steps_.take_misfiled()) buffer_->drop_from(*from - steps_.phase_ticks());
     placement_.set_phase(time_of(steps_.phase_ticks()));
     note_step(piece.time);
   }

@@ -87,8 +87,9 @@ void ForeignStream::take_report() {
   const Nanos since_first = time_of(steps_.ticks_of(report.timestamp + *offset));
   const Nanos lead = steps_.arrival_origin() + since_first - arrived;
   // A sender that has stalled goes on reporting its present, however far behind that its packets are.
-  const bool fits = (lead <= kReportLeadsBy && lead >= -kReportTrailsBy) ||
-                    reported_.agrees(arrived, report.wall - since_first);
+  const Nanos most = reported_.origin() ? kReportLeadsBy : kFirstReportLeadsBy;
+  const bool fits =
+      (lead <= most && lead >= -kReportTrailsBy) || reported_.agrees(arrived, report.wall - since_first);
   if (fits) reported_.add(arrived, report.wall - since_first);
   if (!fits || reported_.erratic()) ++counts_.reports_ignored;
 }

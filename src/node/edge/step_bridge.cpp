@@ -231,6 +231,7 @@ bool StepBridge::try_step(Piece& piece) {
   }
   take_off(missed);
   last_bridged_ = pause;
+  if (framed() && pause != 0) misfiled_ = trial_->from;
   usual_origin_ = trial_->usual_origin;
   trial_.reset();
   window_ = {};
@@ -242,8 +243,11 @@ bool StepBridge::try_step(Piece& piece) {
 
 // One late packet makes a step look like a pause, unless it would have to be too late to play.
 void StepBridge::try_pause(const Piece& piece) {
-  if (framed() || trial_ || !piece.counted || piece.jump <= 1 || follows_odd_size(piece)) return;
-  if (time_of(piece.jump) / 2 < patience(*flow_)) trial_ = {piece.time, usual_origin(), piece.jump};
+  const std::int64_t least = framed() ? ticks_in(*flow_, frame() / 2) : 1;
+  if (flow_->format.essence == Essence::data || piece.second_field) return;
+  if (trial_ || !piece.counted || piece.jump <= least || follows_odd_size(piece)) return;
+  if (time_of(piece.jump) / 2 < patience(*flow_))
+    trial_ = {piece.time, usual_origin(), piece.jump, piece.place.ticks};
 }
 
 bool StepBridge::follow(Piece& piece) {
@@ -265,6 +269,7 @@ bool StepBridge::follow(Piece& piece) {
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
   if (overlaps || leaps) last_step_ = {piece.time, jump};
   const bool rephased = framed() && follow_phase(piece);
+  if (rephased && !on_trial()) trial_.reset();
   if (rephased) locate(piece);
   return overlaps || leaps || rephased;
 }
@@ -298,7 +303,7 @@ bool StepBridge::follow_phase(const Piece& piece) {
 }
 
 bool StepBridge::withholds(const Place& place) const {
-  if (trial_) return true;
+  if (on_trial()) return true;
   return withheld_ &&
          (framed() ? *withheld_ == place.ticks : *withheld_ >= place.ticks && *withheld_ < place.next);
 }

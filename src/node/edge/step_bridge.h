@@ -1,6 +1,8 @@
 // Reads one sender's timestamps: tells a step of them from loss, reordering or a pause, and takes it off.
 #pragma once
 
+#include <utility>
+
 #include "node/edge/arrival.h"
 #include "node/edge/sequence.h"
 #include "node/edge/times.h"
@@ -73,7 +75,11 @@ class StepBridge {
   std::int64_t phase_ticks() const { return phase_ticks_; }
   std::int64_t bridged() const { return bridged_; }  // all its steps together
   const std::optional<Step>& last_step() const { return last_step_; }
-  bool on_trial() const { return trial_.has_value(); }  // that step may yet be undone, and nothing plays
+
+  // That step may yet be undone, and nothing plays. Senders often drop a picture, so those after one are
+  // kept, and taken back if need be: the next frame decides, while they are still in the buffer.
+  bool on_trial() const { return trial_ && !(framed() && trial_->pause != 0); }
+  std::optional<std::int64_t> take_misfiled() { return std::exchange(misfiled_, {}); }  // from which ticks on
 
   // In the last window: the origin that would make the lateness zero, the time from a frame's first packet to
   // its last, and the skew that was taken off.
@@ -106,11 +112,12 @@ class StepBridge {
   };
 
   // A step back that was counted across a gap may be a skip of the numbers, with a packet that came late.
-  // Likewise a pause of sound may be a step forward.
+  // Likewise a pause may be a step forward.
   struct Trial {
     PlantTime began;
     PlantTime usual_origin;  // before the gap
     std::int64_t pause = 0;  // in ticks, if it is one
+    std::int64_t from = 0;
   };
 
   bool runs_on(const Piece& piece) const;
@@ -138,6 +145,7 @@ class StepBridge {
   std::int64_t last_bridged_ = 0;
   std::optional<Step> last_step_;
   std::optional<std::int64_t> withheld_;
+  std::optional<std::int64_t> misfiled_;
   std::optional<Trial> trial_;  // of the last step
   Drifted drifted_;
 

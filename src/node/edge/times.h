@@ -34,6 +34,9 @@ inline constexpr Nanos kImpossiblyEarly = 5ms;
 inline constexpr Nanos kReportLeadsBy = 2500ms;
 inline constexpr Nanos kReportTrailsBy = 1s;
 
+// A first report may lead by all the stalls that its sender has had, before this node heard it.
+inline constexpr Nanos kFirstReportLeadsBy = 600s;
+
 // A missing packet has at least this long to turn up before it counts as lost.
 inline constexpr Nanos kReorderWindow = 250ms;
 

@@ -1,6 +1,8 @@
 // Any picture beside any sound, judged by when each was really captured.
 #include <fmt/format.h>
 
+#include "node/edge/audio_delay.h"
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -178,6 +180,88 @@ TEST(LipSync, ComesBackOnceAQueueThatGrewSlowlyHasDrained) {
   venue.send(0, {.until = 45s});
   venue.expect_no_pair_wrong(44s);
   EXPECT_EQ(venue.error(0, 1), 0);
+}
+
+TEST(Reports, OfASenderThatIsFarBehindItsOwnClockRelateItsStreams) {
+  Venue venue;
+  for (const FlowId flow : {0, 1}) {
+    venue.send(flow, {.until = 8s, .clock = (flow + 1) * 110s, .delay = flow * 30ms}, true);
+    venue.stall(flow, 0s, 3s, false);
+  }
+  venue.expect_no_pair_wrong(7s);
+  EXPECT_EQ(venue.error(0, 1), 0);
+}
+
+TEST(Step, OfAPictureByWholeFramesIsTakenOffThoughItsFirstPacketIsLate) {
+  for (const Nanos step : {40ms, 80ms}) {
+    Venue venue;
+    venue.send(0, {.until = 2s});
+    venue.send(0, {.from = 2s, .clock = step});
+    venue.send(1, {});
+    venue.stall(0, 2027ms, step * 3 / 4, true);
+    venue.expect_no_pair_wrong(5s);
+    EXPECT_EQ(venue.error(0, 1), 0);
+  }
+}
+
+TEST(DelayedSound, IsMarkedUntilItHasCaughtUpWithAMoveOfItsPicture) {
+  constexpr int kDelay = 19'200;
+  Venue venue;
+  venue.send(0, {.until = 2s, .clock = 110s});
+  venue.send(0, {.from = 2100ms, .clock = 110s, .delay = 80ms, .ssrc = 2});
+  venue.send(1, {.clock = 110s});
+  edge::AudioDelay delay(*venue.edges.input(1), venue.plant.flows[1].format);
+  delay.set({{kBegin, kDelay}});
+  int played = 0;
+  for (PlantTime time = kBegin + 987ms; time < kBegin + 5s; time += 1ms) {
+    venue.deliver(time + 1ms);
+    Packet sound(4 * 48);
+    const bool heard = delay.samples(sample_at(time), {}, sound);
+    const std::optional<std::uint32_t> seen = venue.captured(0);
+    if (!heard || !seen || time.time_since_epoch() % 40ms != 0ns ||
+        !is_vouched_for(venue.plant, {0, venue.edges.input(0)->cohort(time)}, {1, delay.cohort(time)}, true))
+      continue;
+    ++played;
+    ASSERT_EQ(wrapped_lead(*seen, wire::get32(sound.data())), kDelay) << (time - kBegin) / 1ms;
+  }
+  EXPECT_GT(played, 60);
+}
+
+TEST(LipSync, KnownIssueRandomTimestampsThatHappenToLieCloseAreNoEvidence) {
+  const test::KnownIssue issue("flows 0 and 1");
+  Venue venue;
+  venue.send(0, {.clock = 110s});
+  venue.send(1, {.clock = 110'090ms});
+  venue.expect_no_pair_wrong(2s);
+}
+
+TEST(LipSync, KnownIssueComesBackAfterOneStreamsTimestampsAreCorrected) {
+  const test::KnownIssue issue("venue.error(0, 1)");
+  Venue venue;
+  venue.send(0, {.until = 1s, .clock = -80ms});
+  venue.send(0, {.from = 1s});
+  venue.send(1, {});
+  venue.play(5s);
+  ASSERT_TRUE(venue.captured(0) && venue.captured(1));
+  EXPECT_EQ(venue.error(0, 1), 0);
+}
+
+TEST(Breakaway, KnownIssueOfCommentaryThatIsStampedFromTheEpochIsMovedToItsPicture) {
+  const test::KnownIssue issue("venue.error(0, 7)");
+  Venue venue;
+  for (const FlowId flow : {0, 7}) venue.send(flow, {});
+  venue.expect_no_pair_wrong(2s);
+  ASSERT_TRUE(venue.captured(0) && venue.captured(7));
+  EXPECT_EQ(venue.error(0, 7), 0);
+}
+
+TEST(Breakaway, KnownIssueOfTwoCamerasOnUtcPlaysIfTheyLieOnTheSameFrame) {
+  const test::KnownIssue issue("venue.error(0, 4)");
+  Venue venue;
+  for (const FlowId flow : {0, 1, 3, 4}) venue.send(flow, {.clock = -37s});
+  venue.expect_no_pair_wrong(2s);
+  ASSERT_TRUE(venue.captured(0) && venue.captured(0) == venue.captured(4));
+  EXPECT_EQ(venue.error(0, 4), 0);
 }
 
 }  // namespace
