@@ -16,7 +16,7 @@ class SpareSearch : public testing::TestWithParam<int>, protected SpareRig {
  protected:
   SpareSearch()
       : SpareRig(R"(
-    source = [{ name = "cam1" }, { name = "spare{1..2}", node = "out1", spare = true }]
+    source = [{ name = "cam1" }, { name = "spare{1..2}", node = "out1", spare = true, sync_by_arrival = true }]
     destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" },
                    { name = "slow", node = "out1", route = "cam1", link_offset = "400ms" },
                    { name = "far{1..2}", node = "out2", route = "cam1" }]

@@ -14,8 +14,8 @@ class SpareStreams : public testing::Test, protected SpareRig {
  protected:
   SpareStreams()
       : SpareRig(R"(
-    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true },
-              { name = "guest", node = "out1", sender = "*" }]
+    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true, sync_by_arrival = true },
+              { name = "guest", node = "out1", sender = "*", sync_by_arrival = true }]
     destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" },
                    { name = "slow", node = "out1", route = "cam1", link_offset = "1s" },
                    { name = "far", node = "out2", route = "cam1" },
