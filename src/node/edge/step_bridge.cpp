@@ -93,6 +93,11 @@ void StepBridge::locate(Piece& piece) const {
   if (!piece.counted) count_across_gap(piece);
 }
 
+bool StepBridge::is_part_of_a_packet(const Piece& piece, std::int64_t jump) const {
+  return !framed() && abs(time_of(jump)) <= kSmallJump &&
+         std::abs(jump) < piece.place.next - piece.place.ticks;
+}
+
 // A step may come while packets are lost. The sequence numbers then measure it, unless the sender has
 // renumbered its packets, which only their arrival can tell.
 void StepBridge::count_across_gap(Piece& piece) const {
@@ -106,8 +111,9 @@ void StepBridge::count_across_gap(Piece& piece) const {
                : std::llround(*surplus * static_cast<double>(place.next - place.ticks));
   const Nanos misfit = abs(piece.earliness - time_of(step));
   // A packet may be late for many reasons, but is never early: one that is on time has not stepped back.
-  const bool numbers_run_on = !framed() && piece.jump == 0 && place.ticks != sequence_.reached() &&
-                              (step > 0 || piece.earliness < time_of(step) / 2);
+  const bool numbers_run_on =
+      !framed() && piece.jump == 0 && place.ticks != sequence_.reached() &&
+      (step > 0 || is_part_of_a_packet(piece, step) || piece.earliness < time_of(step) / 2);
   piece.counted =
       numbers_run_on ||
       misfit < std::min({abs(piece.earliness), abs(piece.earliness - time_of(piece.jump)), patience(*flow_)});
@@ -142,11 +148,14 @@ bool StepBridge::is_step(const Piece& piece) const {
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
   if (!framed()) {
-    // Sound cannot overlap, and a sender leaves out whole packets or none. One sample is rounding.
+    // Sound cannot overlap. One sample is rounding.
     if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
       return false;
-    const bool is_part_of_a_packet = jump <= kSmallJump && piece.jump < piece.place.next - piece.place.ticks;
-    return jump < 0ns || is_part_of_a_packet || piece.earliness > jump / 2;
+    // Timestamps that wobble must be taken off both ways, or their errors would add up.
+    const bool wobbles =
+        !sequence_.is_next(piece.place.sequence) || (last_step_ && piece.time - last_step_->at < kFarJump);
+    return jump < kLeastPause || (wobbles && is_part_of_a_packet(piece, piece.jump)) ||
+           piece.earliness > jump / 2;
   }
   // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
   // quarter. A second field may rightly be that far out.
@@ -202,14 +211,19 @@ bool StepBridge::bridge(const Piece& piece) {
                        piece.time - last_step_->at < kFarJump && !piece.counted;
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
+  // A small pause that another jump follows so soon was a wobble too.
+  const bool wobbled = trial_ && trial_->pause != 0 && is_part_of_a_packet(piece, trial_->pause);
+  if (wobbled) take_off(trial_->pause);
   trial_.reset();
-  if (piece.counted && !is_next && step < 0) trial_ = {piece.time, usual_origin()};
+  if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
+    trial_ = {piece.time, usual_origin()};
   take_off(step);
   last_bridged_ = step;
   last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
   Piece first = piece;
   locate(first);
-  assert(framed() || !is_next || first.place.ticks == sequence_.reached());  // a measured step moves nothing
+  assert(framed() || !is_next || wobbled ||
+         first.place.ticks == sequence_.reached());  // a measured step moves nothing
   withheld_ = first.place.ticks;
   sequence_.add(first.place);
   return true;
@@ -255,7 +269,8 @@ bool StepBridge::follow(Piece& piece) {
   if (!is_plausible(piece)) arrival_origin_ = piece.punctual_origin;
   if (try_step(piece)) return true;
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
-  if (!framed() && !locked() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
+  if (!framed() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
+    piece.doubtful |= locked();
     piece.place.next -= piece.jump;
     piece.place.ticks -= std::exchange(piece.jump, 0);
   }
@@ -288,7 +303,12 @@ bool StepBridge::follow_phase(const Piece& piece) {
   if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
 
   const Nanos size = time_of(change);
-  const bool stepped = abs(drifted_.earliness - size) < abs(drifted_.earliness);
+  // A change that undoes the last is judged as that was, or errors that jitter causes would add up.
+  const auto undoes = [&](std::int64_t earlier) {
+    return abs(size) <= kSmallJump && std::abs(earlier + change) <= 2;
+  };
+  const bool stepped =
+      undoes(bridged_) || (!undoes(phase_ticks_) && abs(drifted_.earliness - size) < abs(drifted_.earliness));
   if (stepped) {
     take_off(change);
     window_ = {};  // those frames seemed to come early or late by that much

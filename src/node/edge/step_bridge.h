@@ -121,6 +121,7 @@ class StepBridge {
   };
 
   bool runs_on(const Piece& piece) const;
+  bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
   void try_pause(const Piece& piece);
   void locate(Piece& piece) const;

@@ -17,6 +17,7 @@ inline constexpr Nanos kRounding = 1ms;
 // Arrival tells a smaller jump from a pause only over many packets, and never beyond doubt.
 inline constexpr Nanos kSmallJump = 2ms;
 inline constexpr Nanos kSmallJumpsTrial = 500ms;
+inline constexpr Nanos kLeastPause = 200us;  // and a smaller one than this, not at all
 
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 inline constexpr Nanos kInCadence = 8ms;

@@ -18,6 +18,7 @@ class Venue : public Studio {
 
   void send(FlowId flow, Stretch stretch, bool reported = false) {
     const Essence essence = plant.flows[flow].format.essence;
+    if (reported) reported_.insert(flow);
     stretch.socket = 10 + 10 * flow;
     essence == Essence::video ? video(stretch) : audio(stretch);
     for (Nanos at = stretch.from + 300ms; reported && at < stretch.until; at += 500ms)
@@ -64,7 +65,8 @@ class Venue : public Studio {
       deliver(frame_start(frame, plant.house_rate) + 1ms);
       for (const FlowId picture : kPictures) {
         for (const FlowId sound : kSounds) {
-          ASSERT_LE(std::abs(error(picture, sound).value_or(0)), 1)
+          ASSERT_LE(std::abs(error(picture, sound).value_or(0)),
+                    reported_.contains(picture) && reported_.contains(sound) ? 3 * 48 : 1)
               << "flows " << picture << " and " << sound << " at " << (now - kBegin) / 1ms << " ms";
         }
       }
@@ -72,6 +74,8 @@ class Venue : public Studio {
   }
 
  private:
+  std::set<FlowId> reported_;  // reports are good to 3 ms
+
   FrameNumber last_frame() const { return frame_at(now - plant.flows[0].lag, plant.house_rate); }
 
   static std::string sources(const std::array<bool, 4>& locked) {

@@ -1,4 +1,5 @@
 // A step of a sender's timestamps or phase that comes together with something else.
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -275,6 +276,62 @@ TEST(Pause, OfSoundIsNoStepThoughThePathJitters) {
       }
     }
   }
+}
+
+TEST(Wobble, OfSoundsTimestampsLeavesNoErrorBehind) {
+  for (int seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededDraws draws(seed);
+    const int most = std::array{1, 3, 20}[seed % 3];
+    Studio studio(seed % 2 == 0 ? "" : kLocked);
+    studio.both({.until = 7s, .delay = 10ms});
+    for (auto& [at, sent] : studio.arrivals) {
+      if (sent.first != Studio::kAudio || at < kBegin + 2s || at > kBegin + 4s) continue;
+      wire::put32(&sent.second[4], wire::get32(&sent.second[4]) + draws.next() % (2 * most + 1) - most);
+    }
+    jitter_sound(studio, 500us);
+    expect_in_step_throughout(studio);
+  }
+}
+
+TEST(Wobble, OfALockedPicturesTimestampsLeavesNoErrorBehind) {
+  for (int seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededDraws draws(seed);
+    Studio studio(kLocked);
+    for (int second = 0; second < 9; ++second)
+      studio.video(
+          {.from = second * 1s, .until = (second + 1) * 1s, .clock = second < 6 ? second % 2 * 200us : 0us});
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {}))
+      studio.arrivals.insert({at + 1ms + static_cast<int>(draws.next() % 500) * 1us, std::move(sent)});
+    studio.audio({.until = 9s});
+    studio.play(7s);
+    const std::vector<Played> after = studio.play(8500ms);
+    expect_nothing_wrong(after);
+    EXPECT_EQ(marked(after), 0);
+  }
+}
+
+TEST(Pause, OfHalfAPacketIsNoStep) {
+  for (const char* source : {"", kLocked}) {
+    Studio studio(source);
+    studio.video({.until = 7s});
+    studio.audio({.until = 2s});
+    studio.audio({.from = 2s + 500us, .until = 7s});
+    jitter_sound(studio, 1ms);
+    expect_in_step_throughout(studio);
+  }
+}
+
+TEST(Phase, KnownIssueOfALockedPictureThatMovesByLessThanTheJitterIsFollowed) {
+  const test::KnownIssue issue("sync_error()");
+  Studio studio(kLocked);
+  studio.video({.until = 2s, .delay = 1ms});
+  studio.video({.from = 2s, .until = 2200ms, .delay = 800us, .phase = 200us});
+  studio.video({.from = 2200ms, .delay = 1ms, .phase = 200us});
+  studio.audio({});
+  studio.play(4s);
+  expect_nothing_wrong(studio.play(5s));
 }
 
 }  // namespace
