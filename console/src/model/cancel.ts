@@ -8,8 +8,12 @@ const STAGGER_MS = 200;
 const ANSWER_MS = 4000; // a replica waits up to 2.5 s for the nodes
 const TRY_FOR_MS = 10_000;
 
-/** Resolves to the reason, if the salvo may still cut, or may have. */
-export function cancelSalvo(replicas: Replicas, id: string): Promise<string | undefined> {
+interface Cancelling {
+  logged: boolean; // the registry is known to have taken the cancel up
+  doubt?: string; // the reason, if the salvo may still cut, or may have
+}
+
+export function cancelSalvo(replicas: Replicas, id: string): Promise<Cancelling> {
   const until = steady() + TRY_FOR_MS;
   let reason = "no replica answered";
   let settled = false;
@@ -17,7 +21,7 @@ export function cancelSalvo(replicas: Replicas, id: string): Promise<string | un
   async function askUntilSettled(
     url: string,
     place: number,
-    settle: (doubt?: string) => void,
+    settle: (end: Cancelling) => void,
   ): Promise<void> {
     await sleep(place * STAGGER_MS);
     while (!settled && steady() < until) {
@@ -27,7 +31,8 @@ export function cancelSalvo(replicas: Replicas, id: string): Promise<string | un
       // Routes in a 504 mean that the cancel is in the log, and that a node has not confirmed it.
       if (answer && ((answer.status < 500 && answer.status !== 429) || answer.body.routes?.length)) {
         settled = true;
-        settle(answer.status === 200 ? answer.body.reason : reason);
+        const done = answer.status === 200;
+        settle({ logged: done || answer.status >= 500, doubt: done ? answer.body.reason : reason });
       } else {
         await sleep(STAGGER_MS);
       }
@@ -36,6 +41,6 @@ export function cancelSalvo(replicas: Replicas, id: string): Promise<string | un
 
   return new Promise((settle) => {
     const tries = replicas.all.map((url, place) => askUntilSettled(url, place, settle));
-    void Promise.all(tries).then(() => settle(reason));
+    void Promise.all(tries).then(() => settle({ logged: false, doubt: reason }));
   });
 }

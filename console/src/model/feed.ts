@@ -59,6 +59,7 @@ export class Feed {
     if (better && asked > (this.snapshot?.asked ?? 0)) {
       this.snapshot = new Snapshot(this.catalog.plant, reply, asked);
       this.snapshot.judge(steady());
+      this.replicas.plantTime = () => this.reckonedTime; // the feed before a change to the plant serves until now
       changed();
     }
     return reply.confirmed;

@@ -20,7 +20,8 @@ export class Notices {
 
   /** For what changes the programme, and may come while the operator is looking elsewhere. */
   insist(text: string): void {
-    if (!this.standing.includes(text)) this.standing = [...this.standing, text];
+    // The last is the one in sight, so a text that comes again must become the last.
+    this.standing = [...this.standing.filter((each) => each !== text), text];
     changed();
   }
 

@@ -114,7 +114,8 @@ export class Records {
   /** Resolves to the reason, if the salvo may still cut, or may have. */
   async cancel(id: string): Promise<string | undefined> {
     this.cancelledHere.add(id);
-    const doubt = await cancelSalvo(this.replicas, id);
+    const { logged, doubt } = await cancelSalvo(this.replicas, id);
+    if (!logged) this.cancelledHere.delete(id); // so whatever withdraws it later is news
     this.refresh();
     return doubt;
   }

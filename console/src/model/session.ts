@@ -51,7 +51,6 @@ export class Session {
     this.plant = catalog.plant;
     this.clock = new WallClock(this.plant.time_zone, this.plant.tai_offset, this.plant.rate);
     this.feed = new Feed(catalog, replicas);
-    replicas.plantTime = () => this.feed.reckonedTime;
     this.network = new Network(this.plant, replicas);
     this.records = desk.records;
     this.preset.follow(this.plant);
@@ -105,7 +104,9 @@ export class Session {
   /** Tells the operator of anything but plain success. If it resolves to `unknown`, `settled` is called later. */
   async change(title: string, change: Change, settled?: (verdict: Verdict) => void): Promise<Verdict> {
     this.tell("");
-    const verdict = this.feed.outdated ? NOT_SENT : await this.records.change(title, change);
+    // Without the plant's time a change would have no deadline, and could act after the page has given it up.
+    const unready = this.feed.outdated || this.replicas.plantTime() === undefined;
+    const verdict = unready ? NOT_SENT : await this.records.change(title, change);
     const text = complaint(verdict) ?? warnings(verdict);
     const made = verdict.outcome !== "rejected" && !change.body?.dry_run;
     if (made && (change.body?.frame ?? change.body?.timecode)) this.desk.withdrawals.watch(verdict.id);

@@ -65,6 +65,7 @@ export function useFinder<Item extends Endpoint>(
   const found = useMemo(() => search(all, query, site), [all, query, site]);
   const longest = useMemo(() => all.reduce((most, { name }) => Math.max(most, name.length), 0), [all]);
   const sites = useMemo(() => [...new Set(all.map((each) => each.site))].filter(Boolean), [all]);
+  if (site && !sites.includes(site)) setSite(""); // a change to the plant has renamed or emptied it
 
   function press(event: KeyboardEvent): void {
     if (isEnter(event)) {

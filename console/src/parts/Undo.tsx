@@ -19,15 +19,17 @@ export function UndoButton(): React.JSX.Element {
     const endWord = () => {
       letters.current.latest = -Infinity;
     };
-    const note = ({ key, target, timeStamp }: KeyboardEvent) => {
+    const note = ({ key, repeat, target, timeStamp }: KeyboardEvent) => {
       if (key === "Shift") return;
+      // Any key, even in a box: a dialog that opened late would take the Enter that was meant for that box.
+      if (!repeat) letters.current.count += 1;
       const goesOn = /^(\S|Backspace)$/u.test(key) && timeStamp - letters.current.latest <= WORD_GAP_MS;
       if (!(goesOn || /^\p{L}$/u.test(key)) || isField(target as Element)) {
         endWord();
         return;
       }
       letters.current = {
-        count: letters.current.count + 1,
+        count: letters.current.count,
         latest: timeStamp,
         earlier: letters.current.latest,
       };

@@ -2,6 +2,7 @@
 import { useState } from "react";
 import type { Destination } from "../model/plant";
 import { apiPath } from "../model/salvos";
+import { plantTime } from "../model/time";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
 import { Headings } from "../parts/Headings";
@@ -16,6 +17,7 @@ interface Line {
   from: string | null;
   to: string | null;
   frame: number | null;
+  time: string;
   local_time: string | null;
   result: string;
   reason?: string;
@@ -59,12 +61,15 @@ function EventLine({ line }: { line: Line }): React.JSX.Element {
 }
 
 export function AsRun(): React.JSX.Element {
-  const { plant, records } = useSession();
+  const { feed, plant, records } = useSession();
   const [only, setOnly] = useState<Destination>();
   const finder = useFinder("destinations", plant.destinations, setOnly);
   useKeys({ d: () => finder.input.current?.focus(), Escape: () => setOnly(undefined) });
   const filter = only ? `&destination=${encodeURIComponent(only.name)}` : "";
   const log = usePoll<Line[]>(`${apiPath("as-run")}?all=true&limit=${MOST_LINES}${filter}`, 2000);
+  // A take cancelled ahead of its time has not played and never will. Until that time, it would bury what has.
+  const now = feed.reckonedTime ?? 0;
+  const lines = log.last?.filter(({ result, time }) => result !== "cancelled" || plantTime(time) <= now);
   function show({ salvo }: Line): void {
     if (!salvo) return;
     records.shown = salvo;
@@ -86,7 +91,7 @@ export function AsRun(): React.JSX.Element {
         <Headings columns="log" names={HEADINGS} />
         <Grid
           label="As-run log"
-          items={log.last ?? []}
+          items={lines ?? []}
           height={28}
           empty={log.emptyText("Nothing is on record.")}
           pick={show}

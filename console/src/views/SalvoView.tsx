@@ -1,6 +1,6 @@
 // Recent salvos, and for one of them what became of each route.
 import { changed } from "../model/changes";
-import { destinationNamed } from "../model/plant";
+import { destinationNamed, type Plant } from "../model/plant";
 import { describeRoute, type Route } from "../model/preset";
 import {
   apiPath,
@@ -32,20 +32,45 @@ const TROUBLE_FIRST: Result[] = [
   "cut",
   "done",
 ];
+const NO_ROUTES = "No route is on record.";
 const HEADINGS = ["Destination", "Result", "Output at", "Now", "From and to", "Why"];
 
 const rank = (route: RouteResult) =>
   TROUBLE_FIRST.indexOf(route.result) - (route.renamed || hasOwnReason(route) ? 0.5 : 0);
 
+/** A route's frame is numbered by its capture, at the destination's own rate. */
+function outputTime(plant: Plant, route: RouteResult): number | undefined {
+  const destination = destinationNamed(plant, route.destination);
+  if (!destination || !route.frame) return undefined;
+  return frameStart(route.frame + 1, destination.rate) + destination.offset_ns / 1e6;
+}
+
+function SalvoTime({ salvo, routes }: { salvo?: Summary; routes: RouteResult[] }): React.JSX.Element {
+  const { plant, clock } = useSession();
+  const result = (["waiting", "cut"] as const).find((each) => salvo?.results[each]);
+  const named = salvo?.frame ? frameStart(salvo.frame, plant.rate) : undefined;
+  // The salvo keeps the frame that was first named, on which a rescheduled route did not cut.
+  const times = (
+    result && salvo?.renamed
+      ? routes
+          .filter((route) => route.result === result)
+          .map((route) => (route.renamed ? outputTime(plant, route) : named))
+      : [named]
+  ).filter((time) => time !== undefined);
+  const ends = times.length > 0 ? [Math.min(...times), Math.max(...times)] : [];
+  return (
+    <div>
+      <dt>{result ? { waiting: "Cuts at", cut: "Cut at" }[result] : "Named for"}</dt>
+      <dd className="large">{[...new Set(ends.map((time) => clock.ofFrameAt(time)))].join(" to ") || "—"}</dd>
+    </div>
+  );
+}
+
 function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): React.JSX.Element {
   const { plant, rows, clock } = useSession();
   const destination = destinationNamed(plant, route.destination);
   const status = destination && rows[destination.id]?.status;
-  // A route's frame is numbered by its capture, at the destination's own rate.
-  const due =
-    destination && route.frame
-      ? frameStart(route.frame + 1, destination.rate) + destination.offset_ns / 1e6
-      : undefined;
+  const due = outputTime(plant, route);
   const change = route.levels?.length
     ? describeLevels(route.levels, destination?.levels.length ?? 0)
     : asked && describeRoute(asked);
@@ -68,8 +93,9 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
 }
 
 function Details({ id }: { id: string }): React.JSX.Element {
-  const { clock, records } = useSession();
-  const recorded = usePoll<Recorded>(apiPath("history", id), 700).last;
+  const { records } = useSession();
+  const record = usePoll<Recorded>(apiPath("history", id), 700);
+  const recorded = record.last;
   const salvo = recorded ?? records.salvos.find((each) => each.id === id);
   const sent = records.find(id);
   const asked = new Map(sent?.routes.map((route) => [route.destination, route]));
@@ -93,10 +119,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
         </header>
       )}
       <dl className="facts">
-        <div>
-          <dt>{salvo?.results.waiting ? "Cuts at" : salvo?.results.cut ? "Cut at" : "Named for"}</dt>
-          <dd className="large">{salvo?.frame ? clock.ofFrame(salvo.frame) : "—"}</dd>
-        </div>
+        <SalvoTime salvo={salvo} routes={routes} />
         {Object.entries(facts).map(([name, fact]) =>
           fact ? (
             <div key={name}>
@@ -111,7 +134,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
         label="Routes"
         items={[...routes].sort((a, b) => rank(a) - rank(b))}
         height={30}
-        empty="No route is on record."
+        empty={sent?.verdict?.outcome === "rejected" ? NO_ROUTES : record.emptyText(NO_ROUTES)}
         draw={(route) => <RouteRow route={route} asked={asked.get(route.destination)} />}
       />
     </section>

@@ -107,5 +107,17 @@ class LateSaved(WithLateAnswers):
         self.assertEqual(self.page.value("Take at"), "+600")
 
 
+class LateUndo(WithLateAnswers):
+    def test_its_dialog_does_not_open_under_a_search_begun_since(self) -> None:
+        self.open()
+        self.preset("mon1", "cam2")
+        self.page.take()
+        self.page.see(".latest", "1 cut")
+        with self.before_the_answer("u"):
+            self.page.click('[aria-label="Search destinations"]')
+            self.page.type("mon2")
+        self.assertEqual(self.page.texts("dialog"), [])
+
+
 if __name__ == "__main__":
     unittest.main()
