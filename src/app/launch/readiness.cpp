@@ -14,11 +14,15 @@ namespace json = boost::json;
 constexpr auto kTimeToRun = 120s;
 constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
 
-json::array fetch_list(http::BlockingClient& client, const std::string& target) {
+json::value fetch_json(http::BlockingClient& client, const std::string& target) {
   const http::Result result = client.send({.method = "GET", .target = target}, 3s);
   if (!result.response) throw std::runtime_error(result.error);
   if (result.response->status != 200) throw std::runtime_error(result.response->body);
-  return std::move(json::parse(result.response->body).as_array());
+  return json::parse(result.response->body);
+}
+
+json::array fetch_list(http::BlockingClient& client, const std::string& target) {
+  return std::move(fetch_json(client, target).as_array());
 }
 
 std::string_view text(const json::value& item, std::string_view key) { return item.at(key).as_string(); }
@@ -64,6 +68,14 @@ Readiness ask_readiness(const Plant& plant, const std::string& replica_url, cons
   return {Readiness::playing, ""};
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
+}
+
+std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica_url,
+                                                      const http::Access& access) try {
+  http::BlockingClient client(replica_url, access);
+  return std::string(text(fetch_json(client, "/api/v1/admin/log"), "needs_recovery"));
+} catch (const std::exception&) {
+  return std::nullopt;
 }
 
 Patience::Patience(TrueTime start, bool spans_hosts)

@@ -22,6 +22,10 @@ struct Readiness {
 // Destinations that want a foreign stream are not waited for, since it may start later.
 Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access);
 
+// Why that replica cannot lead until the operator acts, if it says so. This needs the admin's access.
+std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica_url,
+                                                      const http::Access& access);
+
 // How long `up` waits for a plant that does not play yet.
 class Patience {
  public:

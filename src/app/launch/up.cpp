@@ -136,11 +136,15 @@ class Supervisor {
         report(ending);
       }
       if (readiness.stage == Readiness::playing) return true;
+      const auto awaited = [&] {
+        return ask_why_recovery_is_needed(url_of(replica), access_as(security::Rank::admin, credentials_))
+            .value_or(readiness.awaited);
+      };
       if ((turn + 1 - here_.front()) % turns_to_tell == 0)
-        herald_.trouble("waiting", "Waiting: " + readiness.awaited + (is_new_host() ? kNewPlantHint : ""));
+        herald_.trouble("waiting", "Waiting: " + awaited() + (is_new_host() ? kNewPlantHint : ""));
       if (patience.lasts(readiness.stage, true_now())) continue;
       if (readiness.stage == Readiness::starting)
-        throw std::runtime_error("the plant did not start: " + readiness.awaited);
+        throw std::runtime_error("the plant did not start: " + awaited());
       herald_.trouble("incomplete", "Not every destination plays: " + readiness.awaited);
       return true;
     }

@@ -63,6 +63,10 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
                              .roster = plant.replicas,
                              .round_trip = round_trip(),
                              .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front(),
+                             .name_of =
+                                 [this](log::Replica id) {
+                                   return id < own_plant.processes.size() ? own_plant.processes[id].name : "";
+                                 },
                              .lineage = log::LineageReader{lineage_in_snapshot, lineage_in_entry},
                              .is_on_air =
                                  [this](std::uint64_t lineage) {

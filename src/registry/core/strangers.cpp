@@ -15,4 +15,10 @@ std::string describe_strangers(const Plant& plant, const log::Status& log) {
       fmt::join(names, "\" and \""));
 }
 
+std::string describe_voters_left_out(const log::Status& log) {
+  if (!log.voters_left_out) return {};
+  return "the plant file keeps no majority of the replicas that wrote the log, and the others may hold "
+         "confirmed changes; go back to the former file, or stop them and run `fabric recover --confirm`";
+}
+
 }  // namespace fabric::registry

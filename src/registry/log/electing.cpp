@@ -65,7 +65,7 @@ LocalTime Raft::poll_election() {
     await_leader(candidate.id, timing_.election);
   }
   answer_waiting_canvasses();
-  if (!seats().has(self_) || (is_stuck() && role_ == Role::follower)) {
+  if (!seats().has(self_) || are_voters_left_out() || (is_stuck() && role_ == Role::follower)) {
     if (!is_loyal()) leader_.reset();
     return now_ + timing_.election;
   }

@@ -28,11 +28,7 @@ void Raft::lead(Mandate mandate) {
   lost_elections_ = 0;
   led_since_ = now_;
   deadline_ = now_ + timing_.resign;
-  const bool names_voters = mandate == Mandate::forced || &seats() == &roster_;
-  Seats named = roster_;
-  named.unearned = unearned_;
-  if (new_epoch_) named.replaced = new_epoch_->replaced;
-  ready_at_ = local_.append(term(), names_voters ? encode(named) : "");
+  ready_at_ = local_.append(term(), first_entry(mandate));
   if (!founding_ && !new_epoch_) prove_self();
   for (auto& [id, follower] : peers_) {
     static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};

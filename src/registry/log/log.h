@@ -77,6 +77,7 @@ struct Status {
   std::string disk_error;          // why writes fail, while they do
   std::string damage;              // why the disk was emptied at this start, until the replica has caught up
   std::string epoch_error;         // why the last epoch that it began could not be written, if so
+  bool voters_left_out = false;    // the roster lacks too many of its log's voters, so it does not stand
 };
 
 class Log {
@@ -169,8 +170,10 @@ struct Options {
   Roster roster{0, 1, 2};  // who votes, until the log says
   Nanos round_trip = 6ms;  // the longest between two replicas, from which every timeout is derived
 
-  // What the replicas' numbers refer to. Voters that were stored under another origin are ignored.
+  // What the replicas' numbers refer to. Voters that were stored under another origin give way to
+  // the roster, if it has most of their names.
   std::uint64_t origin = 0;
+  std::function<std::string(Replica)> name_of = [](Replica id) { return std::to_string(id); };
   std::optional<LineageReader> lineage;  // without it, all logs are taken to be of one
   std::function<bool(std::uint64_t lineage)>
       is_on_air;  // whether the plant has moved to that one; may be unset

@@ -311,7 +311,8 @@ Status Raft::status() const {
                 .alone = alone_ && roster_.voters.size() > 1,
                 .disk_error = local_.error(),
                 .damage = unproven_ ? local_.damage() : "",
-                .epoch_error = local_.epoch_error()};
+                .epoch_error = local_.epoch_error(),
+                .voters_left_out = !leader_ && are_voters_left_out()};
   std::ranges::set_union(seats().voters, seats().before, std::back_inserter(status.voters));
   for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;

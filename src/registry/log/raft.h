@@ -185,6 +185,9 @@ class Raft final : public Log {
 
   // seating.cpp
   const Seats& seats() const;  // the last in the log, committed or not
+  bool are_voters_left_out() const;
+  Seats with_names(Seats next) const;
+  std::string first_entry(Mandate mandate) const;
   void prove_self();
   void found();
   void seek_company();

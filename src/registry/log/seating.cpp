@@ -9,6 +9,47 @@ const Seats& Raft::seats() const {
   return stored != nullptr && stored->origin == roster_.origin ? *stored : roster_;
 }
 
+// A restart under another origin changes the voters with no joint step. Its first election needs every new
+// voter, and all must store its first entry. If they include most of the old, the winner therefore has all
+// that was committed, and the rest can commit no more. If not, only a new epoch keeps the histories apart.
+bool Raft::are_voters_left_out() const {
+  const Seats* old = local_.seats_at(local_.last());
+  if (old == nullptr || old->origin == roster_.origin) return false;
+  // Whoever holds a lone voter's log is that voter, by any name.
+  if (old->voters.size() == 1) return false;
+  if (old->names.empty()) return 2 * roster_.voters.size() <= old->voters.size();
+  return !old->most([&](Replica id) {
+    const auto name = old->names.find(id);
+    return name != old->names.end() &&
+           std::ranges::count(roster_.voters, name->second, options_.name_of) != 0;
+  });
+}
+
+// The application may have forgotten the name of a voter that leaves.
+Seats Raft::with_names(Seats next) const {
+  const auto& known = seats().names;
+  for (const Roster* roster : {&next.voters, &next.before}) {
+    for (const Replica id : *roster) {
+      std::string name = known.contains(id) ? known.at(id) : options_.name_of(id);
+      if (!name.empty()) next.names[id] = std::move(name);
+    }
+  }
+  return next;
+}
+
+// Of a term. It states the voters, unless the log has them and their names.
+std::string Raft::first_entry(Mandate mandate) const {
+  Seats stated = seats();
+  if (mandate == Mandate::forced || &seats() == &roster_) {
+    stated = roster_;
+    stated.unearned = unearned_;
+  } else if (!stated.names.empty()) {
+    return {};
+  }
+  stated.replaced = new_epoch_ ? std::optional(new_epoch_->replaced) : std::nullopt;
+  return encode(with_names(std::move(stated)));
+}
+
 void Raft::set_roster(Roster roster, Nanos round_trip) {
   roster_.voters = std::move(roster);
   roster_at_ = local_.last();
@@ -106,7 +147,7 @@ void Raft::reseat() {
     };
     if (!next.most(stores)) return;
   }
-  local_.append(term(), encode(next));
+  local_.append(term(), encode(with_names(std::move(next))));
 }
 
 }  // namespace fabric::log

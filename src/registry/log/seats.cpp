@@ -20,6 +20,11 @@ std::string encode(const Seats& seats) {
   out.set_committed(seats.committed);
   out.mutable_unearned()->Assign(seats.unearned.begin(), seats.unearned.end());
   if (seats.replaced) encode(*seats.replaced, *out.mutable_replaced());
+  for (const auto& [id, name] : seats.names) {
+    pb::Seats::Name& named = *out.add_names();
+    named.set_replica(id);
+    named.set_name(name);
+  }
   return '\0' + out.SerializeAsString();
 }
 
@@ -28,12 +33,15 @@ std::optional<Seats> decode_seats(std::string_view data) {
   if (data.empty() || !is_own(data) || !in.ParseFromString(std::string(data.substr(1))) ||
       in.voters().empty())
     return std::nullopt;
+  std::map<Replica, std::string> names;
+  for (const pb::Seats::Name& named : in.names()) names[named.replica()] = named.name();
   return Seats{in.origin(),
                {in.voters().begin(), in.voters().end()},
                {in.before().begin(), in.before().end()},
                in.committed(),
                {in.unearned().begin(), in.unearned().end()},
-               in.has_replaced() ? std::optional(decode(in.replaced())) : std::nullopt};
+               in.has_replaced() ? std::optional(decode(in.replaced())) : std::nullopt,
+               std::move(names)};
 }
 
 std::span<const std::string> state_in(const Snapshot& snapshot) {

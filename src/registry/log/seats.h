@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -37,6 +38,9 @@ struct Seats {
 
   Roster unearned;                 // voters that a forced recovery seated, though they had never caught up
   std::optional<LogEnd> replaced;  // in the first entry of an epoch: where its replica's log had ended
+
+  // Numbers mean nothing under another origin. Releases up to 0.7.0 stored no names.
+  std::map<Replica, std::string> names;
 
   bool changing() const { return !before.empty(); }
   bool has(Replica id) const { return std::ranges::count(voters, id) + std::ranges::count(before, id) != 0; }

@@ -7,6 +7,7 @@
 
 #include "plant/describe.h"
 #include "plant/load.h"
+#include "registry/core/strangers.h"
 #include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
@@ -219,6 +220,7 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log,
     if (url_of) json.open('{').key("name").text(name(id)).key("url").text(url_of(id)).close('}');
   }
   json.close(']');
+  if (log.voters_left_out) json.key("needs_recovery").text(registry::describe_voters_left_out(log));
   if (of_another_life) json.key("of_another_life").flag(true);
   if (!log.disk_error.empty() || !log.damage.empty()) {
     json.key("disk").text(log.disk_error.empty() ? log.damage : log.disk_error);

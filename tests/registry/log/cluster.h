@@ -29,6 +29,7 @@ class Cluster {
   void stop(Replica id);  // a power cut: a write under way may or may not reach the disk
   void kill(Replica id);  // the same, but its connections close
   void set_roster(Roster roster) { options_.roster = std::move(roster); }  // for those that start or are told
+  void set_origin(std::uint64_t origin) { options_.origin = origin; }      // for those that start
   void tell_roster(Replica id);
   const Roster& roster() const { return options_.roster; }
   void slow_disk(Replica id, Nanos extra) { slow_disks_[id] = extra; }
