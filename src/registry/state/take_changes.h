@@ -8,6 +8,8 @@
 
 namespace fabric::registry {
 
+class Translation;
+
 using Changed = std::vector<DestinationId>;  // those whose timelines did
 using LostTakes = std::vector<pb::Unadopted::LostTake>;
 
@@ -30,6 +32,7 @@ class TakeChanges {
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
+  void stop_sourceless(const Translation& translation);
 
   // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,

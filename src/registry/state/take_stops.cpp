@@ -6,6 +6,7 @@
 #include "control/codec.h"
 #include "registry/state/as_run.h"
 #include "registry/state/take_changes.h"
+#include "registry/state/translation.h"
 
 namespace fabric::registry {
 
@@ -24,6 +25,36 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
     drop_settings_if_void(*record, cause);
   }
   return commit();
+}
+
+// Nobody asked for the black or silence that such a cue would become. A take that was asked for at once is
+// its destination's route already, and fares as any route does.
+void TakeChanges::stop_sourceless(const Translation& translation) {
+  const std::string cause =
+      "cancelled by a restart with a plant file in which its source is gone, or no longer fits";
+  std::vector<std::pair<SalvoKey, DestinationId>> cues;
+  for (DestinationId id = 0; id < schedule_.size(); ++id) {
+    for (const Take& take : schedule_[id].takes) {
+      if (!take.immediate && !take.repair && translation.loses_source(id, take.flows))
+        cues.emplace_back(take.key, id);
+    }
+  }
+  std::map<SalvoKey, std::string> stopped_whole;
+  for (const auto& [key, destination] : cues) {
+    RouteResult* route = drafts_.take(key, destination);
+    if (route == nullptr) continue;
+    Record& record = *drafts_.record(key);
+    stop(record, *route, cause, false);
+    if (record.result.require_all) stopped_whole.try_emplace(key, cause_for_all(*route, cause));
+    drop_activations(record, destination);
+    drop_settings_if_void(record);
+  }
+  for (const auto& [key, shared_cause] : stopped_whole) {
+    Record& record = *drafts_.record(key);
+    for (RouteResult& route : record.result.routes) stop(record, route, shared_cause, false);
+    drop_settings_if_void(record);
+  }
+  commit();
 }
 
 void TakeChanges::cancel_part(const pb::CancelEntry& entry, Record& record, const std::string& cause) {

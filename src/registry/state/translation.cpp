@@ -187,6 +187,14 @@ std::vector<DestinationId> Translation::removed_destinations() const {
   return removed;
 }
 
+bool Translation::loses_source(DestinationId old_destination, const Flows& flows) const {
+  const DestinationId now = new_destinations_[old_destination];
+  if (now == kNoDestination) return false;
+  const Shape& from = before_.shapes(before_.destinations(old_destination).shape());
+  const Shape& to = after_.shapes(after_.destinations(now).shape());
+  return translate(flows, from, to, kKeepFlow, kNoFlow) != translate(flows, from, to, kKeepFlow, kKeepFlow);
+}
+
 void Translation::date(RouteResult& route) const {
   if (has_aired(route.state) && route.aired_at == PlantTime{})
     route.aired_at =

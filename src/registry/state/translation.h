@@ -27,6 +27,9 @@ class Translation {
   void translate(pb::Unadopted& node) const;
   std::vector<DestinationId> removed_destinations() const;
 
+  // Whether any of these flows is gone, or no longer fits, on a level that the destination still has.
+  bool loses_source(DestinationId old_destination, const Flows& flows) const;
+
   // The as-run record keeps the names of the levels and flows that are gone. `now` is the route's
   // destination.
   bool alters_levels(const RouteResult& route) const;

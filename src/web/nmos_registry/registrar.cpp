@@ -194,8 +194,8 @@ void Registrar::apply(const registry::Applied& applied) {
     ledger_.withdraw_orders(entry.amend().key());
     dispatcher_.look_again();
   }
-  if (entry.salvo().has_intent())
-    ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock
+  if (entry.salvo().has_intent() || entry.catalog().stops_cues())
+    ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock, or a restart
   if (entry.has_catalog()) {
     ledger_.forget_description();
     briefed_ = 0;

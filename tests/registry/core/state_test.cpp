@@ -273,6 +273,42 @@ TEST_F(Stored, WhatARestoreLeftToAdoptFollowsItsDestinationsToNewIds) {
   EXPECT_EQ(names, (std::vector<std::string>{"mon4", "mon1"}));
 }
 
+TEST_F(Stored, ARestartStopsACueWhoseSourceIsGoneAndAllThatWasRequiredWithIt) {
+  for (const DestinationId first : {0, 2}) {
+    SalvoResult cue{.id = first == 0 ? "all" : "any", .outcome = Outcome::accepted};
+    cue.require_all = first == 0;
+    cue.routes = {{.destination = first, .frame = {100}}, {.destination = first + 1, .frame = {100}}};
+    pb::Entry entry;
+    encode(cue, *entry.mutable_salvo()->mutable_result());
+    for (const SourceId source : {1, 2})
+      append_flows(*entry.mutable_salvo()->mutable_flows(), plant.sources[source].flows);
+    apply(entry);
+  }
+  pb::Catalog next = make_catalog(plant);
+  next.mutable_sources(1)->set_name("jib");
+  pb::Entry entry;
+  entry.set_format(kFirstLiveFormat);
+  entry.mutable_catalog()->set_catalog(next.SerializeAsString());
+  State as_before;
+  as_before.restore(pieces(state.snapshot()));
+  as_before.apply(entry);
+  EXPECT_EQ(as_before.timeline(0).takes.at(0).flows[0], kNoFlow);
+
+  entry.mutable_catalog()->set_stops_cues(true);
+  apply(entry);
+  for (const DestinationId id : {0, 1, 2}) {
+    EXPECT_TRUE(state.timeline(id).takes.empty()) << id;
+    EXPECT_TRUE(std::ranges::equal(state.timeline(id).base, plant.destinations[id].first_route));
+  }
+  EXPECT_EQ(state.timeline(3).takes.size(), 1);
+  for (const RouteResult& route : state.history().record(digest("all"))->result.routes) {
+    EXPECT_EQ(route.state, TakeState::withdrawn);
+    EXPECT_NE(route.reason.find("its source is gone"), std::string::npos);
+  }
+  const SalvoResult any = state.history().record(digest("any"))->result;
+  EXPECT_EQ(former_name(any, any.routes.at(0).levels.at(0).to), "cam2");
+}
+
 TEST_F(Stored, ALaterFormatIsRefusedAndChangesNothing) {
   pb::Entry entry;
   entry.set_format(kStoredFormat + 1);
