@@ -8,12 +8,14 @@ and lost all that the one had confirmed. One host tried a file with only its own
 **Cause.** Voters that were stored under another file were ignored, while the epoch and terms went on. So two majorities with no member in common wrote one log.
 
 **Fix.** The log stores its voters' names. A replica does not stand if the file lacks a majority of them, unless there was only one. The way on is a
-forced recovery, whose epoch keeps the histories apart.
+forced recovery, whose epoch keeps the histories apart. A lone replica that finds most of the old voters stopped in its own folder needs none:
+it writes the fullest log, and a joint change to itself, on each of their disks.
 
-**Cost.** Going from several replicas to one, or renaming most at once, now takes `fabric recover --confirm`. A log of 0.7.0 has no names until a leader of this
+**Cost.** Going from replicas on several hosts to one, or renaming most at once, now takes `fabric recover --confirm`. A log of 0.7.0 has no names until a leader of this
 release has run on it, so at that one restart the voters are only counted.
 
 **Test.** `Origin.*` in `log_test`, and `Restarts.test_one_replica_of_three_carries_on_only_by_a_recovery_which_outlasts_their_return` in `several_hosts.py`.
 
-**What was weighed.** Beginning the epoch unasked would let one host's trial set aside what a running quorum confirms. Refusing to vote as well as to
+**What was weighed.** The first try asked for a recovery even in one folder, which an existing test rightly refused.
+Beginning the epoch unasked would let one host's trial set aside what a running quorum confirms. Refusing to vote as well as to
 stand would let one old disk stop an election; the fullest log knows the latest voters, so its word is enough.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <set>
@@ -16,6 +17,8 @@
 #include "host/security/durable_file.h"
 #include "host/store/store.h"
 #include "plant/change.h"
+#include "registry/core/lineage_reader.h"
+#include "registry/log/bequest.h"
 
 namespace fabric::launch {
 namespace {
@@ -239,6 +242,33 @@ void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
       "Rename that folder to {} to keep them, or move it out of {} to do without",
       plant.processes[*empty].name, runtime::data_path(dir, *left.begin()).string(),
       runtime::data_path(dir, plant.processes[*empty].name).string(), runtime::data_path(dir, "").string()));
+}
+
+void inherit_log(const fs::path& dir, const Plant& plant) {
+  const std::string& heir = plant.processes[plant.replicas.front()].name;
+  const auto has_other_log = [&](const fs::path& folder) {
+    return folder.filename() != heir && store::has_log(folder);
+  };
+  if (!store::has_log(runtime::data_path(dir, heir)) ||
+      std::none_of(fs::directory_iterator(runtime::data_path(dir, "")), fs::directory_iterator(),
+                   has_other_log))
+    return;
+  std::vector<std::unique_ptr<log::Storage>> opened;
+  std::map<std::string, log::Storage*> disks;
+  const auto open_disk = [&](const std::string& name) {
+    opened.push_back(store::open(runtime::data_path(dir, name)));
+    disks[name] = opened.back().get();
+  };
+  open_disk(heir);
+  for (const std::string& name : log::former_voters(*disks.at(heir), plant.edition.digests.front())) {
+    try {
+      if (name != heir && store::has_log(runtime::data_path(dir, name))) open_disk(name);
+    } catch (const log::StorageError& error) {
+      spdlog::warn("{}", error.what());  // as when that replica still runs
+    }
+  }
+  if (disks.size() > 1 && log::bequeath(disks, heir, registry::lineage_reader()))
+    spdlog::info("this replica carries on alone, from the fullest of {} logs in its folder", disks.size());
 }
 
 void remove_rings(const fs::path& dir, const Plant& plant, ProcessId node) {

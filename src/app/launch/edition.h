@@ -43,6 +43,10 @@ std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const Pl
 void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting);
 
+// For a plant's only replica, before it opens its log. If that was written by several, and most of them lie
+// stopped in this folder, it carries on from the fullest of their logs.
+void inherit_log(const std::filesystem::path& dir, const Plant& plant);
+
 // The node's own, and those of the destinations that later editions gave it.
 void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);
 

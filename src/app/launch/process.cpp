@@ -269,6 +269,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
   const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);
   runtime::Loop loop(plant, self, for_loop);
+  if (plant.replicas == std::vector{self}) inherit_log(options.plant.dir, plant);
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const runtime::Descriptor edition_in_use = use_edition(options.plant.dir, plant, self);

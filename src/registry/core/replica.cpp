@@ -10,6 +10,7 @@
 #include "plant/timing.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/founding.h"
+#include "registry/core/lineage_reader.h"
 
 namespace fabric::registry {
 namespace {
@@ -24,17 +25,6 @@ constexpr Nanos kTimeToPart = 1s;  // takes wait meanwhile
 Plant with_shared_flows(Plant plant) {
   share_flows(plant);
   return plant;
-}
-
-// What cannot be read is reported when it is applied.
-std::uint64_t lineage_in_snapshot(std::span<const std::string> pieces) {
-  pb::Piece head;
-  return !pieces.empty() && head.ParseFromString(pieces.front()) ? head.lineage() : 0;
-}
-
-std::uint64_t lineage_in_entry(std::string_view data) {
-  Pooled<pb::Entry> entry;
-  return entry.parse(data) ? entry->catalog().lineage() : 0;
 }
 
 }  // namespace
@@ -67,7 +57,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
                                  [this](log::Replica id) {
                                    return id < own_plant.processes.size() ? own_plant.processes[id].name : "";
                                  },
-                             .lineage = log::LineageReader{lineage_in_snapshot, lineage_in_entry},
+                             .lineage = lineage_reader(),
                              .is_on_air =
                                  [this](std::uint64_t lineage) {
                                    return context.gleanings.lineages(context.steady()) == std::set{lineage};

@@ -16,7 +16,7 @@ bool Raft::are_voters_left_out() const {
   const Seats* old = local_.seats_at(local_.last());
   if (old == nullptr || old->origin == roster_.origin) return false;
   // Whoever holds a lone voter's log is that voter, by any name.
-  if (old->voters.size() == 1) return false;
+  if (old->voters.size() == 1 && !old->changing()) return false;
   if (old->names.empty()) return 2 * roster_.voters.size() <= old->voters.size();
   return !old->most([&](Replica id) {
     const auto name = old->names.find(id);

@@ -511,10 +511,11 @@ class Restarts(Hosts):
         self.await_live("mon2", "cam2")
 
     def test_one_replica_of_three_carries_on_only_by_a_recovery_which_outlasts_their_return(self) -> None:
-        self.start(PLANT, "main")
+        text = on_host("away", "r2", "r3")
+        self.start(text, "main", "away")
         self.must("take", "mon2", "cam2")
         self.await_live("mon2", "cam2")
-        self.stop("main")
+        self.stop("main", "away")
         self.file.write_text(with_one_replica(PLANT))
         self.up("main")
         wait_until(lambda: "fabric recover --confirm" in self.said("main"), "it says what it waits for")
@@ -523,11 +524,11 @@ class Restarts(Hosts):
         self.await_live("mon2", "cam2")
         self.must("lock", "mon2", "--reason", "on air")
         self.stop("main")
-        self.start(PLANT, "main")
+        self.start(text, "main", "away")
         self.await_live("mon2", "cam2")
         for name in ("r2", "r3"):
             wait_until(lambda: "lock" in self.get("/api/v1/destinations/mon2", name), f"{name} has the lock")
-            self.assertTrue((self.folder / "main/data" / name / "set-aside/1").exists())
+            self.assertTrue((self.folder / "away/data" / name / "set-aside/1").exists())
 
 
 class Crashes(Hosts):

@@ -1,6 +1,7 @@
 // Restarts with another plant file, which may name other replicas.
 #include <gmock/gmock.h>
 
+#include "registry/log/bequest.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -71,6 +72,28 @@ TEST(Origin, WhatOneConfirmsAfterItsRecoveryOutranksTheLaterTermsOfThoseWhoRetur
   restart_as(cluster, 0, five);
   ASSERT_TRUE(cluster.settle());
   for (const Replica id : five) EXPECT_EQ(cluster.state(id), confirmed);
+}
+
+TEST(Origin, AnHeirThatLaggedGetsEveryEntryAndTheOthersCannotGoOnWithoutIt) {
+  const LineageReader one_life{[](auto) { return 1U; }, [](auto) { return 1U; }};
+  for (const std::size_t snapshot_entries : {3, 1000}) {
+    Cluster cluster(1, {.snapshot_entries = snapshot_entries});
+    ASSERT_TRUE(cluster.settle());
+    cluster.stop(0);
+    cluster.commit(cluster.await_leader(), 10);
+    restart_as(cluster, 1, {});
+    EXPECT_FALSE(bequeath({{"0", &cluster.disk(0)}}, "0", one_life));
+    ASSERT_TRUE(bequeath({{"0", &cluster.disk(0)}, {"1", &cluster.disk(1)}}, "0", one_life));
+    restart_as(cluster, 1, {0});
+    cluster.commit(cluster.await_leader(), 5);
+    for (const Roster& others : {Roster{1, 2}, Roster{1}}) {
+      restart_as(cluster, 1 + others.size(), others);
+      EXPECT_FALSE(elects_anyone(cluster));
+    }
+    restart_as(cluster, 0, {0, 1, 2});
+    ASSERT_TRUE(cluster.settle());
+    EXPECT_THAT(cluster.violations(2), IsEmpty());
+  }
 }
 
 // Each file keeps some replicas, with whatever their disks held when they last ran.
