@@ -4,8 +4,8 @@
 
 #include "clock/assumptions.h"
 #include "clock/expected_leans.h"
+#include "clock/least_bound.h"
 #include "clock/stamp.h"
-#include "plant/cheapest.h"
 
 namespace fabric {
 
@@ -62,29 +62,15 @@ bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, cons
   return readiness(plant, destination, alone).unmet.has_value();
 }
 
-// By asymmetries alone: from the nearest host clock, or else from the root that the plane would
-// have.
 Nanos LonePlanes::least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane,
                               Asymmetry counted) {
   const auto [known, added] = bounds_.try_emplace({node, plane, counted});
   if (!added) return known->second;
-  const auto step = [&](ProcessId at, const Port& port, Nanos so_far) -> std::optional<Nanos> {
-    const Link& link = plant.links[port.link];
-    const bool relays = at == node || plant.processes[at].role == Role::router;
-    if (!relays || !link.planes.has(plane) || !paths.link_up(port.link)) return std::nullopt;
-    return so_far +
-           (counted == Asymmetry::declared ? link.max_asymmetry : clock::possible_asymmetry(link)) / 2;
+  const auto asymmetry = [&](const Link& link) -> std::optional<Nanos> {
+    if (!link.planes.has(plane)) return std::nullopt;
+    return counted == Asymmetry::declared ? link.max_asymmetry : clock::possible_asymmetry(link);
   };
-  const auto ways = cheapest_ways<Nanos>(plant, node, step);
-  std::optional<Nanos> from_host;
-  ProcessId root = node;
-  for (ProcessId id = 0; id < ways.size(); ++id) {
-    if (!ways[id]) continue;
-    if (const auto& host = plant.processes[id].clock.host)
-      from_host = std::min(from_host.value_or(Nanos::max()), ways[id]->cost + host->within);
-    if (ranking_->as_root(id) < ranking_->as_root(root)) root = id;
-  }
-  return known->second = from_host.value_or(ways[root]->cost);
+  return known->second = clock::least_bound(plant, paths, *ranking_, node, asymmetry);
 }
 
 }  // namespace fabric

@@ -68,10 +68,11 @@ RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
     : io_(&io), next_added_(first_sizes(plant).destinations) {
   std::vector<DestinationId> first = plant.processes[self].destinations;
   std::erase_if(first, [&](DestinationId id) { return id >= next_added_; });
-  if (first.empty()) return;
   for (const auto& [id, vacancy] : plant.edition.vacancies) {
     if (vacancy.node == self) first.insert(std::ranges::lower_bound(first, id), id);
   }
+  // Though none of them stays, since their names may have been left in the ring while this node was down.
+  if (first.empty()) return;
   const Layout layout(plant, first);
   const MutableBytes ring = io.map_ring(layout.size);
   open(plant, layout, ring);

@@ -79,6 +79,29 @@ std::string refuse_first_routes(const Plant& running, const Plant& next, const S
   return {};
 }
 
+// An undrain is never refused, so what is drained must be fit to come back to.
+Admit admit_once_undrained(const Plant& running, const Plant& next, const StatusSnapshot& status) {
+  if (status.contents().drains->names.empty())
+    return [](DestinationId, const Route&) { return std::string(); };
+  const auto whole = [&](const Plant& plant) {
+    return std::make_shared<Remainder>(plant, status.contents().measured, std::vector<bool>());
+  };
+  return [before = whole(running), after = whole(next)](DestinationId id, const Route& route) {
+    const std::string cause = before->admit(id, route).empty() ? after->admit(id, route) : "";
+    return cause.empty() ? cause : cause + ", once what is drained has come back";
+  };
+}
+
+// As a take is, if it is not forced.
+std::string refuse_first_routes_on_drained(const Plant& running, const Plant& next,
+                                           const StatusSnapshot& status) {
+  std::vector<bool> off(running.processes.size());
+  for (ProcessId id = 0; id < off.size(); ++id)
+    off[id] = status.is_drained(id) && running.processes[id].role == Role::node;
+  Remainder with_routers_back(next, status.contents().measured, off);
+  return refuse_first_routes(running, next, status, with_routers_back);
+}
+
 }  // namespace
 
 Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
@@ -107,14 +130,19 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     return std::optional(sooner.empty() ? cause : sooner + ", until the added links are up; add those first");
   };
   const auto mended = std::make_shared<Remainder>(next, status.contents().measured, drained(running, status));
-  const auto admit_mended = [&next, mended](DestinationId id, const Route& route) {
-    return is_removed(next, id, route) ? std::nullopt : std::optional(mended->admit(id, route));
+  const Admit once_undrained = admit_once_undrained(running, next, status);
+  const auto admit_mended = [&next, mended, once_undrained](DestinationId id, const Route& route) {
+    if (is_removed(next, id, route)) return std::optional<std::string>();
+    const std::string cause = mended->admit(id, route);
+    return cause.empty() ? once_undrained(id, route) : cause;
   };
   const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
   Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
                            admit_by_both(admit_mended, by_laggards));
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *after);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *mended);
+  if (harm.objection.empty() && !status.contents().drains->names.empty())
+    harm.objection = refuse_first_routes_on_drained(running, next, status);
   return harm;
 }
 

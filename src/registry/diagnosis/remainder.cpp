@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "clock/least_bound.h"
+#include "clock/stamp.h"
 #include "control/timing.h"
 
 namespace fabric::diagnosis {
@@ -20,6 +22,14 @@ std::string left_on_failing_plane(const Observation& seen, const Route& route, P
                      after.red ? "red" : "blue");
 }
 
+// Sound that is muted already loses nothing more.
+std::optional<std::string> unless_muted(std::optional<std::string> cause, const Remainder& before,
+                                        const Remainder& after, const Route& route) {
+  if (!cause || !cause->empty() || !after.mutes(route) || before.mutes(route)) return cause;
+  return "its sound would be muted, since the max_asymmetry of the links that are left cannot prove two "
+         "clocks";
+}
+
 // The replica that judges may be one that a node is cut off from.
 bool is_running(const StatusSnapshot& status, ProcessId id) {
   const auto hears_it = [&](ProcessId replica) {
@@ -36,7 +46,8 @@ bool is_running(const StatusSnapshot& status, ProcessId id) {
 
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
   std::vector<bool> off(plant.processes.size());
-  for (ProcessId id = 0; id < off.size(); ++id) off[id] = status.is_drained(id);
+  for (ProcessId id = 0; id < off.size(); ++id)
+    off[id] = status.is_drained(id) && plant.processes[id].role != Role::node;
   return off;
 }
 
@@ -104,6 +115,16 @@ PlaneSet Remainder::planes(DestinationId destination, const Route& route) const 
   return {brings(Plane::red), brings(Plane::blue)};
 }
 
+bool Remainder::mutes(const Route& route) const {
+  return has_clocks_too_wide(plant_, route, [this](ProcessId node) {
+    if (!ranking_) ranking_.emplace(plant_);
+    const auto [bound, added] = bounds_.try_emplace(node);
+    if (added)
+      bound->second = clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
+    return bound->second;
+  });
+}
+
 void Remainder::find_quorum(const Apart& apart, std::size_t first_newcomer) {
   std::vector<ProcessId> voters = plant_.replicas;
   std::erase_if(voters, [&](ProcessId id) { return id >= first_newcomer; });
@@ -153,7 +174,8 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       const bool plays = before.admit(id, route).empty();
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
-      std::optional<std::string> judged = plays ? admit(id, route) : once_mended;
+      std::optional<std::string> judged =
+          plays ? unless_muted(admit(id, route), before, after, route) : once_mended;
       if (judged && judged->empty() && once_mended) judged = once_mended;
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
@@ -174,11 +196,14 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
-  harm.judge_later = [&plant, &status, empty, admit, if_mended](DestinationId id, const Timeline& timeline) {
+  harm.judge_later = [&plant, &after, &status, empty, admit, if_mended](DestinationId id,
+                                                                        const Timeline& timeline) {
     const std::vector<Route> judged = status.possible_routes(id).all();
     for (const Route& route : status.possible_routes(id, timeline).all()) {
       if (std::ranges::count(judged, route) != 0) continue;
-      const auto cause = empty->admit(id, route).empty() ? admit(id, route) : if_mended(id, route);
+      const auto cause = empty->admit(id, route).empty()
+                             ? unless_muted(admit(id, route), *empty, after, route)
+                             : if_mended(id, route);
       if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);
     }
     return std::string();

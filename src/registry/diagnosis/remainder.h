@@ -1,14 +1,17 @@
 // A plant without some of its processes and links, and what it could still play.
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "clock/ranking.h"
 #include "registry/admission/admission.h"
 #include "registry/diagnosis/drain.h"
 
 namespace fabric::diagnosis {
 
 // By process: those that are drained, and those that are drained, stale, or replicas that cannot store.
+// A node counts as working while it runs, drained or not, since a route may have been forced onto it.
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status);
 std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status);
 
@@ -33,6 +36,7 @@ class Remainder {
   // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
   std::string admit(DestinationId destination, const Route& route);
   PlaneSet planes(DestinationId destination, const Route& route) const;  // that would bring it in time
+  bool mutes(const Route& route) const;  // since the stated asymmetries cannot prove its clocks
 
  private:
   void find_quorum(const Apart& apart, std::size_t first_newcomer);
@@ -43,13 +47,16 @@ class Remainder {
   Admission admission_;
   std::vector<bool> off_;
   std::vector<bool> in_touch_;  // with a majority of replicas; empty if there is none
+  mutable std::optional<clock::Ranking> ranking_;
+  mutable std::map<ProcessId, Nanos> bounds_;
 };
 
 // As Remainder::admit, or nothing at all for a route that is not to be judged.
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
 // Tries every route that may play. One that a fault has stopped must be able to play again, so it is
-// tried with `admit_mended`, for which every link and all but the drained processes work.
+// tried with `admit_mended`, for which every link and all but the drained processes work. `admit` must keep
+// `after` alive.
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Admit& admit_mended);
 

@@ -41,7 +41,7 @@ void with_case(const Front& front, ProcessId process, const web::Reply& reply,
     }
     if (auto refusal = unless_known(*status)) return reply(web::Ready{std::move(*refusal)});
     const Plant& plant = front.names->plant();
-    const std::string sending = front.sender_on_air == nullptr || !status->process(process).alive
+    const std::string sending = front.sender_on_air == nullptr
                                     ? ""
                                     : front.sender_on_air(plant, plant.processes[process].flows,
                                                           front.registry.settings(process), status->time());

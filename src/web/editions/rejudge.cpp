@@ -43,7 +43,7 @@ Verdict judge_drain(const registry::Context& context, ProcessId process, const S
   return {status->revision(), harm.objection, std::move(harm.judge_later),
           [&context, &plant, process, status, judge_third_parties = std::move(harm.judge_third_parties)] {
             std::string cause = judge_third_parties(third_parties_if_changed(context, status->revision()));
-            if (!cause.empty() || !status->process(process).alive) return cause;
+            if (!cause.empty()) return cause;
             return sender_on_air(plant, plant.processes[process].flows, settings_of(context, process),
                                  context.time());
           }};

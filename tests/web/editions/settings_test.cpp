@@ -77,6 +77,15 @@ TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
   EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
 }
 
+TEST_F(NodeSettings, NorIsOneWhoseControlIsCutOff) {
+  set("out2", setting_key::sender("guest", "audio"), connection(true));
+  sim.inject(
+      {.kind = FaultKind::partition, .start = sim.now(), .targets = {process("out2")}, .control_only = true});
+  run(4s);
+  ASSERT_FALSE(status(follower())->process(process("out2")).alive);
+  EXPECT_THAT(serialize(get("/api/v1/nodes/out2/drain")), HasSubstr("its IS-05 sender is enabled"));
+}
+
 TEST_F(NodeSettings, ARestoreWarnsOfADrainedSource) {
   await(take(leader(), "mon1", "guest"));
   const json::value backup = get("/api/v1/admin/backup");

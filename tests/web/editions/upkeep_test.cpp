@@ -1,0 +1,85 @@
+// Drains and changes that meet: what is drained may still play, and will come back.
+#include "plant/change.h"
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Upkeep : public Apply {
+ protected:
+  Upkeep()
+      : Apply(R"(
+    house_rate = 50
+    allow_faults = true
+    formats.small = { width = 32, height = 18 }
+    formats.mono = { channels = 1, encoding = "L16", packet_time = "1ms" }
+    defaults.source = { video = "small", audio = "mono" }
+    defaults.destination = { video = "small", audio = "mono" }
+    registry = [{ name = "reg{1..3}" }]
+    router = [{ name = "{hub,core,x,y,fibre,wan}" }]
+    node = [{ name = "{in,out,booth}" }]
+    link = [{ a = "hub", b = "{reg1,reg2,reg3,in,core,x,fibre}" }, { a = "y", b = "{x,out}" },
+            { a = "core", b = "out", delay = "2ms" }, { a = "hub", b = "wan", max_asymmetry = "200us" },
+            { a = "{fibre,wan}", b = "booth" }]
+    source = [{ name = "cam1", node = "in" }, { name = "guest", node = "booth" }]
+    destination = [{ name = "mon1", node = "out", route = "cam1", link_offset = "100ms" }])",
+              "") {}
+
+  std::string drain(const std::string& name) {
+    const Reply reply = send(follower(), "POST", "/api/v1/nodes/" + name + "/drain",
+                             json::object{{"id", std::to_string(++ids_)}});
+    run(3s);
+    return verdict(await(reply));
+  }
+};
+
+TEST_F(Upkeep, AChangeMustSuitTheRouterThatIsDrained) {
+  ASSERT_EQ(drain("core"), "\"accepted\"");
+  EXPECT_THAT(apply({{"2ms", "250ms"}}), HasSubstr("once what is drained has come back"));
+  EXPECT_EQ(apply({{"2ms", "3ms"}}), "\"accepted\"");
+}
+
+TEST_F(Upkeep, ARouteThatWasForcedFromADrainedNodeCounts) {
+  ASSERT_EQ(drain("booth"), "\"accepted\"");
+  submit({.id = "forced", .force = true, .routes = {route("mon1", "guest")}});
+  run(2s);
+  EXPECT_THAT(drain("out"), HasSubstr("would lose its output"));
+}
+
+TEST_F(Upkeep, TheOnlyPathThatProvesTwoClocksStays) {
+  RouteRequest mixed = route("mon1", "cam1");
+  mixed.flows.back() = route("mon1", "guest").flows.back();
+  ASSERT_EQ(submit({.id = "mixed", .routes = {mixed}})->outcome, Outcome::accepted);
+  run(2s);
+  EXPECT_THAT(drain("fibre"), HasSubstr("max_asymmetry"));
+  EXPECT_THAT(apply({{"\"{fibre,wan}\"", "\"wan\""}}), HasSubstr("max_asymmetry"));
+  EXPECT_EQ(drain("wan"), "\"accepted\"");
+}
+
+TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfTheRing) {
+  std::shared_ptr<const Plant> next;
+  Rig rig(R"(
+    source = [{ name = "cam1" }]
+    destination = [{ name = "pgm", node = "out1", link_offset = "60ms" }])");
+  Bytes ring;
+  rig.sim.on_ring = [&](ProcessId, Bytes mapped) { ring = mapped; };
+  rig.start();
+  const auto is_named = [&] {
+    return !std::ranges::search(ring.first(512), std::string_view("pgm")).empty();
+  };
+  ASSERT_TRUE(is_named());
+  const ProcessId node = rig.process("out1");
+  rig.sim.kill(node, false);
+  PlantText text = rig.plant.edition.text;
+  text.toml.replace(text.toml.find("60ms"), 4, "80ms");
+  next = next_edition(rig.plant, 1, text, {});
+  rig.other_files[node] = next.get();
+  rig.sim.start(node);
+  rig.run(100ms);
+  EXPECT_FALSE(is_named());
+}
+
+}  // namespace
+}  // namespace fabric::test
