@@ -14,6 +14,7 @@ struct PathChange {
   double unseen_fall = 0;  // of the round trip, which may have been all in either way
   double lowest = 0;       // that the round trip has been
   bool with_step = false;  // both ways changed at once and unalike, so a clock may have stepped just then
+  double swung = 0;        // the way out less the way in, of changes that were taken for steps
 
   double known() const { return in + out - unseen_fall; }
   bool operator==(const PathChange&) const = default;
@@ -25,6 +26,12 @@ struct FirstTrip {
   std::optional<RoundTrip> home;  // what it was before the first of those
   std::uint8_t survey = 0;        // counts the times that it was measured afresh on request, and wraps
   PathChange since{};             // from `now`
+
+  // For an end that has lost its own: it is of a path that is as short both ways as the shorter has become.
+  std::optional<RoundTrip> to_tell() const {
+    if (!now || since.with_step) return now;
+    return RoundTrip{now->value + 2 * std::min({since.in, since.out, 0.0}), now->doubt};
+  }
 
   bool supersedes(const FirstTrip& other) const {
     return now && (!other.now || static_cast<std::int8_t>(survey - other.survey) > 0);

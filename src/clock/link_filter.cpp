@@ -416,8 +416,8 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
   const FirstTrip& own = first_trip();
   if (told_.supersedes(own)) {
     symmetry_.start_from({.now = theirs, .survey = told_.survey});
-  } else if (starting && told_.survey == own.survey && own.now && !Symmetry::same(*own.now, delay) &&
-             !Symmetry::same(*own.now, theirs)) {
+  } else if (starting && told_.survey == own.survey && own.now && own.since == PathChange{} &&
+             !Symmetry::same(*own.now, delay) && !Symmetry::same(*own.now, theirs)) {
     symmetry_.start_from({theirs, own.home ? own.home : own.now, own.survey});
   }
 }

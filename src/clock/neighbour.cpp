@@ -324,7 +324,7 @@ void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)&
   const ptp::Message message{.sender = self_,
                              .port = port_ + 1,
                              .sequence = sequence,
-                             .first_delay = link_.first_trip().now,
+                             .first_delay = link_.first_trip().to_tell(),
                              .body = body};
   io_.send_clock(port_, ptp::write(message, buffer), token);
 }

@@ -40,7 +40,8 @@ json::value to_json(const PathChange& change) {
           {"out_ns", std::llround(change.out)},
           {"unseen_fall_ns", std::llround(change.unseen_fall)},
           {"lowest_ns", std::llround(change.lowest)},
-          {"with_step", change.with_step}};
+          {"with_step", change.with_step},
+          {"swung_ns", std::llround(change.swung)}};
 }
 
 PathChange path_change_in(const json::value* value) {
@@ -48,9 +49,12 @@ PathChange path_change_in(const json::value* value) {
   const auto nanos = [&](const char* key) {
     return static_cast<double>(value->at(key).to_number<std::int64_t>());
   };
-  return {nanos("in_ns"), nanos("out_ns"),
-          static_cast<double>(value->at("unseen_fall_ns").to_number<std::uint64_t>()), nanos("lowest_ns"),
-          value->at("with_step").as_bool()};
+  return {nanos("in_ns"),
+          nanos("out_ns"),
+          static_cast<double>(value->at("unseen_fall_ns").to_number<std::uint64_t>()),
+          nanos("lowest_ns"),
+          value->at("with_step").as_bool(),
+          nanos("swung_ns")};
 }
 
 std::optional<std::map<std::string, FirstTrip>> read_figures(const std::string& text) try {

@@ -86,11 +86,17 @@ void Symmetry::add(const Reading& reading, bool level) {
 
 void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   const Estimate<LocalTime> line = before.line.moved_to(after.line.at, wander_);
-  // A step leaves the round trip as it was.
-  if (same(before.trip, after.trip) || line.error > 2 * kSharpLine) return;
+  if (line.error > 2 * kSharpLine) return;
   const double grown = after.trip.value - before.trip.value;
   const double skew = 2 * to_double(after.line.value - line.value);  // the way out less the way in
   const double error = line.error + after.line.error;
+  PathChange& since = first_.since;
+  // A step leaves the round trip as it was. So does a queue that moves to the other way, as its end will
+  // show.
+  if (same(before.trip, after.trip)) {
+    if (since.in != since.out && std::abs(skew) > std::max(kPlainChange, 4 * error)) since.swung += skew;
+    return;
+  }
   const double slight = std::clamp(error, 2 * kDelayDeadband, to_double(kUndetectableStep));
   const bool alike = std::abs(skew) < std::min(slight, std::abs(grown) / 2);
   // A creep in one way bends the line along with it, within its error.
@@ -98,7 +104,6 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   const bool sudden = shift_ != 0 && std::abs(grown - shift_) < slight && std::abs(grown) > 2 * error;
   if (!plain && !(alike && sudden)) return;
 
-  PathChange& since = first_.since;
   const double stray = before.trip.value - expected().value;
   const bool accounted = since == PathChange{} ? same(expected(), before.trip) : std::abs(stray) < slight;
   const double crept = accounted ? 0 : stray;
@@ -111,13 +116,15 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
     if (grown < 0 && crept + grown > -slight) return;
     (skew * grown > 0 ? since.out : since.in) += grown;
   } else {
+    // A step now would not explain a way that was seen to shorten before.
+    since.with_step = since.with_step || std::min(since.in, since.out) > -kPlainChange;
     since.in += (grown - skew) / 2;
     since.out += (grown + skew) / 2;
-    since.with_step = true;
   }
-  if (since.unseen_fall == 0 && std::abs(since.out - since.in) < slight) {
+  const double apart = since.out - since.in;
+  if (since.unseen_fall == 0 && std::min(std::abs(apart), std::abs(apart + since.swung)) < slight) {
     follow(crept == 0 ? after.trip : expected());
-  } else if (alike && std::abs(since.out - since.in) < slight && same(*first_.now, after.trip)) {
+  } else if (alike && std::abs(apart) < slight && same(*first_.now, after.trip)) {
     since = {};
   }
 }

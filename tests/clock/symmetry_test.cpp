@@ -1,5 +1,6 @@
 // One fault after another on the same link. Neither added delay nor noise may make it pass for symmetric.
 #include "tests/clock/plants.h"
+#include "tests/known_issue.h"
 
 namespace fabric::test {
 namespace {
@@ -139,6 +140,49 @@ TEST(Symmetry, OneWayGainsAndTheOtherThenLosesAsMuch) {
     link.change(-by, 0us);
     link.change(0us, by);
     EXPECT_TRUE(link.plays());
+  }
+}
+
+TEST(Symmetry, WhatIsKnownOutlastsALostFileAndAStep) {
+  for (const char* loses : {"home", "away"}) {
+    OneLink link;
+    link.change(60us, 0us);
+    link.change(0us, -60us);
+    link[loses].disk.clear();
+    link[loses].start(link.now());
+    EXPECT_FALSE(link.plays());
+  }
+  OneLink link;
+  link.change(60us, 0us);
+  link.change(0us, -60us);
+  link.step(100us);
+  link.change(1ms, 0ms, 2s);
+  link.change(-1ms, 0ms);
+  EXPECT_FALSE(link.plays());
+}
+
+TEST(Symmetry, AQueueThatMovesToTheOtherWayLeavesNoMute) {
+  for (const Nanos queue : {50us, 1000us}) {
+    for (const Nanos gap : {-300ms, -50ms, 0ms, 50ms, 300ms}) {
+      OneLink link;
+      link.change(queue, 0us);
+      gap < 0ms ? link.change(0us, queue, -gap) : link.change(-queue, 0us, gap);
+      gap < 0ms ? link.change(-queue, 0us) : link.change(0us, queue);
+      link.change(0us, -queue);
+      EXPECT_TRUE(link.plays()) << queue / 1us << " us, " << gap / 1ms << " ms";
+    }
+  }
+}
+
+// Which way a creep is in is not measured. It is taken to be the one that changes at once.
+TEST(Symmetry, KnownIssueACreepAndAnOppositeChangeInTheOtherWayCancel) {
+  for (const bool creeps_first : {true, false}) {
+    OneLink link;
+    creeps_first ? link.creep(1us, 0us, 60) : link.change(60us, 0us);
+    ASSERT_FALSE(link.plays());
+    const KnownIssue issue("leaked");
+    creeps_first ? link.change(0us, -60us) : link.creep(0us, -1us, 60);
+    link.pass(5s);
   }
 }
 
