@@ -28,3 +28,20 @@ Changes of under 12 us count only while they last, or a busy host would pile the
 - *That to compare before and after is enough.* A queue, and a shorter path within the second that it takes to measure again, added up to a step. The first is now entered as soon as it has lasted 0.1 s.
 
 ## What is muted that played
+
+These are all the fixes to confirmation together. Each figure is the frames marked in one simulated minute of `drills/plants/two-venues.toml`, with `ptp_aware = false`.
+Of its 12,000 frames, 9,000 have two clocks, and 6,000 of those cross the jittery uplinks.
+
+| Fault | Two planes, before | After | Red only, before | After |
+|---|---|---|---|---|
+| none | 0 | 0 | 0 | 0 |
+| stalls of up to 24 ms, 5% of the time | 0 | 0 | 0 | 35 |
+| 1% loss on every link | 0 | 0 | 30 | 30 |
+| 6 us of jitter on red | 0 | 0 | 56 | 56 |
+| 10 us on red | 0 | 0 | 4,350 | 4,632 |
+| 20 us on red | 0 | 6 | 150 | 5,991 |
+| 6 us on both | 53 | 53 | 56 | 56 |
+| 10 us on both | 3,365 | 3,659 | 4,385 | 4,723 |
+| 20 us on both | 156 | 5,994 | 250 | 5,994 |
+
+A calm Larkspur still mutes nothing (`Larkspur.*` in `clock_test`).

@@ -13,3 +13,12 @@ Found by a model that tested the clocks on real processes and had written none o
 **Cost.** A path that gets shorter unseen, and comes back unseen or one way at a time, is muted until `fabric measure`. A queue would look the same.
 
 **Tests.** `Symmetry.*`, `Jitter.AfterARerouteLeavesNoMute` and `Jitter.DuringReroutesLeavesNoMute`.
+
+## What a second model found in the fix
+
+| How it showed | Cause | Now |
+|---|---|---|
+| A queue that moved to the other way, and then ended, muted for good. The fix had caused this. | The move kept the round trip, and was dropped as a step. | It is kept, and counts if the path then adds up to even. |
+| One way had grown and the other shrunk. A step beside a queue unmuted it, 60 us out. | A possible step forgave all that was known. | It does not forgive a way that had shortened. |
+| So did one end's lost file. | The other end told only its first round trip. | It tells that of its shorter way, twice. |
+| So does a creep in one way, with a sudden opposite change in the other. | The way of a creep is not measured. To assume the worse would mute for good after any queue that builds or drains slowly. | **Open**: `Symmetry.KnownIssue` |

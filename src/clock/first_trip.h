@@ -11,10 +11,11 @@ namespace fabric::clock {
 struct PathChange {
   double in = 0;  // as seen, of each way
   double out = 0;
-  double unseen_fall = 0;  // of the round trip, which may have been all in either way
-  double lowest = 0;       // that the round trip has been
-  bool with_step = false;  // both ways changed at once and unalike, so a clock may have stepped just then
-  double swung = 0;        // the way out less the way in, of changes that were taken for steps
+  double unseen_fall = 0;    // of the round trip, which may have been all in either way
+  double lowest = 0;         // that the round trip has been
+  bool may_mislead = false;  // a step or an unseen growth may be what makes a way seem shorter
+  double swung = 0;          // the way out less the way in, of changes that were taken for steps
+  bool in_part = false;      // some change was not seen, or not by itself
 
   double known() const { return in + out - unseen_fall; }
   bool operator==(const PathChange&) const = default;
@@ -29,7 +30,7 @@ struct FirstTrip {
 
   // For an end that has lost its own: it is of a path that is as short both ways as the shorter has become.
   std::optional<RoundTrip> to_tell() const {
-    if (!now || since.with_step) return now;
+    if (!now || since.may_mislead) return now;
     return RoundTrip{now->value + 2 * std::min({since.in, since.out, 0.0}), now->doubt};
   }
 

@@ -400,6 +400,11 @@ RoundTrip LinkFilter::delay() const {
   return {ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
 }
 
+// A best pair that is under the floor has its two ways from different paths, and its line is out by as much.
+Symmetry::Reading LinkFilter::reading(LocalTime now) const {
+  return {delay(), line(now, std::max(floor_ - slack_ - round_trip(best_), 0.0))};
+}
+
 void LinkFilter::measure_afresh() {
   const FirstTrip& latest = told_.supersedes(first_trip()) ? told_ : first_trip();
   symmetry_.start_from({.now = delay(), .survey = static_cast<std::uint8_t>(latest.survey + 1)});

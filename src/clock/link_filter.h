@@ -127,7 +127,7 @@ class LinkFilter {
   void follow_shift(double by_in, double by_out);
   double hidden_asymmetry() const;
   Estimate<LocalTime> line(LocalTime now, double asymmetry) const;
-  Symmetry::Reading reading(LocalTime now) const { return {delay(), line(now, 0)}; }
+  Symmetry::Reading reading(LocalTime now) const;
   std::optional<Pair> contemporary(const Pair& pair);
   Verdict measure(LocalTime now, const Pair& pair);
   bool is_blunted_by_its_past() const;

@@ -40,8 +40,9 @@ json::value to_json(const PathChange& change) {
           {"out_ns", std::llround(change.out)},
           {"unseen_fall_ns", std::llround(change.unseen_fall)},
           {"lowest_ns", std::llround(change.lowest)},
-          {"with_step", change.with_step},
-          {"swung_ns", std::llround(change.swung)}};
+          {"may_mislead", change.may_mislead},
+          {"swung_ns", std::llround(change.swung)},
+          {"in_part", change.in_part}};
 }
 
 PathChange path_change_in(const json::value* value) {
@@ -53,8 +54,9 @@ PathChange path_change_in(const json::value* value) {
           nanos("out_ns"),
           static_cast<double>(value->at("unseen_fall_ns").to_number<std::uint64_t>()),
           nanos("lowest_ns"),
-          value->at("with_step").as_bool(),
-          nanos("swung_ns")};
+          value->at("may_mislead").as_bool(),
+          nanos("swung_ns"),
+          value->at("in_part").as_bool()};
 }
 
 std::optional<std::map<std::string, FirstTrip>> read_figures(const std::string& text) try {

@@ -94,7 +94,10 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   // A step leaves the round trip as it was. So does a queue that moves to the other way, as its end will
   // show.
   if (same(before.trip, after.trip)) {
-    if (since.in != since.out && std::abs(skew) > std::max(kPlainChange, 4 * error)) since.swung += skew;
+    if (since.in != since.out && std::abs(skew) > std::max(kPlainChange, 4 * error)) {
+      since.swung += skew;
+      since.in_part = true;
+    }
     return;
   }
   const double slight = std::clamp(error, 2 * kDelayDeadband, to_double(kUndetectableStep));
@@ -108,6 +111,7 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   const bool accounted = since == PathChange{} ? same(expected(), before.trip) : std::abs(stray) < slight;
   const double crept = accounted ? 0 : stray;
   if (crept != 0 && (alike || grown < 0) && same(expected(), after.trip)) return;
+  if (crept > kPlainChange) doubt_account();
   if (alike) {
     since.in += grown / 2;
     since.out += grown / 2;
@@ -116,17 +120,24 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
     if (grown < 0 && crept + grown > -slight) return;
     (skew * grown > 0 ? since.out : since.in) += grown;
   } else {
-    // A step now would not explain a way that was seen to shorten before.
-    since.with_step = since.with_step || std::min(since.in, since.out) > -kPlainChange;
+    doubt_account();
     since.in += (grown - skew) / 2;
     since.out += (grown + skew) / 2;
   }
   const double apart = since.out - since.in;
   if (since.unseen_fall == 0 && std::min(std::abs(apart), std::abs(apart + since.swung)) < slight) {
     follow(crept == 0 ? after.trip : expected());
+    if (crept > kPlainChange) since.lowest = crept;
   } else if (alike && std::abs(apart) < slight && same(*first_.now, after.trip)) {
     since = {};
   }
+}
+
+// What is missed now does not explain a way that was seen to shorten before.
+void Symmetry::doubt_account() {
+  PathChange& since = first_.since;
+  since.may_mislead = since.may_mislead || std::min(since.in, since.out) > -kPlainChange;
+  since.in_part = true;
 }
 
 // A path that has changed alike both ways is as symmetric as it was.
@@ -140,7 +151,9 @@ void Symmetry::follow(const RoundTrip& trip) {
 bool Symmetry::has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) const {
   const PathChange& since = first_.since;
   const double by = figure.value - first_.now->value;
-  const bool one_way_is_shorter = !since.with_step && 2 * std::min(since.in, since.out) < by - kPlainChange;
+  // Delays that have all passed leave the shortest path that is known, however many of them were missed.
+  const bool sure = !since.may_mislead && !(since.in_part && by < 0);
+  const bool one_way_is_shorter = sure && 2 * std::min(since.in, since.out) < by - kPlainChange;
   return same(figure, trip) && since.lowest > by - kPlainChange && !one_way_is_shorter;
 }
 
@@ -155,6 +168,7 @@ void Symmetry::on_fall(const RoundTrip& trip) {
   if (const double by = trip.value - first_.now->value; by < since.lowest - plain) since.lowest = by;
   const double fall = expected().value - trip.value;
   if (fall < plain) return;
+  since.in_part = true;
   // A queue that came at once may drain slowly.
   double& longer = since.in > since.out ? since.in : since.out;
   const double drained = std::clamp(longer - std::max(std::min(since.in, since.out), 0.0), 0.0, fall);

@@ -47,6 +47,7 @@ class Symmetry {
   void remember(const Reading& reading);
   void on_seen_change(const Reading& before, const Reading& after);
   void on_fall(const RoundTrip& trip);
+  void doubt_account();
   void follow(const RoundTrip& trip);
   bool has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) const;
 

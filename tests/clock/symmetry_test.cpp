@@ -201,6 +201,35 @@ TEST(Symmetry, ARerouteDuringAShortCutIsFollowed) {
   EXPECT_TRUE(link.plays());
 }
 
+// Delays in one way or both, and cuts, which overlap and all pass.
+bool plays_after_passing_faults(std::uint64_t seed) {
+  OneLink link(seed);
+  Dice dice(seed, 2);
+  std::multimap<Nanos, std::function<void()>> events;
+  for (int fault = 0; fault < 4; ++fault) {
+    const Nanos from = dice.between(0s, 6s);
+    const Nanos until = from + dice.between(50ms, 4s);
+    const Nanos delay = dice.between(50us, 2ms);
+    const std::uint64_t ways = dice.below(4);
+    for (const int sign : {1, -1}) {
+      events.emplace(sign > 0 ? from : until, [=, &link] {
+        if (ways == 0) link.cut("home", "away", sign > 0);
+        lengthen(link, ways % 2 != 0 ? sign * delay : 0ns, ways / 2 != 0 ? sign * delay : 0ns);
+      });
+    }
+  }
+  const TrueTime began = link.now();
+  for (const auto& [at, act] : events) {
+    link.pass(began + at - link.now());
+    act();
+  }
+  return link.plays();
+}
+
+TEST(Symmetry, DelaysAndCutsThatHavePassedLeaveNoMute) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) EXPECT_TRUE(plays_after_passing_faults(seed)) << seed;
+}
+
 // Among so few lengths, round trips recur all the time. Only a change that keeps the round trip is left out.
 TEST(Symmetry, DrawnPathsPlayJustWhileTheyAreSymmetric) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {

@@ -1,0 +1,14 @@
+# A plane that could not carry the route was shown as protection
+
+Found by a model that tested the clocks on real processes and had written none of them.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `both` between the outages of a flapping plane. | The last loss was kept with the flow's path, and went with it. | It is kept for the source's node and the plane. | `PlaneTrustTest.LossesCountTogether` |
+| `both` with 100 us in one way of blue, which muted once red died. | Blue's router took red's time from a node, and offered it back. | Adverts also sum each plane's own links, which makes them 8 bytes longer. | `LonePlane.NorIsOneWhoseRouterTakes` |
+| `both`, and black after 80 s on blue alone. | Each plane was judged by the leans of the better. | Each is judged by its own links. | `RealLinks.APlaneByWhichTheClocks` |
+| `why` was silent, or blamed packets, when a plane could not prove two clocks. | It read the node's verdict, and status made its own. | Both ask `would_mute_alone`. | `LonePlane.WhyNames` |
+
+**Open.** A plane that loses packets less often than every 3 s is `both` in between (`PlaneTrustTest.KnownIssue`). We tried doubting it until its next loss was overdue.
+But a plane that had failed three times and was then sound took over 5 s to count again, which `drills.router-loss` forbids.
+`why --at` does not know of a plane's bounds in the past.
