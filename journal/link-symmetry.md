@@ -45,3 +45,4 @@ Of its 12,000 frames, 9,000 have two clocks, and 6,000 of those cross the jitter
 | 20 us on both | 156 | 5,994 | 250 | 5,994 |
 
 A calm Larkspur still mutes nothing (`Larkspur.*` in `clock_test`).
+On real processes, one plane with a stated clump of 10 ms had 145 of 7,600 frames marked, where it had had 32. That was not traced.

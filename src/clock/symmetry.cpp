@@ -93,13 +93,12 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   PathChange& since = first_.since;
   // A step leaves the round trip as it was. So does a queue that moves to the other way, as its end will
   // show.
-  if (same(before.trip, after.trip)) {
-    if (since.in != since.out && std::abs(skew) > std::max(kPlainChange, 4 * error)) {
-      since.swung += skew;
-      since.in_part = true;
-    }
-    return;
+  if (std::abs(grown) < kPlainChange && std::abs(skew) > std::max(2 * kPlainChange, 4 * error) &&
+      since.in != since.out) {
+    since.swung += skew;
+    since.in_part = true;
   }
+  if (same(before.trip, after.trip)) return;
   const double slight = std::clamp(error, 2 * kDelayDeadband, to_double(kUndetectableStep));
   const bool alike = std::abs(skew) < std::min(slight, std::abs(grown) / 2);
   // A creep in one way bends the line along with it, within its error.
@@ -127,7 +126,7 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   const double apart = since.out - since.in;
   if (since.unseen_fall == 0 && std::min(std::abs(apart), std::abs(apart + since.swung)) < slight) {
     follow(crept == 0 ? after.trip : expected());
-    if (crept > kPlainChange) since.lowest = crept;
+    if (crept > kPlainChange) since = {.lowest = crept, .may_mislead = true};
   } else if (alike && std::abs(apart) < slight && same(*first_.now, after.trip)) {
     since = {};
   }
@@ -152,7 +151,8 @@ bool Symmetry::has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) con
   const PathChange& since = first_.since;
   const double by = figure.value - first_.now->value;
   // Delays that have all passed leave the shortest path that is known, however many of them were missed.
-  const bool sure = !since.may_mislead && !(since.in_part && by < 0);
+  const bool evens_out = since.swung != 0 && std::abs(since.out - since.in + since.swung) < kPlainChange;
+  const bool sure = !since.may_mislead && !evens_out && !(since.in_part && by < 0);
   const bool one_way_is_shorter = sure && 2 * std::min(since.in, since.out) < by - kPlainChange;
   return same(figure, trip) && since.lowest > by - kPlainChange && !one_way_is_shorter;
 }
@@ -168,7 +168,7 @@ void Symmetry::on_fall(const RoundTrip& trip) {
   if (const double by = trip.value - first_.now->value; by < since.lowest - plain) since.lowest = by;
   const double fall = expected().value - trip.value;
   if (fall < plain) return;
-  since.in_part = true;
+  doubt_account();
   // A queue that came at once may drain slowly.
   double& longer = since.in > since.out ? since.in : since.out;
   const double drained = std::clamp(longer - std::max(std::min(since.in, since.out), 0.0), 0.0, fall);
