@@ -25,3 +25,5 @@ Found by a model that tested the clocks on real processes and had written none o
 | Mixes of passing delays and cuts muted for good in 3 of 49 runs. The fix had caused this too. | A growth in a cut was not entered, but its fall was, so one way seemed shorter than ever. | After a change that was missed, a fall to the first round trip is believed (`Symmetry.DelaysAndCuts`). |
 
 The widened search found one more, `drills.seed-30000000893`. A line that was drawn from two paths passed for sharp, and its error now counts that.
+
+**Open.** Of 400 drawn mixes of passing delays and cuts on one plane, one played 7 frames misaligned and one stayed muted. Neither is traced. They are `Symmetry.KnownIssuePassing*`, and the passing test runs the first 150.

@@ -230,6 +230,17 @@ TEST(Symmetry, DelaysAndCutsThatHavePassedLeaveNoMute) {
   for (std::uint64_t seed = 0; seed < 150; ++seed) EXPECT_TRUE(plays_after_passing_faults(seed)) << seed;
 }
 
+// Of 400 seeds. Neither is traced.
+TEST(Symmetry, KnownIssuePassingDelaysAndCutsCanMisalignAFewFrames) {
+  const KnownIssue issue("leaked");
+  plays_after_passing_faults(204);
+}
+
+TEST(Symmetry, KnownIssuePassingDelaysAndCutsCanLeaveAMute) {
+  const KnownIssue issue("plays_after_passing_faults");
+  EXPECT_TRUE(plays_after_passing_faults(293));
+}
+
 // Among so few lengths, round trips recur all the time. Only a change that keeps the round trip is left out.
 TEST(Symmetry, DrawnPathsPlayJustWhileTheyAreSymmetric) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
