@@ -225,11 +225,6 @@ Salvaged wanted_routes(const Context& context, const State& state, bool restorin
 
 }  // namespace
 
-bool nodes_are_estranged(const Context& context) {
-  return std::ranges::any_of(context.evidence.all(),
-                             [&](const LatestReport& said) { return shuns(said.era, context.era()); });
-}
-
 Salvaged held_routes(Context& context, const Restored* restored) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   if (lacks_nothing(context) && context.state.unadopted().empty())

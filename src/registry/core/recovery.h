@@ -2,12 +2,10 @@
 #pragma once
 
 #include "registry/planning/context.h"
+#include "registry/planning/lost_salvos.h"
 #include "registry/state/restored.h"
 
 namespace fabric::registry {
-
-// Whether any node holds routes that this registry has lost, and so takes none from it.
-bool nodes_are_estranged(const Context& context);
 
 // As it would be once the nodes that it hears are adopted. The clock must be locked, as for `start_epoch`.
 Salvaged held_routes(Context& context, const Restored* restored);

@@ -2,6 +2,11 @@
 
 namespace fabric::registry {
 
+bool nodes_are_estranged(const Context& context) {
+  return std::ranges::any_of(context.evidence.all(),
+                             [&](const LatestReport& said) { return shuns(said.era, context.era()); });
+}
+
 std::optional<ProcessId> may_hold(const Context& context, const SalvoRequest& request) {
   if (is_edit(verb_of(request.intent))) return std::nullopt;
   const Plant& plant = context.plant;

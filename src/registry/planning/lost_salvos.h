@@ -6,6 +6,9 @@
 
 namespace fabric::registry {
 
+// Whether any node holds routes that this registry has lost, and so takes none from it.
+bool nodes_are_estranged(const Context& context);
+
 // A node that awaits adoption, and would hold the salvo if this request were a resend of it.
 std::optional<ProcessId> may_hold(const Context& context, const SalvoRequest& request);
 

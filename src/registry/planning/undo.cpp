@@ -1,6 +1,7 @@
 #include "registry/planning/undo.h"
 
 #include "control/digest.h"
+#include "registry/planning/lost_salvos.h"
 #include "registry/state/as_run.h"
 
 namespace fabric::registry {
@@ -108,6 +109,9 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
   const History& history = context.state.history();
   const std::string_view user = user_of(request.who);
   std::string& subject = std::get<ask::Undo>(request.intent).salvo;
+  if (subject.empty() &&
+      nodes_are_estranged(context))  // its user's last salvo may be one that the log has lost
+    return std::string(kEstranged);
   const auto record = subject.empty() ? history.last_of(user) : history.record(digest(subject));
   if (!record && subject.empty() && context.log->epoch() != 0) {
     return fmt::format(

@@ -62,6 +62,30 @@ class GoneBack : public testing::Test, public Rig {
   int ids_ = 0;
 };
 
+TEST_F(GoneBack, ABareUndoDoesNotTakeAnOlderSalvoForTheLast) {
+  take("mon1", "cam2");
+  copy_disks();
+  take("far1", "cam2");
+  restart_replicas(true);
+  EXPECT_THAT(submit({.id = "undo", .intent = ask::Undo{}})->reason, HasSubstr("fabric recover"));
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+TEST_F(GoneBack, KnownIssueALockSplitsNoCueThatAnEstrangedNodeHolds) {
+  const KnownIssue issue("the cue is split");
+  const std::vector routes{route("mon1", "cam2"), route("far1", "cam2")};
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(10s), .require_all = true, .routes = routes})->outcome,
+            Outcome::accepted);
+  run(200ms);
+  copy_disks();
+  take("far2", "cam2");
+  restart_replicas(true);
+  submit({.id = "lock", .routes = {{plant.destination_ids.at("mon1")}}, .intent = ask::Lock{"on air"}});
+  run(10s);
+  EXPECT_EQ(playing("mon1"), playing("far1")) << "the cue is split";
+}
+
 TEST_F(GoneBack, TakesAreRefusedUntilARecoveryHoweverFarTheRevisionsRunOn) {
   take("mon1", "cam2");
   copy_disks();

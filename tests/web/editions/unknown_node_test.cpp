@@ -1,4 +1,5 @@
 // What the registry may say and do while a node holds routes, locks and salvos that the log lacks.
+#include "tests/known_issue.h"
 #include "tests/web/editions/forced_recovery.h"
 
 namespace fabric::test {
@@ -55,6 +56,14 @@ TEST_F(UnadoptedNode, WhatCannotTouchItGoesAhead) {
   EXPECT_THAT(said("GET", "nodes/reg1/drain"), HasSubstr(R"("possible":true)"));
   EXPECT_THAT(said("PUT", "saved/far", R"({"id": "save", "current": ["far1"]})"), HasSubstr("accepted"));
   EXPECT_EQ(change(survivor, {kMoreCameras}), "\"accepted\"");
+}
+
+TEST_F(UnadoptedNode, KnownIssueAFireOfNoSavedSalvoIsRejected) {
+  const KnownIssue issue("it has no verdict");
+  lose_survivor();
+  recover_without_it();
+  EXPECT_EQ(submit(survivor, {.id = "fire", .intent = ask::Fire{.name = "none"}})->outcome, Outcome::rejected)
+      << "it has no verdict";
 }
 
 TEST_F(UnadoptedNode, ItsRoutesAreNotCopiedUntilItIsBack) {

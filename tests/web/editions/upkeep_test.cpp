@@ -67,7 +67,7 @@ TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfThe
   rig.sim.on_ring = [&](ProcessId, Bytes mapped) { ring = mapped; };
   rig.start();
   const auto is_named = [&] {
-    return !std::ranges::search(ring.first(512), std::string_view("pgm")).empty();
+    return std::string(ring.begin(), ring.begin() + 512).find("pgm") != std::string::npos;
   };
   ASSERT_TRUE(is_named());
   const ProcessId node = rig.process("out1");
