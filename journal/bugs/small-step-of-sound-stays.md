@@ -18,6 +18,6 @@ A picture that stepped by whole frames, with its first packet late, passed for d
 
 **Wrong second try.** A tester of the fix found that timestamps which wobble left up to 101 samples behind, where 0.7.0 left none: a jump of one sample, or across a gap, was believed, and its return taken off.
 And a true loss of half a packet was taken for a step. A wobble is now taken off both ways, a lone jump goes on trial, and a picture's change that undoes the last is judged as that was.
-A locked picture's lasting change that is smaller than the jitter is still judged from three frames, and may be wrong.
+A locked picture's lasting change that is smaller than the jitter is judged over half a second, and may still be wrong.
 
 **Tests.** `Wobble.*`, `Step.OfAnySizeIsTakenOffThoughThePathJitters`, `Pause.OfSoundIsNoStepThoughThePathJitters`, `Step.OfAPictureByWholeFramesIsTakenOffThoughItsFirstPacketIsLate`.

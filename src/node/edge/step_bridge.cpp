@@ -303,6 +303,8 @@ bool StepBridge::follow_phase(const Piece& piece) {
   if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
 
   const Nanos size = time_of(change);
+  // The best of three arrivals is no finer than a path's jitter.
+  if (locked() && abs(size) < kRounding && drifted_.frames * frame() < kSmallJumpsTrial) return false;
   // A change that undoes the last is judged as that was, or errors that jitter causes would add up.
   const auto undoes = [&](std::int64_t earlier) {
     return abs(size) <= kSmallJump && std::abs(earlier + change) <= 2;

@@ -327,8 +327,8 @@ TEST(Phase, KnownIssueOfALockedPictureThatMovesByLessThanTheJitterIsFollowed) {
   const test::KnownIssue issue("sync_error()");
   Studio studio(kLocked);
   studio.video({.until = 2s, .delay = 1ms});
-  studio.video({.from = 2s, .until = 2200ms, .delay = 800us, .phase = 200us});
-  studio.video({.from = 2200ms, .delay = 1ms, .phase = 200us});
+  studio.video({.from = 2s, .until = 2800ms, .delay = 800us, .phase = 200us});
+  studio.video({.from = 2800ms, .delay = 1ms, .phase = 200us});
   studio.audio({});
   studio.play(4s);
   expect_nothing_wrong(studio.play(5s));
