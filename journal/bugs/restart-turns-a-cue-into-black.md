@@ -13,3 +13,5 @@ The rule hangs on a new field, so an old log replays as it did.
 **Cost.** A cue is cancelled on all its levels though only one has lost its source.
 
 **Test.** `Stored.ARestartStopsACueWhoseSourceIsGoneAndAllThatWasRequiredWithIt` in `registry_test`.
+
+**What the fix broke.** A model that tested it found that a cue which had aired, but was not settled, was cancelled too, and its other output went back. Only a cue that is still ahead is now stopped. The same test covers it.

@@ -19,3 +19,6 @@ release has run on it, so at that one restart the voters are only counted.
 **What was weighed.** The first try asked for a recovery even in one folder, which an existing test rightly refused.
 Beginning the epoch unasked would let one host's trial set aside what a running quorum confirms. Refusing to vote as well as to
 stand would let one old disk stop an election; the fullest log knows the latest voters, so its word is enough.
+
+**Open.** A model that tested the fix found two more cases, which have no test yet. A log of 0.7.0 has no names, so an upgrade that also replaces two of three replicas still loses what the third lacks.
+The log's catalog has the names, and is left to try. And replicas that are all renamed with their folders now need a forced recovery.

@@ -44,7 +44,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   const Translation translation(*before, *next.catalog(), entry.thorough());
   takes().abandon_removed(translation.removed_destinations(),
                           made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
-  if (entry.stops_cues()) takes().stop_sourceless(translation);
+  if (entry.stops_cues()) takes().stop_sourceless(translation, made);
 
   const Schedule old = std::exchange(schedule_, std::move(next));
   if (entry.thorough()) {

@@ -32,7 +32,7 @@ class TakeChanges {
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
-  void stop_sourceless(const Translation& translation);
+  void stop_sourceless(const Translation& translation, PlantTime now);
 
   // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,

@@ -27,15 +27,16 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
   return commit();
 }
 
-// Nobody asked for the black or silence that such a cue would become. A take that was asked for at once is
-// its destination's route already, and fares as any route does.
-void TakeChanges::stop_sourceless(const Translation& translation) {
+// Nobody asked for the black or silence that such a cue would become. A take that was asked for at once, or
+// has come due, is its destination's route already, and fares as any route does.
+void TakeChanges::stop_sourceless(const Translation& translation, PlantTime now) {
   const std::string cause =
       "cancelled by a restart with a plant file in which its source is gone, or no longer fits";
   std::vector<std::pair<SalvoKey, DestinationId>> cues;
   for (DestinationId id = 0; id < schedule_.size(); ++id) {
     for (const Take& take : schedule_[id].takes) {
-      if (!take.immediate && !take.repair && translation.loses_source(id, take.flows))
+      if (!take.immediate && !take.repair && schedule_.due(id, take.place) > now &&
+          translation.loses_source(id, take.flows))
         cues.emplace_back(take.key, id);
     }
   }

@@ -295,6 +295,13 @@ TEST_F(Stored, ARestartStopsACueWhoseSourceIsGoneAndAllThatWasRequiredWithIt) {
   EXPECT_EQ(as_before.timeline(0).takes.at(0).flows[0], kNoFlow);
 
   entry.mutable_catalog()->set_stops_cues(true);
+  State once_due;
+  once_due.restore(pieces(state.snapshot()));
+  pb::Entry later = entry;
+  later.set_made(Nanos{1h}.count());
+  once_due.apply(later);
+  EXPECT_EQ(once_due.timeline(1).takes.size(), 1) << "a cue that has come due may have aired";
+
   apply(entry);
   for (const DestinationId id : {0, 1, 2}) {
     EXPECT_TRUE(state.timeline(id).takes.empty()) << id;
