@@ -171,6 +171,7 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
     if (!stream->active(now) || stream->lateness() - leader.lateness() > holdable(stream->flow())) continue;
     latest = std::max(latest, stream->buffer_used());
   }
+  if (latest == Nanos::min()) return;  // no stream is running, so none has drifted
   const Nanos margin = leader.flow().input_buffer / 2;
   const Rate rate = leader.flow().format.rate;
   const Nanos frame = frame_period(rate);
