@@ -10,4 +10,7 @@ Found by two models, one testing the clients and one the store.
 
 **Cost.** A question that waits a second behind a long one gets 503, and the command asks again.
 
-**Tests.** `http.QueryQueue.*` and `cli.Limits.Queries`.
+**Tests.** `http.QueryQueue.*`, `http.Server.RefusesAQueryThatFindsTheQueueFull` and `diagnosis.QueryLimit.*`.
+
+**A wrong test.** The first test sent bursts of 500 questions to a real replica until one was refused. It needed the client to be faster than the replica.
+It passed where it was written, and on another machine it met no refusal in a minute, in both builds. The tests above hold the answering thread still, so no speed matters.

@@ -30,7 +30,7 @@ endforeach()
 add_test(NAME cli.AsTyped COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/as_typed.py)
 set_tests_properties(cli.AsTyped PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
-foreach(suite Queries Uploads Exports)
+foreach(suite Uploads Exports)
   add_test(NAME cli.Limits.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/limits.py ${suite})
   set_tests_properties(cli.Limits.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()

@@ -4,7 +4,6 @@ import ssl
 import subprocess
 import tempfile
 import unittest
-from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -21,23 +20,6 @@ def plant_with(test: unittest.TestCase, names: str, more: str = "") -> RunningPl
     plant = RunningPlant(file)
     test.addCleanup(plant.stop)
     return plant
-
-
-class Queries(unittest.TestCase):
-    def test_questions_about_drains_and_the_as_run_log_do_not_queue_without_limit(self) -> None:
-        plant = plant_with(self, "wall{1..1000}", ", route = 'slow'")
-
-        def some_are_refused(target: str) -> bool:
-            with ExitStack() as held:
-                address = ("127.0.0.1", urlsplit(plant.url).port or 0)
-                links = [held.enter_context(socket.create_connection(address)) for _ in range(500)]
-                for link in links:
-                    link.sendall(f"GET /api/v1/{target} HTTP/1.0\r\n\r\n".encode())
-                replies = [link.makefile("rb").read() for link in links]
-            return any(b"too many queries" in reply for reply in replies)
-
-        for target in ("nodes/hub/drain", "as-run?all=true&limit=100000"):
-            wait_until(lambda: some_are_refused(target), f"a burst of {target} meets the limit")
 
 
 class Uploads(unittest.TestCase):

@@ -8,6 +8,7 @@
 #include <future>
 #include <latch>
 #include <list>
+#include <list>
 #include <semaphore>
 
 #include "tests/known_issue.h"
@@ -364,6 +365,32 @@ TEST(Server, AnswersAChangeWhileEveryQueryThreadIsBusy) {
   EXPECT_THAT(RawClient(served, "POST / HTTP/1.0\r\n\r\n").read_all(), EndsWith("done"));
   release.count_down();
   for (RawClient& query : queries) EXPECT_THAT(query.read_all(), EndsWith("done"));
+}
+
+TEST(Server, RefusesAQueryThatFindsTheQueueFull) {
+  std::atomic<std::size_t> building = 0;
+  std::latch queued_or_refused(5);
+  std::latch release(1);
+  const auto handle = [&](const web::Request&, const web::Reply& reply) {
+    reply([&] {
+      ++building;
+      release.wait();
+      return web::Response{.body = "done"};
+    });
+    queued_or_refused.count_down();
+  };
+  const Served served(handle, {.queued_queries = 2, .query_wait = std::chrono::hours(1)});
+  std::list<RawClient> queries;
+  while (queries.size() < 5) {
+    queries.emplace_back(served, "GET / HTTP/1.0\r\n\r\n");
+    while (queries.size() == 2 && building < 2) std::this_thread::yield();  // until both threads are held
+  }
+  queued_or_refused.wait();
+  release.count_down();
+  std::vector<std::string> replies;
+  for (RawClient& query : queries) replies.push_back(query.read_all());
+  EXPECT_THAT(replies, testing::Contains(EndsWith("done")).Times(4));
+  EXPECT_THAT(replies, testing::Contains(testing::HasSubstr("too many queries")).Times(1));
 }
 
 TEST(Server, IgnoresAReplyThatComesAfterItHasGone) {
