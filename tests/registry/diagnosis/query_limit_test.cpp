@@ -42,8 +42,7 @@ class QueryLimit : public testing::Test {
 
   bool is_reader_held_ = false;
   Plant plant_ = parse_plant(kTwoPlanes);
-  lab::Simulation world_{plant_, 1, TrueTime{} + 1'700'000'000s,
-                         std::bind_front(&QueryLimit::start, this)};
+  lab::Simulation world_{plant_, 1, TrueTime{} + 1'700'000'000s, std::bind_front(&QueryLimit::start, this)};
 };
 
 TEST_F(QueryLimit, QuestionsThatTheAsRunLogsThreadHasNoRoomForAreRefused) {

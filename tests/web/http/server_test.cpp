@@ -8,7 +8,6 @@
 #include <future>
 #include <latch>
 #include <list>
-#include <list>
 #include <semaphore>
 
 #include "tests/known_issue.h"
