@@ -137,7 +137,7 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     return cause.empty() ? once_undrained(id, route) : cause;
   };
   const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
-  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
+  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards), *mended,
                            admit_by_both(admit_mended, by_laggards));
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *after);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *mended);

@@ -44,7 +44,7 @@ Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<cons
     return {std::move(cause)};
   const Admit by_laggards = admit_by_laggards(status, links_up, plant, process);
   Harm harm = judge_routes(plant, status, links_up, *after,
-                           admit_by_both(std::bind_front(&Remainder::admit, after), by_laggards),
+                           admit_by_both(std::bind_front(&Remainder::admit, after), by_laggards), *mended,
                            admit_by_both(std::bind_front(&Remainder::admit, mended), by_laggards));
   if (harm.objection.empty()) harm.objection = drain_touches_unadopted(status, process);
   harm.judge_third_parties = std::bind_front(lost_third_party_take, std::cref(plant), std::move(lost));

@@ -158,10 +158,13 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 }
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended) {
+                  const Remainder& after, const Admit& admit, const Remainder& after_mended,
+                  const Admit& admit_mended) {
   const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
-  const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
-    return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
+  const auto if_mended = [mended, admit_mended, &after_mended](DestinationId id, const Route& route) {
+    return mended->admit(id, route).empty()
+               ? unless_muted(admit_mended(id, route), *mended, after_mended, route)
+               : std::nullopt;
   };
   Remainder before(plant, status.contents().measured, out_of_service(plant, status), links_up, apart(status));
   Harm harm;

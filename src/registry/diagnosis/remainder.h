@@ -55,9 +55,10 @@ class Remainder {
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
 // Tries every route that may play. One that a fault has stopped must be able to play again, so it is
-// tried with `admit_mended`, for which every link and all but the drained processes work. `admit` must keep
-// `after` alive.
+// tried with `admit_mended`, for which every link and all but the drained processes work. They must keep
+// `after` and `after_mended` alive.
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended);
+                  const Remainder& after, const Admit& admit, const Remainder& after_mended,
+                  const Admit& admit_mended);
 
 }  // namespace fabric::diagnosis

@@ -58,6 +58,18 @@ TEST_F(Upkeep, TheOnlyPathThatProvesTwoClocksStays) {
   EXPECT_EQ(drain("wan"), "\"accepted\"");
 }
 
+TEST_F(Upkeep, SoItDoesWhileTheRoutesNodeIsDown) {
+  RouteRequest mixed = route("mon1", "cam1");
+  mixed.flows.back() = route("mon1", "guest").flows.back();
+  ASSERT_EQ(submit({.id = "mixed", .routes = {mixed}})->outcome, Outcome::accepted);
+  run(2s);
+  sim.kill(process("out"), false);
+  run(4s);
+  EXPECT_THAT(drain("fibre"), HasSubstr("max_asymmetry"));
+  EXPECT_THAT(apply({{"\"{fibre,wan}\"", "\"wan\""}}), HasSubstr("max_asymmetry"));
+  EXPECT_EQ(drain("wan"), "\"accepted\"");
+}
+
 TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfTheRing) {
   std::shared_ptr<const Plant> next;
   Rig rig(R"(
