@@ -10,7 +10,11 @@ Found by a model that tested the NMOS connectors and had written none of them.
 socket.
 
 **Cost.** IS-05 has no way to refuse a stale request, so a pause between that check and the write itself would still let one through.
-A model that tested NMOS showed that on real processes, and it is open: the device stays on the earlier take, with no alarm. Its test is the known issue of `nmos_registry.EndToEnd.Waiting`.
-Left to try: a leader that finds, after a write, that its time had run out asks its successor to deliver the last take again.
+A model that tested NMOS showed that on real processes: the device stayed on the earlier take, with no alarm.
 
-**Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`.
+**Second fix.** When a receiver registers that it has left its last take, the leader reads its `/active`. If that names the instant of one of the fabric's earlier takes for it, the last take is handed over again.
+The earlier source still plays until then, which no controller of IS-05 can prevent. The instants of the last 20,000 takes are kept in memory.
+
+**Rejected.** Having the paused leader tell its successor fails if it then dies, or if the network held the request. Counting any earlier instant as stale would overturn a controller that gives UTC for TAI.
+
+**Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`, and two cases of `nmos_registry.EndToEnd.Waiting`.

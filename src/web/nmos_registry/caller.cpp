@@ -105,6 +105,13 @@ void Caller::call(const Device& device, const stored::Order& order, const Earlie
                                           std::move(halt)}] { find_api(forwarded); });
 }
 
+void Caller::put_right(const Device& device, const stored::Order& order, std::set<PlantTime> former,
+                       Nanos patience, Done done, Halt halt) {
+  const ForwardedRequest forwarded{
+      device, order, {}, Steady::now() + patience, std::move(done), std::move(halt), std::move(former)};
+  boost::asio::post(worker_.context(), [this, forwarded] { find_api(forwarded); });
+}
+
 // A network that is down may say nothing, and a take has no time to wait for that. So every address is asked
 // a harmless question at once, and the first that answers gets the take. Only one ever does.
 void Caller::find_api(const ForwardedRequest& forwarded) {
@@ -127,6 +134,7 @@ void Caller::find_api(const ForwardedRequest& forwarded) {
 
 void Caller::begin(ForwardedRequest forwarded, const std::string& api) {
   forwarded.receiver = fmt::format("{}single/receivers/{}/", api, forwarded.order.receiver());
+  if (forwarded.former) return look_for_stale_take(forwarded);
   if (forwarded.order.withdrawn()) return take_back(forwarded);
   forwarded.order.recalls() > 0 ? look_first(forwarded) : hand_over(forwarded);
 }
@@ -140,6 +148,15 @@ void Caller::look_first(const ForwardedRequest& forwarded) {
               [this, forwarded](const http::Result& active) {
                 has_cut(active, forwarded.order) ? forwarded.done({}) : hand_over(forwarded);
               });
+       });
+}
+
+void Caller::look_for_stale_take(const ForwardedRequest& forwarded) {
+  send(forwarded, forwarded.receiver + "active", {.method = "GET"}, false,
+       [this, forwarded](const http::Result& active) {
+         if (!succeeded(active)) return forwarded.done(failure_of("the receiver", active));
+         const auto asked = time_of_activation(active, "requested_time");
+         asked&& forwarded.former->contains(*asked) ? hand_over(forwarded) : forwarded.done({});
        });
 }
 
@@ -219,7 +236,9 @@ void Caller::activate(const ForwardedRequest& forwarded, const std::string& sdp)
     if (succeeded(result)) return forwarded.done({});
     Called failed = failure_of("the receiver", result);
     failed.may_have_it = !result.response && result.sent;
-    if (!result.response || result.response->status != kLocked) return forwarded.done(failed);
+    // What is pending is a later word than a take that was delivered.
+    if (!result.response || result.response->status != kLocked || forwarded.former)
+      return forwarded.done(failed);
     make_way(forwarded, staged, failed);
   });
 }

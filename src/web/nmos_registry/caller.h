@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "base/time/instant.h"
 #include "host/runtime/worker.h"
@@ -47,6 +48,10 @@ class Caller {
   void call(const Device& device, const stored::Order& order, const Earlier& earlier, Nanos patience,
             Done done, Halt halt = nullptr);
 
+  // Hands a delivered order over again, if the receiver has left it for one of its `former` takes' instants.
+  void put_right(const Device& device, const stored::Order& order, std::set<PlantTime> former, Nanos patience,
+                 Done done, Halt halt);
+
  private:
   using Steady = std::chrono::steady_clock;
 
@@ -57,12 +62,14 @@ class Caller {
     Steady::time_point deadline;
     Done done;
     Halt halt;
-    std::string receiver = {};  // its address, at the API that is used
+    std::optional<std::set<PlantTime>> former = {};  // if the order has been delivered
+    std::string receiver = {};                       // its address, at the API that is used
   };
 
   void find_api(const ForwardedRequest& forwarded);
   void begin(ForwardedRequest forwarded, const std::string& api);
   void look_first(const ForwardedRequest& forwarded);
+  void look_for_stale_take(const ForwardedRequest& forwarded);
   void take_back(const ForwardedRequest& forwarded);
   void hand_over(const ForwardedRequest& forwarded);
   void start_sender(const ForwardedRequest& forwarded);

@@ -30,6 +30,10 @@ constexpr std::size_t kCallsEach = 128;
 constexpr std::size_t kSharedCalls = 384;
 constexpr std::size_t kMaxCalls = 768;
 
+constexpr std::size_t kCallsToStrays = 16;
+constexpr int kTriesOfAStray = 10;
+constexpr std::size_t kRecentTakes = 20'000;
+
 // The next take that shares the first one's frame and has not been withdrawn, or null.
 const stored::Order* next_on_its_frame(const stored::Routing& routing) {
   for (int at = 1; at < routing.waiting_size() && routing.waiting(at).time() == routing.waiting(0).time();
@@ -55,20 +59,79 @@ std::string undelivered(const stored::Order& order, const std::string& reason, b
 
 SteadyTime Dispatcher::poll() {
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
-  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
+  const bool has_work = !awaiting.empty() || !strays_.empty();
+  if (context_.steady() < next_look_ && has_work) return next_look_;
   next_look_ = context_.steady() + kLook;
   const bool leads = context_.log->leading() && context_.in_service();
   std::erase_if(attempts_, [&](const auto& each) {
     return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
   });
-  if (awaiting.empty() || !leads) return SteadyTime::max();
+  if (!has_work || !leads) return SteadyTime::max();
   if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
   caller_->allow_for(kAllowed);
   stops_.reset();
   for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
+  std::erase_if(strays_, [&](const auto& each) {
+    return !ledger_.find(each.first) || (each.second.tries >= kTriesOfAStray && !each.second.halt);
+  });
+  for (auto& [id, stray] : strays_) put_right(*ledger_.find(id), stray);
   return next_look_;
+}
+
+// Every replica keeps count of them, since any may lead next.
+void Dispatcher::on_change(const stored::Resource& receiver, bool gone) {
+  forget_stray(receiver.id());
+  const stored::Order& last = receiver.routing().delivered();
+  if (!gone && last.salvo() != 0 && has_spoken_since(receiver, last) && !plays(receiver, last))
+    strays_.try_emplace(receiver.id());
+}
+
+void Dispatcher::on_order(const stored::Order& order) {
+  recent_takes_.emplace_back(order.receiver(), time_of(order));
+  if (recent_takes_.size() > kRecentTakes) recent_takes_.pop_front();
+}
+
+std::set<PlantTime> Dispatcher::instants_before(const stored::Order& order) const {
+  std::set<PlantTime> instants;
+  for (const auto& [receiver, instant] : recent_takes_) {
+    if (instant < time_of(order) && receiver == order.receiver()) instants.insert(instant);
+  }
+  return instants;
+}
+
+void Dispatcher::forget_stray(const std::string& receiver) {
+  const auto stray = strays_.extract(receiver);
+  if (stray && stray.mapped().halt) *stray.mapped().halt = true;
+}
+
+// IS-05 cannot refuse a stale request, so one that a paused leader or the network has held up still acts.
+// It is known by its instant, which tells it from another controller's.
+void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
+  if (stray.halt || context_.steady() < stray.next_try || calls_to_strays_ >= kCallsToStrays) return;
+  ++stray.tries;
+  stray.next_try = context_.steady() + kLastAnswer;
+  stored::Order last = receiver.routing().delivered();
+  const bool has_next = attempts_.contains(receiver.id()) && attempts_.at(receiver.id()).salvo != 0;
+  if (has_next || !has_spoken_since(receiver, last) || !renew(context_, ledger_, *names_, last).empty())
+    return;
+  ++calls_to_strays_;
+  stray.halt = std::make_shared<std::atomic<bool>>();
+  const auto done = [this, id = receiver.id(), halt = stray.halt](const Called& called) {
+    on_machine_([this, id, halt, again = called.worth_repeating] {
+      --calls_to_strays_;
+      const auto found = strays_.find(id);
+      if (found == strays_.end() || found->second.halt != halt) return;
+      found->second.halt = nullptr;
+      if (!again) strays_.erase(found);
+    });
+  };
+  caller_->put_right(device_of(receiver), last, instants_before(last), kGiveUp, done, stray.halt);
+}
+
+Device Dispatcher::device_of(const stored::Resource& receiver) const {
+  return {connection_apis(context_.plant, finder(ledger_), receiver), within_networks(context_.plant)};
 }
 
 void Dispatcher::consider(const stored::Resource& receiver) {
@@ -151,12 +214,12 @@ void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const
 }
 
 void Dispatcher::call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
-  const Device device{connection_apis(context_.plant, finder(ledger_), receiver),
-                      within_networks(context_.plant)};
+  const Device device = device_of(receiver);
   const std::string servers = server_of(device.apis.front()) + ' ' + server_of(order.manifest());
   const auto known = calls_to_.find(servers);
   const std::size_t open = known == calls_to_.end() ? 0 : known->second;
   if (open >= kCallsEach || calls_ >= (open < kOwnCalls ? kMaxCalls : kSharedCalls)) return;
+  forget_stray(receiver.id());
   ++calls_;
   ++calls_to_[servers];
   attempt.busy = true;

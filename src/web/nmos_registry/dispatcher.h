@@ -2,6 +2,8 @@
 // A new leader starts from the log, and hands over again whatever has no record.
 #pragma once
 
+#include <deque>
+
 #include "web/nmos_registry/caller.h"
 #include "web/nmos_registry/outbox.h"
 #include "web/nmos_registry/own_names.h"
@@ -22,6 +24,8 @@ class Dispatcher {
         on_machine_(std::move(on_machine)) {}
 
   void look_again() { next_look_ = {}; }
+  void on_change(const stored::Resource& receiver, bool gone);
+  void on_order(const stored::Order& order);
   SteadyTime poll();
   void count(const CounterSink& sink) const;
 
@@ -38,6 +42,13 @@ class Dispatcher {
     SteadyTime called;       // when that began
   };
 
+  // A receiver that says it has left its last take.
+  struct Stray {
+    int tries = 0;
+    SteadyTime next_try;
+    Caller::Halt halt;  // of the call that is under way
+  };
+
   // In entries that are not yet applied.
   struct Stops {
     std::set<SalvoKey> cancelled;
@@ -45,6 +56,10 @@ class Dispatcher {
   };
 
   void consider(const stored::Resource& receiver);
+  void put_right(const stored::Resource& receiver, Stray& stray);
+  Device device_of(const stored::Resource& receiver) const;
+  std::set<PlantTime> instants_before(const stored::Order& order) const;
+  void forget_stray(const std::string& receiver);
   bool may_displace(const stored::Order& later);
   bool may_be_stopped(const stored::Order& order);
   void take_back(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt);
@@ -65,7 +80,10 @@ class Dispatcher {
   Outbox& outbox_;
   const http::Access own_access_;
   const OnMachine on_machine_;
-  std::map<std::string, Attempt> attempts_;      // by receiver
+  std::map<std::string, Attempt> attempts_;  // by receiver
+  std::map<std::string, Stray> strays_;
+  std::deque<std::pair<std::string, PlantTime>> recent_takes_;  // their receivers and instants
+  std::size_t calls_to_strays_ = 0;
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;
   std::optional<Stops> stops_;                // read once a look, if needed

@@ -11,15 +11,17 @@ namespace {
 constexpr Nanos kRound = 100ms;  // of gossip and collection
 constexpr Nanos kDeaf = 1s;      // longer than an election
 
-void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
+std::vector<stored::Order> add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
+  std::vector<stored::Order> orders;
   for (const std::string& bytes : salvo.orders()) {
-    stored::Order order;
+    stored::Order& order = orders.emplace_back();
     if (!order.ParseFromString(bytes)) throw registry::FormatError();
     order.set_salvo(digest(salvo.result().id()));
     order.set_time(salvo.result().time());
     order.set_scheduled(!salvo.immediate());
     ledger.add_order(order);
   }
+  return orders;
 }
 
 bool is_acknowledgement(const pb::SalvoEntry& salvo) {
@@ -180,6 +182,7 @@ void Registrar::brief_library() {
 void Registrar::on_change(const Record& record, bool gone) {
   if (briefed_ != 0) news_.emplace_back(Registered{record, gone});
   if (gone && kind_of(*record) == Kind::node) leases_.forget(record->id());
+  if (kind_of(*record) == Kind::receiver) dispatcher_.on_change(*record, gone);
 }
 
 void Registrar::apply(const registry::Applied& applied) {
@@ -227,7 +230,7 @@ void Registrar::apply_batch(const pb::Entry& entry) {
 }
 
 void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
-  add_orders(ledger_, salvo);
+  for (const stored::Order& order : add_orders(ledger_, salvo)) dispatcher_.on_order(order);
   dispatcher_.look_again();
 }
 

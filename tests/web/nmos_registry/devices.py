@@ -97,6 +97,7 @@ class Box(ThreadingHTTPServer):
         self.refusals: list[int] = []
         self.delay_of_patch = 0.0
         self.status_of_get = 200
+        self.active: Json | None = None  # of every receiver
         self.may_answer = threading.Event()  # a GET
         self.may_answer.set()
         self.authorizations: set[str] = set()
@@ -125,6 +126,8 @@ class BoxHandler(BaseHTTPRequestHandler):
         self.server.may_answer.wait()
         if self.path == "/moved":
             return self.answer(307, "/sdp")
+        if self.path.endswith("/active") and self.server.active:
+            return self.answer(200, json.dumps(self.server.active))
         self.answer(self.server.status_of_get, SDP if self.path == "/sdp" else "not for devices")
 
     def do_PATCH(self) -> None:
