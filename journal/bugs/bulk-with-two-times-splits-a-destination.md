@@ -1,11 +1,13 @@
-# A bulk with two times splits a destination (open)
+# A bulk with two times split a destination
 
 Found by a model that tested NMOS and had written none of it.
 
-**How it shows.** The registry refuses one level of a destination. Another level, asked for at another time in the same bulk, is switched.
+**How it showed.** The registry refused one level of a destination. Another level, asked for at another time in the same bulk, was switched.
 
-**Cause.** Each time is a salvo of its own, and the node keeps a destination whole only against its own refusals.
+**Cause.** Each time is a salvo of its own, and the node kept a destination whole only against its own refusals.
 
-**Left to try.** Check every salvo of such a bulk by a dry run first.
+**Fix.** Every salvo of such a bulk is tried as a dry run before any is stored.
 
-**Test.** The known issue of `nmos_node.ActiveSender`.
+**Cost.** One more trip to the leader, for such bulks alone. They are still two salvos, so a lock or a loss that comes between them can stop one, as it can between their cuts.
+
+**Test.** `nmos_node.ActiveSender`.

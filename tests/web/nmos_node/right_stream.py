@@ -6,7 +6,6 @@ from typing import Any
 
 from editions import Applying
 from keeping import Keeping
-from known_issue import known_issue
 from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, listener, packets, port_of, request, rtp
 from nmos_plant import sending, tone, with_file
 from running_plant import true_time, wait_until
@@ -128,8 +127,7 @@ class ActiveSender(Receiving):
         file = self.sender("locked video") + "/transportfile"
         wait_until(lambda: "colorimetry=BT2020" in self.get(file), "its sender states it")
 
-    @known_issue("its picture is switched")
-    def test_known_issue_a_bulk_with_two_times_keeps_a_destination_whole(self) -> None:
+    def test_a_bulk_with_two_times_keeps_a_destination_whole(self) -> None:
         wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it shows")
         patches = {"audio": self.to("guest audio", in_seconds(900)), "video": self.to(None, in_seconds(990))}
         ids = {level: self.resource("receivers", f"mon2 {level}")["id"] for level in patches}
@@ -138,6 +136,11 @@ class ActiveSender(Receiving):
         self.patch(self.receiver("mon2 video"), CANCEL)
         self.assertEqual(audio["code"], 500, audio)
         self.assertGreaterEqual(video["code"], 400, "its picture is switched")
+        bulk[0]["params"] = self.to("cam1 audio", in_seconds(900))
+        replies = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)[1]
+        for level in patches:
+            self.patch(self.receiver(f"mon2 {level}"), CANCEL)
+        self.assertEqual([each["code"] for each in replies], [202, 202], replies)
 
 
 class Cancels(Receiving):
