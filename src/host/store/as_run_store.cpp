@@ -54,6 +54,33 @@ std::string bytes_of(std::span<const as_run::Term> terms) {
   return bytes;
 }
 
+// A block's `terms` end with its second, a checksum and one more byte, by which their length tells them from
+// those that release 0.7.0 wrote.
+constexpr std::size_t kSealBytes = 13;
+
+std::string sealed(std::string terms, Second second) {
+  const std::size_t length = terms.size();
+  terms.resize(length + kSealBytes);
+  auto* seal = reinterpret_cast<unsigned char*>(&terms[length]);
+  boost::endian::store_little_s64(seal, second);
+  boost::endian::store_little_u32(seal + sizeof second, crc_of(terms));
+  return terms;
+}
+
+// Of a row that begins with its second, as the index has it, and its terms. False if the terms are damaged.
+bool check_seal(const Rows& row) {
+  const std::string_view terms = row.bytes(1);
+  if (terms.size() % sizeof(as_run::Term) == 0) return !terms.empty();
+  if (terms.size() < kSealBytes) return false;
+  const std::size_t length = terms.size() - kSealBytes;
+  const Second second =
+      boost::endian::load_little_s64(reinterpret_cast<const unsigned char*>(&terms[length]));
+  if (sealed(std::string(terms.substr(0, length)), second) != terms) return false;
+  if (std::cmp_not_equal(row.number(0), second))
+    throw Corrupt("a block is filed under another second than its own");
+  return true;
+}
+
 Value number(Second second) { return static_cast<std::uint64_t>(second); }
 
 class AsRunStore final : public as_run::Storage {
@@ -65,6 +92,10 @@ class AsRunStore final : public as_run::Storage {
       const std::lock_guard lock(mutex_);
       if (!damage_.empty()) set_aside();
     }
+    return ledger_as_it_is();
+  }
+
+  std::string ledger_as_it_is() override {
     return use([](Database& database) {
       Rows row = database.query("SELECT data, sum FROM ledger");
       return row.next() && crc_of(row.bytes(0)) == row.number(1) ? std::string(row.bytes(0)) : std::string();
@@ -81,12 +112,18 @@ class AsRunStore final : public as_run::Storage {
           "DELETE FROM sightings WHERE (period, term) IN (SELECT period, term FROM sightings WHERE period < "
           "? LIMIT ?)",
           {number(keep_from / kPeriod), kDroppedPerWrite});
+      database.run(
+          "DELETE FROM sightings_again WHERE (period, term) IN (SELECT period, term FROM sightings_again "
+          "WHERE period < ? LIMIT ?)",
+          {number(keep_from / kPeriod), kDroppedPerWrite});
       for (const as_run::Block& block : blocks) {
         database.run("INSERT INTO blocks VALUES(?, ?, ?)",
-                     {number(block.second), bytes_of(block.terms), block.data});
-        for (const std::uint64_t term : block.terms)
-          database.run("INSERT OR IGNORE INTO sightings VALUES(?, ?)",
-                       {number(block.second / kPeriod), term});
+                     {number(block.second), sealed(bytes_of(block.terms), block.second), block.data});
+        const Value period = number(block.second / kPeriod);
+        for (const std::uint64_t term : block.terms) {
+          database.run("INSERT OR IGNORE INTO sightings VALUES(?, ?)", {period, term});
+          database.run("INSERT OR IGNORE INTO sightings_again VALUES(?, ?)", {period, term});
+        }
       }
       database.run("REPLACE INTO ledger VALUES(0, ?, ?)", {ledger, crc_of(ledger)});
       database.run("COMMIT");
@@ -126,6 +163,10 @@ class AsRunStore final : public as_run::Storage {
     if (format == 0) {
       for (const std::string_view step : kAsRunSchema) database->run(step);
     }
+    // A checksum would have every question read a period's terms whole. With a copy, damage hides nothing.
+    database->run(
+        "CREATE TABLE IF NOT EXISTS sightings_again(period INTEGER, term INTEGER, PRIMARY KEY(period, term)) "
+        "WITHOUT ROWID");
     return database;
   }
 
@@ -151,19 +192,34 @@ class AsRunStore final : public as_run::Storage {
       throw log::StorageError("the disk is nearly full, and what is left is kept for the routes");
   }
 
+  // The blocks from that second on, or back. The caller stops, so that it sees the row at which it does.
+  static Rows blocks_from(Database& database, Second second, bool back) {
+    return database.query(
+        back ? "SELECT second, terms, rowid FROM blocks WHERE second < ? ORDER BY second DESC"
+             : "SELECT second, terms, rowid FROM blocks WHERE second >= ? ORDER BY second",
+        {number(back ? second + 1 : second)});
+  }
+
+  // If a damaged key leads a search of the index astray, the search ends beside it. So both sides are
+  // checked.
   static std::optional<Second> next_second(Database& database, const as_run::Search& search) {
-    Rows row = database.query(
-        search.latest_first
-            ? "SELECT second FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second DESC LIMIT 1"
-            : "SELECT second FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second LIMIT 1",
-        {number(search.first), number(search.last)});
-    return row.next() ? std::optional<Second>(row.number(0)) : std::nullopt;
+    const bool back = search.latest_first;
+    if (Rows behind = blocks_from(database, back ? search.last + 1 : search.first - 1, !back); behind.next())
+      check_seal(behind);
+    Rows row = blocks_from(database, back ? search.last : search.first, back);
+    if (!row.next()) return std::nullopt;
+    check_seal(row);
+    const auto second = static_cast<Second>(row.number(0));
+    return second >= search.first && second <= search.last ? std::optional(second) : std::nullopt;
   }
 
   static bool is_sighted(Database& database, Second period, std::span<const as_run::Term> terms) {
     return terms.empty() || std::ranges::any_of(terms, [&](std::uint64_t term) {
              return database
-                 .query("SELECT 1 FROM sightings WHERE period = ? AND term = ?", {number(period), term})
+                 .query(
+                     "SELECT 1 FROM sightings WHERE period = ?1 AND term = ?2 UNION ALL SELECT 1 FROM "
+                     "sightings_again WHERE period = ?1 AND term = ?2",
+                     {number(period), term})
                  .next();
            });
   }
@@ -178,23 +234,23 @@ class AsRunStore final : public as_run::Storage {
     const Second period = *next / kPeriod;
     const Second first = std::max(rest.first, period * kPeriod);
     const Second last = std::min(rest.last, (period + 1) * kPeriod - 1);
+    const Second start = rest.latest_first ? rest.last : rest.first;
     rest.latest_first ? rest.last = first - 1 : rest.first = last + 1;
     if (!is_sighted(database, period, rest.terms)) return std::nullopt;
 
     std::vector<std::string> wanted;
     for (const as_run::Term& term : rest.terms) wanted.push_back(bytes_of({&term, 1}));
     std::optional<as_run::Found> found;
-    Rows rows = database.query(
-        rest.latest_first
-            ? "SELECT second, terms, rowid FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second DESC"
-            : "SELECT second, terms, rowid FROM blocks WHERE second BETWEEN ? AND ? ORDER BY second",
-        {number(first), number(last)});
-    while (rows.next() && (!found || std::cmp_equal(rows.number(0), found->second))) {
+    Rows rows = blocks_from(database, start, rest.latest_first);
+    while (rows.next()) {
+      const bool has_sound_terms = check_seal(rows);
+      const auto second = static_cast<Second>(rows.number(0));
+      if (second < first || second > last || (found && second != found->second)) break;
       const auto is_there = [&](const std::string& term) {
         return rows.bytes(1).find(term) != std::string::npos;
       };
-      if (!wanted.empty() && std::ranges::none_of(wanted, is_there)) continue;
-      if (!found) found = {static_cast<Second>(rows.number(0))};
+      if (has_sound_terms && !wanted.empty() && std::ranges::none_of(wanted, is_there)) continue;
+      if (!found) found = {second};
       Rows block = database.query("SELECT data FROM blocks WHERE rowid = ?", {rows.number(2)});
       found->blocks.emplace_back(block.next() ? block.bytes(0) : "");
     }

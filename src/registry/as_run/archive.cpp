@@ -1,6 +1,7 @@
 #include "registry/as_run/archive.h"
 
 #include <spdlog/spdlog.h>
+#include <zlib.h>
 
 #include <boost/range/adaptor/reversed.hpp>
 
@@ -15,28 +16,48 @@ namespace {
 constexpr int kItemsPerBlock = 256;
 constexpr std::size_t kItemsPerWrite = 50'000;  // which bounds the memory that a whole history takes
 
+void encode_span(Span span, pb::AsRunSpan& stored) {
+  stored.set_from(span.lower());
+  stored.set_until(span.upper());
+}
+
+std::uint32_t checksum_of(Second second, const std::string& block) {
+  return crc32_z(static_cast<std::uint32_t>(second), reinterpret_cast<const Bytef*>(block.data()),
+                 block.size());
+}
+
 void amend(pb::AsRunLedger& ledger, const Vouching& vouching) {
   encode_spans(decode_spans(ledger.covered()) - vouching.doubted + vouching.watched,
                *ledger.mutable_covered());
   if (vouching.born != 0 && (ledger.born() == 0 || vouching.born < ledger.born()))
     ledger.set_born(vouching.born);
+  if (vouching.unsettled) encode_span(*vouching.unsettled, *ledger.mutable_unsettled());
 }
 
 }  // namespace
 
 Spans decode_spans(const StoredSpans& stored) {
   Spans spans;
-  for (const pb::AsRunSpan& span : stored) spans += Span(span.from(), span.until());
+  for (const pb::AsRunSpan& span : stored) spans += decode_span(span);
   return spans;
 }
 
 void encode_spans(const Spans& spans, StoredSpans& stored) {
   stored.Clear();
-  for (const Span& span : spans) {
-    pb::AsRunSpan& added = *stored.Add();
-    added.set_from(span.lower());
-    added.set_until(span.upper());
-  }
+  for (const Span& span : spans) encode_span(span, *stored.Add());
+}
+
+bool unpack(const Found& found, const pb::AsRunLedger& ledger, Items& into) {
+  bool is_sound = true;
+  for (const std::string& block : found.blocks)
+    is_sound &= unpack(block, into) || ledger.written_off().contains(checksum_of(found.second, block));
+  return is_sound;
+}
+
+Spans written_off(const pb::AsRunLedger& ledger) {
+  Spans spans;
+  for (const auto& [checksum, second] : ledger.written_off()) spans += span_of(second);
+  return spans;
 }
 
 pb::AsRunLedger Archive::load() const {
@@ -103,7 +124,10 @@ pb::AsRunLedger Archive::write(const Batches& batches, const Vouching& vouching,
       }
     }
     pb::AsRunLedger next = ledger;
-    amend(next, vouching);
+    Vouching sound = ledger.writes() < vouching.after_writes ? Vouching() : vouching;
+    sound.watched -= written_off(ledger);
+    amend(next, sound);
+    next.set_writes(ledger.writes() + 1);
     *next.mutable_open() = {open.begin(), open.end()};
     store(take_blocks(), next);
     return next;
@@ -113,47 +137,64 @@ pb::AsRunLedger Archive::write(const Batches& batches, const Vouching& vouching,
   }
 }
 
-pb::AsRunMessage::Page Archive::page_for(const Spans& held) const {
+// The block stays in the file, since it may be the only copy, and most of its bytes are right.
+void Archive::write_off(Second second) const {
   pb::AsRunLedger ledger = load();
+  const auto found = storage_->find({second, second});
+  Items items;
+  if (!found || unpack(*found, ledger, items)) return;
+  spdlog::error("a second of the as-run log is damaged on this replica's disk");
+  for (const std::string& block : found->blocks) {
+    if (!unpack(block, items)) (*ledger.mutable_written_off())[checksum_of(second, block)] = second;
+  }
+  amend(ledger, {.doubted = Spans(span_of(second))});
+  store({}, ledger);
+}
+
+pb::AsRunMessage::Page Archive::page_for(const Spans& held, const Spans& wanted, const Spans& doubted) const {
+  const pb::AsRunLedger ledger = load();
   pb::AsRunMessage::Page page;
-  const Spans lacking = decode_spans(ledger.covered()) - held;
+  const Spans covered = decode_spans(ledger.covered()) - doubted;
+  const Spans lacking = covered - held + wanted;
   if (lacking.empty()) return page;
-  const Span span = *lacking.rbegin();
-  page.set_born(ledger.born());
-  page.mutable_span()->set_from(span.lower());
-  page.mutable_span()->set_until(span.upper());
+  Span span = *lacking.rbegin();
   Search search{span.lower() / kNanosPerSecond, (span.upper() - 1) / kNanosPerSecond};
   std::size_t bytes = 0;
   while (auto found = storage_->find(search)) {
-    const Span second(found->second * kNanosPerSecond, (found->second + 1) * kNanosPerSecond);
     if (bytes >= kPageBytes) {
-      page.mutable_span()->set_from(second.upper());
+      span = {span_of(found->second).upper(), span.upper()};
       break;
     }
     for (std::string& block : found->blocks) {
-      if (Items items; !unpack(block, items)) {
-        spdlog::error("a second of the as-run log is damaged on this replica's disk");
-        amend(ledger, {.doubted = Spans(second)});
-        store({}, ledger);
+      if (Items items; unpack(block, items)) {
+        bytes += block.size();
+        page.add_blocks(std::move(block));
+      } else if (!ledger.written_off().contains(checksum_of(found->second, block))) {
+        write_off(found->second);
         return {};
       }
-      bytes += block.size();
-      page.add_blocks(std::move(block));
     }
     search.last = found->second - 1;
   }
+  page.set_born(ledger.born());
+  encode_span(span, *page.mutable_span());
+  encode_spans(covered & span, *page.mutable_covered());
   return page;
 }
 
-pb::AsRunLedger Archive::take_page(const pb::AsRunMessage::Page& page) const {
-  const Span span(page.span().from(), page.span().until());
+pb::AsRunLedger Archive::take_page(const pb::AsRunMessage::Page& page, const Spans& held) const {
+  const Span span = decode_span(page.span());
   Items items;
   for (const std::string& block : page.blocks()) {
     if (!unpack(block, items)) throw log::StorageError("another replica sent a damaged block");
   }
-  std::erase_if(items, [&](const Item& item) { return !boost::icl::contains(span, item.time()); });
+  // Only a take can be filed under a time that had yet to come, and so be lacking from one that was watched.
+  std::erase_if(items, [&](const Item& item) {
+    return !boost::icl::contains(span, item.time()) ||
+           (item.kind() != Item::TAKE && boost::icl::contains(held, item.time()));
+  });
   pb::AsRunLedger ledger = load();
-  amend(ledger, {.watched = Spans(span), .born = page.born()});
+  amend(ledger, {.watched = decode_spans(page.covered()) - held, .born = page.born()});
   expire(ledger);
   store(pack_new(std::move(items), ledger.expired_before()), ledger);
   return ledger;

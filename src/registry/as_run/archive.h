@@ -19,13 +19,18 @@ inline constexpr std::int64_t kForever = std::numeric_limits<std::int64_t>::max(
 using StoredSpans = google::protobuf::RepeatedPtrField<pb::AsRunSpan>;
 Spans decode_spans(const StoredSpans& stored);
 void encode_spans(const Spans& spans, StoredSpans& stored);
+inline Span decode_span(const pb::AsRunSpan& stored) { return {stored.from(), stored.until()}; }
+inline Span span_of(Second second) { return {second * kNanosPerSecond, (second + 1) * kNanosPerSecond}; }
+
+// False if one of the blocks is damaged, and the ledger does not yet allow for that.
+bool unpack(const Found& found, const pb::AsRunLedger& ledger, Items& into);
+Spans written_off(const pb::AsRunLedger& ledger);
 
 // What has yet to be written. Takes stay in their records until then, which costs a take next to nothing.
 struct Batch {
   std::shared_ptr<const pb::Catalog> catalog;  // of the records' ids
   std::vector<std::shared_ptr<const registry::Record>> salvos;
   Items events;
-  std::int64_t earliest = kForever;  // of the salvos that have just ended
 };
 using Batches = std::vector<std::shared_ptr<const Batch>>;
 
@@ -34,6 +39,8 @@ struct Vouching {
   Spans doubted;  // taken away first
   Spans watched;
   std::int64_t born = 0;
+  std::optional<Span> unsettled;
+  std::uint64_t after_writes = 0;  // it rests on those too, and is void if the file has had fewer
 };
 
 // Every call may throw log::StorageError. Those that write return the ledger as it now is.
@@ -45,9 +52,13 @@ class Archive {
   pb::AsRunLedger write(const Batches& batches, const Vouching& vouching,
                         const std::map<SalvoKey, std::int64_t>& open) const;
 
-  // Between replicas.
-  pb::AsRunMessage::Page page_for(const Spans& held) const;
-  pb::AsRunLedger take_page(const pb::AsRunMessage::Page& page) const;
+  // Makes a gap of a second that has a damaged block, so that it is fetched again.
+  void write_off(Second second) const;
+
+  // Between replicas. The asker has all of `held`. A page vouches for nothing that is `doubted`.
+  pb::AsRunMessage::Page page_for(const Spans& held, const Spans& wanted = {},
+                                  const Spans& doubted = {}) const;
+  pb::AsRunLedger take_page(const pb::AsRunMessage::Page& page, const Spans& held = {}) const;
 
  private:
   void expire(pb::AsRunLedger& ledger) const;

@@ -4,21 +4,25 @@
 
 namespace fabric::as_run {
 
-void GapFiller::on_return(SteadyTime now) {
+void GapFiller::on_return(SteadyTime now, PlantTime time) {
+  copied_.clear();
+  copy_again_at_ = now + kSettledAfter;  // by when the others have written what they now know
+  returned_ = time;
   eager_until_ = now + kEagerFor;
   next_ask_ = now + kEagerAsk;
 }
 
 bool GapFiller::is_due(SteadyTime now) const { return now >= next_ask_ && !storing_; }
 
-void GapFiller::send(ProcessId to, const pb::AsRunMessage& message) {
+void GapFiller::send(ProcessId to, pb::AsRunMessage& message) {
+  message.set_lineage(lineage_);
   pb::Control control;
   control.set_as_run(message.SerializeAsString());
   channel_.send(to, control);
 }
 
 // A page that comes late is still taken, so a slow link only makes this slow.
-void GapFiller::ask(SteadyTime now, const Spans& held) {
+void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held) {
   const bool stays = std::exchange(stays_, false) && std::ranges::count(plant_.replicas, peer_) != 0;
   next_ask_ = now + (stays ? kPagePatience : now < eager_until_ ? kEagerAsk : kIdleAsk);
   asked_at_ = now;
@@ -28,37 +32,52 @@ void GapFiller::ask(SteadyTime now, const Spans& held) {
   if (!stays) peer_ = others[turn_++ % others.size()];
   pb::AsRunMessage message;
   encode_spans(held, *message.mutable_ask()->mutable_held());
+  if (copy_again_at_ && now >= *copy_again_at_) {
+    copy_again_at_.reset();
+    copied_.clear();
+  }
+  // A cue that was cancelled while this replica was away is filed under a time after its return.
+  const Span ahead(epoch_ns(std::max(returned_, time - kEagerFor) - kSettledAfter), kForever);
+  encode_spans(Spans(Span(0, kForever)) - held + ahead - copied_[peer_],
+               *message.mutable_ask()->mutable_wanted());
   send(peer_, message);
 }
 
-void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& bytes) {
+void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered) {
   pb::AsRunMessage message;
-  if (!message.ParseFromString(bytes)) return;
-  if (message.has_ask()) return serve(from, message.ask());
-  if (message.page().has_span() && !storing_) return take(now, from, std::move(*message.mutable_page()));
+  // A replica that was started on a folder from another life of the plant has nothing of this one's.
+  if (!message.ParseFromString(bytes) || message.lineage() != lineage_) return;
+  if (message.has_ask()) return serve(from, message.ask(), covered);
+  if (message.page().has_span() && !storing_)
+    return take(now, from, std::move(*message.mutable_page()), covered);
   if (from == peer_ && now < eager_until_) next_ask_ = std::min(next_ask_, asked_at_ + kEagerAsk);
 }
 
-void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask) {
+void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Spans& covered) {
   if (!serving_.insert(to).second) return;
-  scribe_.run([held = decode_spans(ask.held())](const Archive& archive) { return archive.page_for(held); },
-              [this, to](const std::optional<pb::AsRunMessage::Page>& page, const std::string& /*error*/) {
-                serving_.erase(to);
-                if (!page || std::ranges::count(plant_.replicas, to) == 0) return;
-                pb::AsRunMessage message;
-                *message.mutable_page() = *page;
-                send(to, message);
-              });
+  scribe_.run(
+      [ask, doubted = Spans(Span(0, kForever)) - covered](const Archive& archive) {
+        return archive.page_for(decode_spans(ask.held()), decode_spans(ask.wanted()), doubted);
+      },
+      [this, to](const std::optional<pb::AsRunMessage::Page>& page, const std::string& /*error*/) {
+        serving_.erase(to);
+        if (!page || std::ranges::count(plant_.replicas, to) == 0) return;
+        pb::AsRunMessage message;
+        *message.mutable_page() = *page;
+        send(to, message);
+      });
 }
 
-void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page) {
+void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page, const Spans& covered) {
   storing_ = true;
+  const Span span = decode_span(page.span());
   const SteadyTime rested = now + (now - asked_at_);  // so that pages have half of a slow link at most
   scribe_.run(
-      [page = std::move(page)](const Archive& archive) { return archive.take_page(page); },
-      [this, from, rested](const std::optional<pb::AsRunLedger>& ledger, const std::string& /*error*/) {
+      [page = std::move(page), covered](const Archive& archive) { return archive.take_page(page, covered); },
+      [this, from, rested, span](const std::optional<pb::AsRunLedger>& ledger, const std::string& /*error*/) {
         storing_ = false;
         if (!ledger) return;
+        copied_[from] += span;
         on_stored_(*ledger);
         stays_ = true;
         peer_ = from;

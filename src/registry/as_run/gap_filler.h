@@ -14,21 +14,29 @@ class GapFiller {
   GapFiller(const Plant& plant, ProcessId self, Channel& channel, Scribe& scribe, OnStored on_stored)
       : plant_(plant), self_(self), channel_(channel), scribe_(scribe), on_stored_(std::move(on_stored)) {}
 
-  void on_return(SteadyTime now);  // this replica has begun to watch, so it may have a new gap
+  // This replica may have missed something: it has begun to watch, has had a snapshot, or has met damage.
+  void on_return(SteadyTime now, PlantTime time);
+  void set_lineage(std::uint64_t lineage) { lineage_ = lineage; }
   bool is_due(SteadyTime now) const;
-  void ask(SteadyTime now, const Spans& held);
-  void on_message(SteadyTime now, ProcessId from, const std::string& bytes);
+  void ask(SteadyTime now, PlantTime time, const Spans& held);
+
+  // `covered` has doubts that may not have reached the disk.
+  void on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered);
 
  private:
-  void send(ProcessId to, const pb::AsRunMessage& message);
-  void serve(ProcessId to, const pb::AsRunMessage::Ask& ask);
-  void take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page);
+  void send(ProcessId to, pb::AsRunMessage& message);
+  void serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Spans& covered);
+  void take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page, const Spans& covered);
 
   const Plant& plant_;
   ProcessId self_;
   Channel& channel_;
   Scribe& scribe_;
   OnStored on_stored_;
+  std::uint64_t lineage_ = 0;
+  std::map<ProcessId, Spans> copied_;  // the times of which each has sent all that it had
+  std::optional<SteadyTime> copy_again_at_;
+  PlantTime returned_;
   SteadyTime eager_until_;
   SteadyTime asked_at_;
   SteadyTime next_ask_;

@@ -159,9 +159,9 @@ class Inquiry {
       const auto found = view_.storage->find(search);
       if (!found) return;
       Items items;
-      for (const std::string& block : found->blocks) {
-        if (!unpack(block, items))
-          unreadable_ += Span(found->second * kNanosPerSecond, (found->second + 1) * kNanosPerSecond);
+      if (!unpack(*found, view_.ledger, items)) {
+        unreadable_ += span_of(found->second);
+        view_.on_damage(found->second);
       }
       std::erase_if(items, [&](const Item& item) { return !is_wanted(item); });
       put_in_order(items);
@@ -174,16 +174,25 @@ class Inquiry {
       unreadable_ += Span(search.first * kNanosPerSecond, (search.last + 1) * kNanosPerSecond);
   }
 
+  // The file may have been set aside, and the recorder have yet to hear of it.
+  bool has_read_the_same_file() const try {
+    pb::AsRunLedger ledger;
+    return ledger.ParseFromString(view_.storage->ledger_as_it_is()) &&
+           ledger.writes() >= view_.ledger.writes();
+  } catch (const log::StorageError&) {
+    return view_.ledger.writes() == 0;
+  }
+
   void add_gaps(Answer& answer) const {
-    std::int64_t horizon =
-        view_.covered.empty() ? epoch_ns(status_.time()) : boost::icl::lower(view_.covered);
+    const Spans covered = has_read_the_same_file() ? view_.covered : Spans();
+    std::int64_t horizon = covered.empty() ? epoch_ns(status_.time()) : boost::icl::lower(covered);
     if (view_.born != 0) horizon = std::min(horizon, view_.born);
     horizon = std::max(horizon, view_.expired_before);
     answer.horizon = at(horizon);
 
     const PlantTime from = answer.more_before.value_or(question_.since.value_or(PlantTime{}));
     const Span asked(epoch_ns(from), epoch_ns(std::min(until_, status_.time())));
-    for (const Span& span : Spans(Span(horizon, epoch_ns(status_.time()))) - view_.covered) {
+    for (const Span& span : Spans(Span(horizon, epoch_ns(status_.time()))) - covered) {
       if (boost::icl::intersects(span, asked))
         answer.gaps.push_back({Gap::Cause::unwatched, at(span.lower()), at(span.upper())});
     }
@@ -192,8 +201,9 @@ class Inquiry {
         answer.gaps.push_back({Gap::Cause::unreadable, at(span.lower()), at(span.upper())});
     }
     // A question with no start means all that the plant has played.
-    const bool has_all = !question_.since && view_.born != 0 && view_.expired_before == 0;
-    if ((from < answer.horizon && !has_all) || view_.covered.empty())
+    const bool has_all =
+        !question_.since && view_.born != 0 && view_.expired_before == 0 && until_ > answer.horizon;
+    if ((from < answer.horizon && !has_all) || covered.empty())
       answer.gaps.push_back({Gap::Cause::horizon, {}, answer.horizon});
     std::ranges::sort(answer.gaps, std::greater(), &Gap::until);
   }

@@ -15,6 +15,8 @@ struct View {
   Spans covered;
   std::int64_t expired_before = 0;
   std::int64_t born = 0;
+  pb::AsRunLedger ledger;                                 // as it was last written
+  std::function<void(Second)> on_damage = [](Second) {};  // that the ledger does not allow for
 };
 
 struct Question {

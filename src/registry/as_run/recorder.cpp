@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "registry/as_run/reach.h"
 #include "registry/as_run/takes.h"
 #include "registry/as_run/timing.h"
 
@@ -12,6 +13,7 @@ void follow(Vouching& first, const Vouching& then) {
   first.doubted += then.doubted;
   first.watched = first.watched - then.doubted + then.watched;
   if (first.born == 0) first.born = then.born;
+  if (then.unsettled) first.unsettled = then.unsettled;
 }
 
 }  // namespace
@@ -21,7 +23,7 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
     : state_(state),
       evidence_(evidence),
       options_(std::move(options)),
-      filler_(plant, self, channel, scribe_, [this](const pb::AsRunLedger& ledger) { stored_ = ledger; }),
+      filler_(plant, self, channel, scribe_, std::bind_front(&Recorder::on_stored, this)),
       outages_(plant, evidence, state, gathered_.events) {}
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
@@ -46,12 +48,14 @@ void Recorder::on_entry() {
 void Recorder::gather(const std::shared_ptr<const registry::Record>& salvo) {
   gathered_.salvos.push_back(salvo);
   weight_ += salvo->result.routes.size();
-  if (salvo->result.outcome == Outcome::accepted)
-    gathered_.earliest = std::min(gathered_.earliest, epoch_ns(salvo->result.time));
 }
 
+// A restore gives every replica a snapshot at once, so the watch ends only if this one lacks something.
 void Recorder::on_state_replaced(bool provisional) {
-  end_watch();
+  const PlantTime from = history_whole_from(state_, open_);
+  history_from_ = std::max(history_from_, from);
+  vouch();
+  if (watch_ && from > watch_->vouched) end_watch();
   provisional_ = provisional;
   if (!provisional) import_history();
   may_have_lost_salvos_ = true;
@@ -75,20 +79,29 @@ void Recorder::seal() {
 }
 
 void Recorder::on_message(ProcessId from, const std::string& bytes) {
-  if (stored_) filler_.on_message(steady(), from, bytes);
+  if (stored_) filler_.on_message(steady(), from, bytes, covered());
 }
 
-void Recorder::poll(PlantTime now, bool informed, Era era) {
+void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   scribe_.poll();
+  filler_.set_lineage(era.lineage);
   if (informed && std::exchange(provisional_, false)) import_history();
+  if (informed && up_to_date && stored_) {
+    if (may_have_lost_salvos_) {
+      watch(now, era);
+      if (unsettled_) resume_watch();
+      doubt_lost_salvos(now);
+    }
+    applied_ = now;
+  }
   if (steady() < next_survey_) return;
   next_survey_ = steady() + kSurveyPeriod;
   if (informed) {
     watch(now, era);
     outages_.poll(now, watch_->from);
-    if (stored_ && std::exchange(may_have_lost_salvos_, false)) doubt_lost_salvos(now);
+    if (std::exchange(may_lack_lines_, false)) filler_.on_return(steady(), now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
-      filler_.ask(steady(), covered() + Span(0, stored_->expired_before()));
+      filler_.ask(steady(), now, covered() + Span(0, stored_->expired_before()));
   } else if (watch_ && steady() - watch_->seen > kHarmlessAbsence) {
     end_watch();
   }
@@ -105,11 +118,19 @@ void Recorder::watch(PlantTime now, Era era) {
     end_watch();
   if (!watch_) {
     watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
-    filler_.on_return(steady());
+    may_lack_lines_ = true;
   }
   if (watch_->from_birth && has_a_past(era)) watch_->from_birth = false;
   watch_->through = now;
   watch_->seen = steady();
+}
+
+// A restart that is quick enough is an absence like any other.
+void Recorder::resume_watch() {
+  const Span before = *std::exchange(unsettled_, std::nullopt);
+  const PlantTime from{Nanos{before.lower()}};
+  const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
+  if (away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from) watch_->vouched = from;
 }
 
 // An empty log may only have lost its disks. The nodes then play by another era's.
@@ -118,9 +139,14 @@ bool Recorder::has_a_past(Era era) const {
          std::ranges::any_of(evidence_.all(), [&](const auto& said) { return shuns(said.era, era); });
 }
 
+// One that has fallen behind may get a snapshot in place of the entries that it lacks.
 void Recorder::vouch() {
-  if (!watch_ || watch_->through - kSettledAfter <= watch_->vouched) return;
-  const PlantTime from = std::exchange(watch_->vouched, watch_->through - kSettledAfter);
+  if (!watch_) return;
+  const PlantTime known = std::min(watch_->through, applied_);
+  if (known <= watch_->vouched) return;
+  const PlantTime from = std::exchange(watch_->vouched, std::max(watch_->vouched, known - kSettledAfter));
+  next_.unsettled = Span(epoch_ns(watch_->vouched), epoch_ns(known));
+  if (from == watch_->vouched) return;
   next_.watched += Span(epoch_ns(from), epoch_ns(watch_->vouched));
   if (std::exchange(watch_->from_birth, false)) next_.born = epoch_ns(watch_->from);
 }
@@ -130,15 +156,43 @@ void Recorder::end_watch() {
   watch_.reset();
 }
 
+std::int64_t Recorder::first_lost_salvo() const {
+  std::int64_t first = kForever;
+  if (!may_have_lost_salvos_) return first;
+  for (const auto& [key, time] : open_) {
+    if (!state_.history().record(key)) first = std::min(first, time);
+  }
+  return first;
+}
+
 // A take is filed under the time when it played, which may be long before its node says so. If this replica
 // was away by then, and the history has dropped the salvo since, only the others have that take.
 void Recorder::doubt_lost_salvos(PlantTime now) {
+  if (const std::int64_t first = first_lost_salvo(); first < epoch_ns(now)) {
+    vouch();
+    follow(next_, {.doubted = Spans(Span(first, epoch_ns(now))), .unsettled = Span()});
+    watch_->vouched = now;
+  }
+  seal();
   std::erase_if(open_, [&](const auto& each) {
     const auto salvo = state_.history().record(each.first);
-    if (!salvo && each.second < epoch_ns(now))
-      follow(next_, {.doubted = Spans(Span(each.second, epoch_ns(watch_->from)))});
-    return !salvo || !is_open(*salvo);
+    if (salvo && is_open(*salvo)) return false;
+    if (salvo) gather(salvo);
+    return true;
   });
+  may_have_lost_salvos_ = false;
+  may_lack_lines_ = true;
+}
+
+// What a ledger covers is whole but for these, so each must still be written or doubted.
+void Recorder::reopen(const pb::AsRunLedger& ledger) {
+  open_.insert(ledger.open().begin(), ledger.open().end());
+  may_have_lost_salvos_ = true;
+}
+
+void Recorder::on_stored(const pb::AsRunLedger& ledger) {
+  if (stored_ && ledger.written_off_size() > stored_->written_off_size()) may_lack_lines_ = true;
+  stored_ = ledger;
 }
 
 void Recorder::load() {
@@ -149,8 +203,9 @@ void Recorder::load() {
                 note_error(error);
                 if (!ledger) return;
                 stored_ = ledger;
-                open_.insert(ledger->open().begin(), ledger->open().end());
-                may_have_lost_salvos_ = true;
+                writes_ = ledger->writes();
+                if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
+                reopen(*ledger);
               });
 }
 
@@ -161,10 +216,13 @@ void Recorder::write(PlantTime now) {
   seal();
   vouch();
   follow(writing_, std::exchange(next_, {}));
-  if (waiting_.empty() && writing_.watched.empty() && writing_.doubted.empty()) return;
+  if (waiting_.empty() && !writing_.unsettled) return;
+  writing_.after_writes = writes_;
   std::map<SalvoKey, std::int64_t> due;
   for (const auto& [key, time] : open_) {
-    if (time <= epoch_ns(now) || now == PlantTime{}) due.emplace_hint(due.end(), key, time);
+    // While the log is replayed, salvos are open that were written long ago.
+    if (applied_ == PlantTime{} ? stored_->open().contains(key) : time <= epoch_ns(now))
+      due.emplace_hint(due.end(), key, time);
   }
   busy_ = true;
   in_hand_ = {waiting_.size(), weight_};
@@ -177,11 +235,16 @@ void Recorder::on_written(const std::optional<pb::AsRunLedger>& ledger, const st
   busy_ = false;
   note_error(error);
   if (!ledger) return;
-  stored_ = ledger;
+  on_stored(*ledger);
   writing_ = {};
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(in_hand_.batches));
   weight_ -= in_hand_.weight;
-  if (std::exchange(dropped_, false)) import_history();
+  // Items are written before their time is vouched for, so the file that was set aside has the latest.
+  const bool is_new_file = std::exchange(writes_, ledger->writes()) >= ledger->writes();
+  if (is_new_file) give_up_claims();
+  if (!std::exchange(dropped_, false) && !is_new_file) return;
+  reopen(*ledger);
+  if (!provisional_) import_history();
 }
 
 void Recorder::note_error(const std::string& error) {
@@ -191,26 +254,36 @@ void Recorder::note_error(const std::string& error) {
                 : spdlog::error("the as-run log cannot be written: {}", error);
 }
 
-// A take that was dropped may be of any time since the earliest salvo that was waiting.
+// Those that have yet to be written.
+void Recorder::give_up_claims() {
+  watch_.reset();
+  unsettled_.reset();
+  writing_ = {.doubted = writing_.doubted};
+  next_ = {.doubted = next_.doubted, .unsettled = Span()};
+}
+
+// That spoils nothing on the disk.
 void Recorder::drop_waiting() {
   spdlog::error("too much of the as-run log was waiting for the disk, so this replica's now has a gap");
-  std::int64_t earliest = kForever;
-  for (const auto& batch : std::exchange(waiting_, {})) earliest = std::min(earliest, batch->earliest);
-  end_watch();
-  follow(next_, {.doubted = Spans(Span(earliest, kForever))});
+  waiting_.clear();
   weight_ = 0;
   in_hand_ = {};
-  writing_.watched.clear();
-  next_.watched.clear();
+  give_up_claims();
+  if (stored_) reopen(*stored_);
   dropped_ = true;
 }
 
 Spans Recorder::covered() const {
-  Vouching all{.watched = stored_ ? decode_spans(stored_->covered()) : Spans()};
-  follow(all, writing_);
-  follow(all, next_);
-  if (watch_) all.watched += Span(epoch_ns(watch_->vouched), kForever);
-  return all.watched;
+  Vouching pending = writing_;
+  follow(pending, next_);
+  if (watch_) {
+    const bool lags = watch_->through - applied_ > kHarmlessAbsence;
+    pending.watched += Span(epoch_ns(watch_->vouched), lags ? epoch_ns(watch_->vouched) : kForever);
+  }
+  if (!stored_) return pending.watched;
+  const Spans all =
+      decode_spans(stored_->covered()) - pending.doubted + (pending.watched - written_off(*stored_));
+  return all - Span(first_lost_salvo(), kForever);
 }
 
 View Recorder::view() {
@@ -221,6 +294,9 @@ View Recorder::view() {
             .waiting = waiting_,
             .covered = covered(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
+  if (stored_) view.ledger = *stored_;
+  view.ledger.set_writes(writes_);
+  view.on_damage = scribe_.on_damage();
   if (watch_ && watch_->from_birth) view.born = epoch_ns(watch_->from);
   for (const std::int64_t born : {next_.born, writing_.born, stored_ ? stored_->born() : 0}) {
     if (born != 0) view.born = born;

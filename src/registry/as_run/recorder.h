@@ -22,8 +22,9 @@ class Recorder {
   void on_message(ProcessId from, const std::string& bytes);
   Outages& outages() { return outages_; }
 
-  // `informed`: it is in service, with a quorum and the time. `era` is that of the registry's log.
-  void poll(PlantTime now, bool informed, Era era);
+  // `informed`: it is in service, with a quorum and the time. `up_to_date`: it has applied every entry that
+  // it knows to be committed. `era` is that of the registry's log.
+  void poll(PlantTime now, bool informed, bool up_to_date, Era era);
 
   View view();
   void count(const CounterSink& sink) const;
@@ -42,14 +43,19 @@ class Recorder {
   void import_history();
   void seal();
   void watch(PlantTime now, Era era);
+  void resume_watch();
   bool has_a_past(Era era) const;
   void vouch();
   void end_watch();
+  std::int64_t first_lost_salvo() const;
   void doubt_lost_salvos(PlantTime now);
+  void reopen(const pb::AsRunLedger& ledger);
+  void on_stored(const pb::AsRunLedger& ledger);
   void load();
   void write(PlantTime now);
   void on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
   void note_error(const std::string& error);
+  void give_up_claims();
   void drop_waiting();
   Spans covered() const;
 
@@ -71,10 +77,15 @@ class Recorder {
   } in_hand_;  // of the write under way
 
   std::optional<pb::AsRunLedger> stored_;
-  Vouching writing_;  // of the write under way, or of those that failed
+  std::uint64_t writes_ = 0;  // the ledger's, when it was loaded or last given batches
+  Vouching writing_;          // of the write under way, or of those that failed
   Vouching next_;
   std::optional<Watch> watch_;
+  std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
+  PlantTime applied_;              // when it was last informed and up to date
+  PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
   bool may_have_lost_salvos_ = false;
+  bool may_lack_lines_ = false;
   bool provisional_ = false;
   bool dropped_ = false;
 

@@ -28,6 +28,17 @@ class Scribe {
     });
   }
 
+  // For any thread. If the disk fails, the next reader of that second tries again.
+  std::function<void(Second)> on_damage() const {
+    return [scribe = *this](Second second) mutable {
+      const auto write_off = [second](const Archive& archive) {
+        archive.write_off(second);
+        return true;
+      };
+      scribe.run(write_off, [](const auto&...) {});
+    };
+  }
+
   // A replica is polled ten times a second at least, so nothing needs to wake it.
   void poll() {
     std::vector<std::function<void()>> done;

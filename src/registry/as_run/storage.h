@@ -40,7 +40,8 @@ class Storage {
   virtual ~Storage() = default;
 
   // The writer starts each job with this. A store that has proved to be damaged starts again here, empty.
-  virtual std::string ledger() = 0;
+  virtual std::string ledger() { return ledger_as_it_is(); }
+  virtual std::string ledger_as_it_is() = 0;
 
   // All or nothing. Blocks before `keep_from` are dropped, though perhaps not all at once.
   virtual void write(std::span<const Block> blocks, const std::string& ledger, Second keep_from) = 0;
@@ -54,7 +55,7 @@ class MemoryStorage final : public Storage {
  public:
   void set_full(bool full) { full_ = full; }
 
-  std::string ledger() override { return ledger_; }
+  std::string ledger_as_it_is() override { return ledger_; }
   void write(std::span<const Block> blocks, const std::string& ledger, Second keep_from) override;
   std::optional<Found> find(const Search& search) override;
 

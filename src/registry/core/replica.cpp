@@ -166,7 +166,7 @@ LocalTime Replica::poll() {
   }
   recorder->poll(dated_,
                  in_service_ && context.knows_time() && context.log->has_quorum(context.now, timing::kLease),
-                 context.era());
+                 context.log->is_up_to_date(), context.era());
   if (tidy_at_ && context.steady() >= *tidy_at_) {
     tidy_at_.reset();
     context.io.aside(tidy, {});

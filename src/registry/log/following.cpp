@@ -51,6 +51,7 @@ void Raft::time_noticed(Peer& from, Stamp stamp, std::size_t bytes) {
 }
 
 void Raft::note_committed(Index index) {
+  following_.committed = std::max(following_.committed, index);
   if (!following_.owed || following_.owed->first <= commit_) following_.owed = {index, now_};
 }
 

@@ -117,6 +117,9 @@ class Log {
   // False while writes fail, and on a follower whose disk hangs or that has fallen behind.
   virtual bool keeps_up() const = 0;
 
+  // Whether it has applied every entry that it knows to be committed.
+  virtual bool is_up_to_date() const = 0;
+
   // Whether this replica serves, and a quorum has answered something that it sent `within` this long.
   virtual bool has_quorum(LocalTime now, Nanos within) const = 0;
 

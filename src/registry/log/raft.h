@@ -24,6 +24,7 @@ class Raft final : public Log {
   void read(LocalTime now, OnRead on_read) override;
   void read_thoroughly(LocalTime now, OnRead on_read) override;
   bool keeps_up() const override;
+  bool is_up_to_date() const override { return applied_ >= std::max(commit_, following_.committed); }
   bool has_quorum(LocalTime now, Nanos within) const override;
   bool transfer(LocalTime now, std::optional<Replica> to) override;
   bool hears(Replica id) const override;
@@ -268,6 +269,7 @@ class Raft final : public Log {
     Index acked = 0;
     Index resend_from = 0;
     Index proven_at = 0;
+    Index committed = 0;  // as the leader last said
     LocalTime acked_at;
     bool ack_due = false;
     std::optional<LocalTime> awaits_until;            // a message of which it had notice

@@ -9,7 +9,6 @@
 #include "host/store/database.h"
 #include "registry/evidence/status.h"
 #include "registry/log/storage.h"
-#include "tests/known_issue.h"
 
 namespace fabric::as_run {
 namespace {
@@ -142,30 +141,57 @@ TEST(Items, ATakeThatAiredSupersedesItsLostCancel) {
   EXPECT_EQ(items[0].lines(0).progress(), static_cast<std::uint32_t>(Progress::cut));
 }
 
-TEST_F(StoredLog, KnownIssueLinesInAGapAreNeverCopied) {
-  const test::KnownIssue issue("stored(*other.storage)");
-  write({{5, "a"}, {15, "a"}}, seconds(0, 10));
+TEST_F(StoredLog, LinesInAGapAreCopiedAndItStaysAGap) {
+  write({{-1, "a"}, {5, "a"}, {15, "a"}}, seconds(0, 10));
   const Options other;
-  Spans held;
-  for (int ask = 0; ask < 5; ++ask) {
-    const auto page = Archive(options_).page_for(held);
-    if (page.has_span()) held += decode_spans(Archive(other).take_page(page).covered());
-  }
-  EXPECT_THAT(stored(*other.storage), ElementsAre(15, 5));
+  const auto ledger = Archive(other).take_page(Archive(options_).page_for({}, Spans(Span(0, kForever))));
+  EXPECT_THAT(stored(*other.storage), ElementsAre(15, 5, -1));
+  EXPECT_EQ(decode_spans(ledger.covered()), Spans(seconds(0, 10)));
 }
 
-TEST_F(StoredLog, KnownIssueDamagedTermsHideLinesUnnoticed) {
-  const test::KnownIssue issue("found_or_noticed");
+TEST_F(StoredLog, DamagedTermsAndSightingsHideNoLines) {
   write({{5, "a"}}, seconds(0, 10));
-  reopen();
-  store::Database(folder_ / "as-run.sqlite").run("UPDATE blocks SET terms = zeroblob(4)");
-  bool found_or_noticed = false;
-  try {
-    found_or_noticed = options_.storage->find({0, 2 * kStart, true, {destination_term("a")}}).has_value();
-  } catch (const log::StorageError&) {
-    found_or_noticed = true;
+  for (const char* damage : {"UPDATE blocks SET terms = CAST(zeroblob(4) || substr(terms, 5) AS BLOB)",
+                             "UPDATE sightings SET term = term + 1"}) {
+    reopen();
+    store::Database(folder_ / "as-run.sqlite").run(damage);
+    EXPECT_THAT(stored(*options_.storage, {0, 2 * kStart, true, {destination_term("a")}}), ElementsAre(5));
   }
-  EXPECT_TRUE(found_or_noticed);
+}
+
+TEST_F(StoredLog, NoFlippedBitOfASecondHidesLinesUnnoticed) {
+  const std::vector<Second> all{9, 8, 7, 6, 5, 4, 3, 2, 1};
+  for (const Second second : all) write({{second, "a"}}, {});
+  reopen();
+  const fs::path file = folder_ / "as-run.sqlite";
+  std::ifstream in(file);
+  const std::string sound{std::istreambuf_iterator(in), {}};
+  const std::string start("\x6b\x49\xd2");  // of each second, as SQLite keeps it
+  int flips = 0;
+  for (std::size_t at = sound.find(start); at != std::string::npos; at = sound.find(start, at + 1)) {
+    for (const std::size_t byte : {at + 1, at + 3}) {
+      for (const int bit : {1, 16}) {
+        std::string damaged = sound;
+        damaged[byte] = static_cast<char>(damaged[byte] ^ bit);
+        reopen();
+        std::ofstream(file) << damaged;
+        ++flips;
+        for (const Second second : all) try {
+            EXPECT_THAT(stored(*options_.storage, {kStart + second, kStart + second}), ElementsAre(second));
+          } catch (const store::Corrupt&) {
+            continue;
+          }
+      }
+    }
+  }
+  EXPECT_GE(flips, 72);
+}
+
+TEST_F(StoredLog, AClaimIsVoidIfTheFileHasLostTheWritesBeforeIt) {
+  const auto ledger = write({{5, "a"}}, {});
+  const Vouching claim{.watched = Spans(seconds(0, 10)), .after_writes = ledger.writes()};
+  EXPECT_THAT(Archive(Options()).write({}, claim, {}).covered(), IsEmpty());
+  EXPECT_EQ(decode_spans(Archive(options_).write({}, claim, {}).covered()), claim.watched);
 }
 
 }  // namespace

@@ -342,13 +342,60 @@ TEST_F(KeptLog, PagesJoinUpWithNothingLostOrRepeated) {
   EXPECT_EQ(json::serialize(joined), json::serialize(whole));
 }
 
-TEST_F(KeptLog, KnownIssueAFileThatIsSetAsideTakesItsLastLinesWithIt) {
-  const test::KnownIssue issue(R"(all("reg3"))");
+TEST_F(KeptLog, AFileThatIsSetAsideTakesNoLinesWithIt) {
+  begin_loss("cam1", 0, 200ms);
+  wait(500ms);
   take("late", "cam2");
   wait(1500ms);
+  const Lines whole = all();
+  ASSERT_THAT(whole, IsSupersetOf({"marked cam1", "late cut cam2"}));
   disk("reg3") = {};
-  wait(25s);
-  EXPECT_THAT(all("reg3"), Contains(testing::AnyOf("late cut cam2", "missing")));
+  for (int look = 0; look < 100; ++look, wait(100ms))
+    EXPECT_THAT(all("reg3"), testing::AnyOf(whole, Contains(testing::AnyOf("missing", "horizon"))));
+  EXPECT_EQ(all("reg3"), whole);
+}
+
+TEST_F(KeptLog, AReplicaWhoseDiskStallsVouchesForNothingThatItHasNotApplied) {
+  const char* slow = get("/api/v1/admin/log").at("leader") == "reg3" ? "reg2" : "reg3";
+  world_.inject({.kind = FaultKind::disk_slow,
+                 .start = world_.now(),
+                 .end = world_.now() + 2s,
+                 .targets = {id_of(slow)},
+                 .amount = 60s});
+  for (const char* id : {"first", "second", "third"}) {
+    take(id, "cam2");
+    push_out_of_history(id);
+  }
+  wait(30s);
+  EXPECT_THAT(all(slow), ElementsAre("first cut cam2", "second cut cam2", "third cut cam2"));
+}
+
+TEST_F(KeptLog, ACueThatWasCancelledWhileAReplicaWasAwayIsCopiedToIt) {
+  kill("reg3");
+  request(
+      "reg1", "POST", "/api/v1/salvos",
+      fmt::format(R"({{"id": "cue", "frame": {}, "routes": [{{"destination": "pgm", "source": "cam2"}}]}})",
+                  get("/api/v1/plant").at("frame").as_int64() + 3000));
+  ASSERT_EQ(request("reg1", "DELETE", "/api/v1/salvos/cue").status, 200);
+  for (const char* id : {"first", "second"}) {
+    take(id, "cam2");
+    push_out_of_history(id);
+  }
+  start("reg3");
+  wait(30s);
+  ASSERT_THAT(all(), Contains("cue cancelled cam2"));
+  EXPECT_EQ(all("reg3"), all());
+}
+
+TEST_F(KeptLog, AQuickRestartOfEveryReplicaLeavesNoGap) {
+  take("before", "cam1");
+  for (const char* replica : kReplicas) kill(replica);
+  begin_loss("cam1", 0, 200ms);
+  wait(300ms);
+  for (const char* replica : kReplicas) start(replica);
+  wait(10s);
+  for (const char* replica : kReplicas)
+    EXPECT_THAT(all(replica), ElementsAre("before cut cam1", "marked cam1", "clear cam1"));
 }
 
 TEST_F(KeptLog, KnownIssueAShortPowerCutLeavesNoLine) {
@@ -375,21 +422,19 @@ TEST_F(KeptLog, KnownIssueAReplicaThatStartsEntersADeadNodeAgain) {
   EXPECT_THAT(all("reg3"), ElementsAre("unheard"));
 }
 
-TEST_F(KeptLog, KnownIssueADamagedBlockIsNeverMended) {
-  const test::KnownIssue issue(R"(all("reg3"))");
+TEST_F(KeptLog, ADamagedBlockIsFetchedAgain) {
   wait(5s);
   disk("reg3").write({{as_run::Block{std::stoll(began_) + 1, {}, "not a block"}}}, disk("reg3").ledger(), 0);
-  all("reg3");
+  EXPECT_THAT(all("reg3"), Contains("missing"));
   wait(25s);
   EXPECT_THAT(all("reg3"), Not(Contains("missing")));
 }
 
-TEST_F(KeptLog, KnownIssueARestoreLeavesAGapForGood) {
-  const test::KnownIssue issue("all()");
+TEST_F(KeptLog, ARestoreLeavesNoGap) {
   const std::string backup = request("reg1", "GET", "/api/v1/admin/backup").body;
   ASSERT_EQ(request("reg1", "POST", "/api/v1/admin/restore?confirm=0", backup).status, 201);
   wait(20s);
-  EXPECT_THAT(all(), Not(Contains("missing")));
+  for (const char* replica : kReplicas) EXPECT_THAT(all(replica), Not(Contains("missing")));
 }
 
 }  // namespace
