@@ -6,8 +6,10 @@
 #include <iostream>
 #include <set>
 
+#include "app/cli/clock_time.h"
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "web/api/field.h"
 #include "web/sheet/cells.h"
 #include "web/sheet/sheet.h"
 
@@ -33,7 +35,15 @@ Cells cells_of(const boost::json::value& line) {
   return cells;
 }
 
-std::string csv_row(Cells cells) {
+// It tells the two passes of a repeated hour apart. With a sign first, a spreadsheet would take it for a
+// formula.
+std::string utc_offset_of(const boost::json::value& line) {
+  return plant_time_zone().format("UTC%Ez",
+                                  PlantTime{Nanos{api::read_time_ns("time", text_of(line, "time"))}});
+}
+
+std::string csv_row(Cells cells, std::string utc_offset) {
+  cells.push_back(std::move(utc_offset));
   std::ranges::transform(cells, cells.begin(), sheet::write_cell);
   return fmt::format("{}\r\n", fmt::join(cells, ","));
 }
@@ -84,8 +94,11 @@ struct AsRunCommand {
       print_json(lines);
     } else if (csv) {
       std::deque<std::string> rows;
-      read([&](const boost::json::value& line) { rows.push_front(csv_row(cells_of(line))); });
-      print_file("\xEF\xBB\xBF" + csv_row(columns()));  // without the mark, Excel does not read UTF-8
+      read([&](const boost::json::value& line) {
+        rows.push_front(csv_row(cells_of(line), utc_offset_of(line)));
+      });
+      print_file("\xEF\xBB\xBF" +
+                 csv_row(columns(), "utc_offset"));  // without the mark, Excel does not read UTF-8
       for (std::string& row : rows) print_file(std::move(row));
     } else {
       std::vector<Cells> table;

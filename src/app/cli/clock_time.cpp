@@ -90,6 +90,12 @@ Period read_period(Replicas& replicas, const std::string& since, const std::stri
   if (until.empty()) return period;
   Moment to = read_moment("--until", until, [&] { return now; });
   if (to.of_day && to.time <= from.time) to.time = zone.next_time(*to.of_day, from.time);
+  // Alone, it may as well be the end of a show that is on air.
+  if (to.of_day && since.empty()) {
+    if (const PlantTime next = zone.next_time(*to.of_day, now); next - now < now - to.time) to.time = next;
+    if (to.time <= now && zone.format("%F", to.time) != zone.format("%F", now))
+      std::cerr << fmt::format("this is up to yesterday's {}: {}\n", until, shown(to.time));
+  }
   if (to.time <= from.time) {
     throw Failure(Exit::usage,
                   fmt::format("--until, {}, is not after --since, {}", shown(to.time), shown(from.time)));

@@ -32,6 +32,16 @@ int certainty_of(const Item& item) {
   return progress == Progress::relayed ? 0 : progress == Progress::unconfirmed ? 1 : 2;
 }
 
+// Two ends of one take rank alike on every replica, whichever it met first.
+auto rank_of(const Item& item) {
+  const auto lines = [&](auto is_such) { return std::ranges::count_if(item.lines(), is_such); };
+  const auto is_cut = [](const Item::Line& line) {
+    return static_cast<Progress>(line.progress()) == Progress::cut;
+  };
+  const auto has_from = [](const Item::Line& line) { return line.from() != kNotKnown; };
+  return std::tuple(certainty_of(item), lines(is_cut), item.lines(0).progress(), lines(has_from));
+}
+
 Term term_of(Term kind, std::string_view name) {
   return crc32_z(kind, reinterpret_cast<const Bytef*>(name.data()), name.size());
 }
@@ -50,7 +60,9 @@ bool is_before(const Item& one, const Item& other) {
   return one.time() != other.time() ? one.time() < other.time() : identity_of(one) < identity_of(other);
 }
 
-bool supersedes(const Item& one, const Item& other) { return certainty_of(one) > certainty_of(other); }
+bool supersedes(const Item& one, const Item& other) {
+  return one.kind() == Item::TAKE && rank_of(one) > rank_of(other);
+}
 
 void put_in_order(Items& items) {
   std::vector<Item*> sorted;  // since an item is slow to move

@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "registry/as_run/doubles.h"
 #include "registry/as_run/takes.h"
 #include "registry/log/storage.h"
 
@@ -73,6 +74,7 @@ class Inquiry {
     }
     if (past_.is_cut_short()) answer.more_before = time_of(past.back());
     std::ranges::move(past, std::back_inserter(answer.items));
+    drop_doubles(answer.items);
     add_gaps(answer);
     return answer;
   }
@@ -99,16 +101,18 @@ class Inquiry {
   std::size_t add(Item item, bool count_ahead = false) {
     if (!is_wanted(item)) return 0;
     const bool ahead = is_ahead(item);
+    if (!ahead && !has_played(item) && played_.has(item)) return 0;
     const std::size_t lines = ahead == count_ahead ? item.lines_size() : 0;
     (ahead ? ahead_ : past_).add(std::move(item));
     return lines;
   }
 
-  // The history knows more of a salvo that is under way than has been written of it.
+  // The history knows more of a salvo that is under way than has been written of it, unless a recovery has
+  // lost a cut.
   std::size_t add_ended(Items items, bool count_ahead = false) {
     std::size_t lines = 0;
     for (Item& item : items) {
-      if (!open_.contains(item.salvo())) lines += add(std::move(item), count_ahead);
+      if (has_played(item) || !open_.contains(item.salvo())) lines += add(std::move(item), count_ahead);
     }
     return lines;
   }
@@ -217,6 +221,7 @@ class Inquiry {
   Nearest past_{true, question_};
   Nearest ahead_{false, question_};
   std::unordered_set<std::string_view> open_;  // salvos' ids
+  PlayedNearby played_{*view_.storage, terms()};
   Spans unreadable_;
 };
 

@@ -10,7 +10,6 @@ from datetime import datetime
 from typing import Any
 from urllib.parse import unquote
 
-from known_issue import known_issue
 from running_plant import FABRIC, PATIENCE_S
 from true_answers import fabric, serve
 
@@ -168,8 +167,19 @@ class Periods(unittest.TestCase):
                 self.assertEqual((asked, done.returncode), (period, 0))
                 self.assertRegex(done.stderr, says)
 
-    @known_issue("an hour apart")
-    def test_known_issue_a_csv_gives_both_passes_of_a_repeated_hour_one_time(self) -> None:
+    def test_an_end_alone_is_the_nearest_such_time(self) -> None:
+        for now, until, period, says in [
+            ("01-05 20:59", "21:00:00", ["01-05 21:00"], "still to come"),
+            ("01-05 22:00", "21:00:00", ["01-05 21:00"], "^$"),
+            ("01-05 23:30", "01:00:00", ["01-06 01:00"], "still to come"),
+            ("01-06 00:30", "23:00:00", ["01-05 23:00"], "yesterday"),
+        ]:
+            with self.subTest(now=now):
+                asked, done = self.asked(now, "--until", until)
+                self.assertEqual((asked, done.returncode), (period, 0))
+                self.assertRegex(done.stderr, says)
+
+    def test_a_csv_tells_the_passes_of_a_repeated_hour_apart(self) -> None:
         first = int(datetime.fromisoformat("2027-10-31 00:30+00:00").timestamp()) + 37
         take = {"local_time": "2027-10-31 01:30:00:00", "level": "video", "from": "cam1", "to": "cam2"}
         lines = [{**take, "action": "take", "result": "cut", "time": f"{tai}:0", "frame": tai * 25}
@@ -177,8 +187,8 @@ class Periods(unittest.TestCase):
         url = serve(self, lambda *_: (200, json.dumps(lines)), "Europe/London")
         done = fabric("as-run", "--csv", "--url", url)
         self.assertEqual(done.returncode, 0, done.stderr)
-        earlier, later = ({**row, "frame": ""} for row in csv.DictReader(done.stdout.splitlines()))
-        self.assertNotEqual(earlier, later, "only their frames show that they are an hour apart")
+        self.assertEqual([row["utc_offset"] for row in csv.DictReader(done.stdout.splitlines())],
+                         ["UTC+01:00", "UTC+00:00"])
 
     def test_a_period_that_ends_before_it_begins_is_refused(self) -> None:
         asked, done = self.asked("01-05 22:00", "--since", "5m", "--until", "2h")

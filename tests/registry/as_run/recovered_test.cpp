@@ -1,5 +1,4 @@
 // The as-run log of a plant whose registry is recovered from a replica that had fallen behind.
-#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -14,8 +13,7 @@ class RecoveredLog : public Apply {
   )") {}
 };
 
-TEST_F(RecoveredLog, KnownIssueListsATakeTwice) {
-  const KnownIssue issue("lines_of_the_cue");
+TEST_F(RecoveredLog, ListsATakeOnceAsItPlayed) {
   const ProcessId stale = follower();
   const ProcessId other = leader();
   ASSERT_EQ(submit({.id = "cue", .frame = frame_in(2s), .routes = {route("mon1", "cam2")}})->outcome,
@@ -30,11 +28,22 @@ TEST_F(RecoveredLog, KnownIssueListsATakeTwice) {
   ASSERT_EQ(verdict(await(send(stale, "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
   tap = nullptr;
   run(10s);
-  const json::value lines = await(send(other, "GET", "/api/v1/as-run"));
-  const auto lines_of_the_cue = std::ranges::count_if(lines.as_array(), [](const json::value& line) {
-    return line.at("salvo") == "cue" && line.at("level") == "video";
-  });
-  EXPECT_LT(lines_of_the_cue, 2);
+  const auto cues = [&](ProcessId replica, const std::string& query) {
+    json::array found;
+    const json::value lines = await(send(replica, "GET", "/api/v1/as-run" + query));
+    for (const json::value& line : lines.as_array()) {
+      if (line.at("salvo") == "cue" && line.at("level") == "video") found.push_back(line);
+    }
+    return found;
+  };
+  for (const ProcessId replica : plant.replicas) {
+    const json::array lines = cues(replica, "");
+    ASSERT_EQ(lines.size(), 1U);
+    EXPECT_EQ(lines[0].at("result"), "cut");
+    const std::string time(lines[0].at("time").as_string());
+    EXPECT_EQ(cues(replica, "?since=" + time), lines);
+    EXPECT_TRUE(cues(replica, "?until=" + time).empty());
+  }
 }
 
 }  // namespace
