@@ -87,7 +87,8 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
       paths_(paths),
       trunks_(trunks),
       states_(plant.processes.size()),
-      polled_(now) {
+      polled_(now),
+      briefings_(epoch_ns(now)) {
   add_ports(now + kStartGrace);
   note_ports();
   closed_ = left_ = removed_;
@@ -185,6 +186,7 @@ bool LinkStates::hello_due(LocalTime now, PortId port, bool news) {
 void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
   hello.set_hears_you(now < neighbours_[port].silent_at);
   hello.set_digest(digest_);
+  hello.set_briefed(neighbours_[port].briefed);
   hello.set_unsettled(abs(now - neighbours_[port].troubled) <= kSettling);
 }
 
@@ -193,16 +195,36 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
   neighbour.hears_us = hello.hears_you();
   if (hello.unsettled()) neighbour.asked_for_hellos = now;
   if (!same_map(hello.digest(), digest_)) neighbour.troubled = now;
-  if (same_map(hello.digest(), digest_)) neighbour.returning = false;
+  // Across a long link two maps need never be the same while other links come back, so a briefing will do.
+  const bool briefed = neighbour.first_briefing != 0 && hello.briefed() >= neighbour.first_briefing &&
+                       hello.briefed() <= briefings_;
+  if (briefed || same_map(hello.digest(), digest_)) neighbour.returning = false;
+  if (neighbour.returning && neighbour.first_briefing == 0) return brief(port);
   const bool on_its_way =
       same_map(hello.digest(), digest_) && abs(now - strains_told_) < kSettledInterval + 4 * strain_pause();
   neighbour.digests_differed = hello.digest() == digest_ || on_its_way ? 0 : neighbour.digests_differed + 1;
-  if (neighbour.digests_differed < kDigestPatience) return;
-  neighbour.digests_differed = 0;
+  if (neighbour.digests_differed >= kDigestPatience) brief(port);
+}
+
+void LinkStates::brief(PortId port) {
+  std::vector<ProcessId> origins;
   for (ProcessId origin = 0; origin < states_.size(); ++origin) {
-    if (states_[origin].version != 0) untold_[origin] |= port_bit(port);
+    if (states_[origin].version != 0) origins.push_back(origin);
   }
-  map_untold_ = true;
+  tell(port, origins, ++briefings_);
+  Neighbour& neighbour = neighbours_[port];
+  neighbour.digests_differed = 0;
+  if (neighbour.first_briefing == 0) neighbour.first_briefing = briefings_;
+}
+
+void LinkStates::on_link_states(PortId port, const wire::TrunkMessage& message) {
+  for (const wire::LinkState& state : message.link_states()) on_link_state(port, state);
+  if (message.briefing() == 0) return;
+  Neighbour& neighbour = neighbours_[port];
+  if (std::exchange(neighbour.briefing, message.briefing()) != message.briefing())
+    neighbour.briefing_count = 0;
+  neighbour.briefing_count += message.link_states_size();
+  if (neighbour.briefing_count == message.briefing_size()) neighbour.briefed = neighbour.briefing;
 }
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
@@ -330,6 +352,7 @@ PortMask LinkStates::poll(LocalTime now) {
     if (now >= neighbour.silent_at) {
       silent |= port_bit(port);
       neighbour.returning = true;
+      neighbour.first_briefing = 0;
     }
     // Flows that moved to a router with an old map would be lost there until it had caught up.
     if (neighbour.returning || !neighbour.hears_us) {
@@ -376,23 +399,34 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_outputs_early_us(states_[origin].lean.outputs_early / 1us);
 }
 
-void LinkStates::flood() {
+void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
   constexpr std::size_t kStateBytes = 48;  // at most, without its links' figures
   constexpr std::size_t kFigureBytes = 4;
+  std::size_t used = 0;
+  const auto send = [&] {
+    message_.set_briefing(briefing);
+    message_.set_briefing_size(briefing != 0 ? origins.size() : 0);
+    trunks_.send(port, Lane::live, message_);
+    used = 0;
+  };
+  for (const ProcessId origin : origins) {
+    const std::size_t bytes = kStateBytes + kFigureBytes * (states_[origin].deviations_us.size() +
+                                                            states_[origin].spared_us.size());
+    if (used > 0 && used + bytes > trunks_.control_room(port)) send();
+    describe(origin, *message_.add_link_states());
+    used += bytes;
+  }
+  if (used > 0) send();
+}
+
+void LinkStates::flood() {
+  std::vector<ProcessId> origins;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
-    std::size_t used = 0;
+    origins.clear();
     for (const auto& [origin, ports] : untold_) {
-      if ((ports & ~closed_ & port_bit(port)) == 0) continue;
-      const std::size_t bytes = kStateBytes + kFigureBytes * (states_[origin].deviations_us.size() +
-                                                              states_[origin].spared_us.size());
-      if (used + bytes > trunks_.control_room(port)) {
-        trunks_.send(port, Lane::live, message_);
-        used = 0;
-      }
-      describe(origin, *message_.add_link_states());
-      used += bytes;
+      if ((ports & ~closed_ & port_bit(port)) != 0) origins.push_back(origin);
     }
-    if (message_.link_states_size() > 0) trunks_.send(port, Lane::live, message_);
+    tell(port, origins, 0);
   }
   untold_.clear();
 }

@@ -44,7 +44,7 @@ class LinkStates {
   // Ask once in each kHelloInterval. With `news`, others have something to put in it.
   bool hello_due(LocalTime now, PortId port, bool news);
   void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
-  void on_link_state(PortId port, const wire::LinkState& state);
+  void on_link_states(PortId port, const wire::TrunkMessage& message);
   void fill(LocalTime now, PortId port, wire::Hello& hello) const;
   void list(wire::TrunkMessage& message) const;  // every process's state
 
@@ -78,7 +78,11 @@ class LinkStates {
     std::optional<LocalTime> asked_for_hellos;
     LocalTime greeted;
     bool hears_us = true;
-    bool returning = false;  // from silence, and it does not yet know which links are up
+    bool returning = false;            // from silence, and it does not yet know which links are up
+    std::uint64_t first_briefing = 0;  // that it was sent since that silence
+    std::uint64_t briefing = 0;        // its own latest, of which this many states have come
+    std::size_t briefing_count = 0;
+    std::uint64_t briefed = 0;
     int digests_differed = 0;
     bool blue = false;  // its plane is the second to follow an edition
     ProcessId peer = 0;
@@ -87,6 +91,9 @@ class LinkStates {
     LocalTime awaits_clocks_until;
   };
 
+  void on_link_state(PortId port, const wire::LinkState& state);
+  void brief(PortId port);
+  void tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing);
   void adopt(ProcessId origin, const State& state, PortMask tell);
   template <class Field>
   void set_own(Field State::*field, Field value);
@@ -108,6 +115,7 @@ class LinkStates {
   std::vector<Neighbour> neighbours_;
   std::vector<State> states_;
   LocalTime polled_;
+  std::uint64_t briefings_;  // from the time, so that no earlier run's is taken for one of them
   std::map<ProcessId, PortMask> untold_;
   bool strains_changed_ = false;
   LocalTime strains_told_;

@@ -112,7 +112,7 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   }
   for (const wire::Hurry& hurry : message_.hurries()) hurries_.on_hurry(now, port, hurry);
   if (message_.alarm()) look_again_at_ = now + kAlarmLead;
-  for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
+  link_states_.on_link_states(port, message_);
   for (const StreamId stream : message_.offered()) joins_.on_offer(port, stream);
   if (message_.rejoined() != 0) joins_.on_rejoined(port, message_.rejoined());
   forwarder_.on_message(now, port, message_);

@@ -22,7 +22,7 @@ std::string Station::trunk_state(PortId port) const {
 void Station::inherit_trunk(LocalTime now, PortId port, const std::string& handed) {
   if (!message_.ParseFromString(handed)) return;
   if (!message_.shunned()) trunks_.kinship().vouch_for(port);
-  for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
+  link_states_.on_link_states(port, message_);
   message_.set_sequence(std::numeric_limits<std::uint64_t>::max());  // nothing has overtaken it
   forwarder_.on_message(now, port, message_);
 }
