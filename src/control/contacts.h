@@ -79,6 +79,8 @@ class Contacts {
   // For a report. `oldest` is when its oldest unanswered request came.
   Nanos open_for(std::optional<SteadyTime> oldest) const;
 
+  std::uint64_t held_by_most() const;  // the latest report that a majority of the replicas have taken in
+
   const SteadyClock& clock() const { return clock_; }
 
  private:

@@ -83,7 +83,7 @@ void print_routes(const json::array& routes, const std::vector<std::size_t>& row
   std::map<std::string, std::size_t> states;
   for (std::size_t i = 0; i < routes.size(); ++i) {
     const std::string state = text_of(routes[i], "state");
-    const std::string frame = text_of(routes[i], "frame");
+    const std::string frame = first_frame_of(routes[i]);
     std::string note = text_of(routes[i], "reason");
     if (routes[i].as_object().contains("renamed")) note.insert(0, "it missed the salvo's frame. ");
     ++states[state];

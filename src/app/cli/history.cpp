@@ -44,7 +44,7 @@ void print_salvo(const json::value& salvo) {
   print_salvos({salvo});
   std::vector<Cells> table;
   for (const json::value& route : salvo.at("routes").as_array()) {
-    const std::string frame = text_of(route, "frame");
+    const std::string frame = first_frame_of(route);
     const char* which = route.as_object().contains("renamed") ? "from new frame " : "from source frame ";
     table.push_back({"", text_of(route, "destination"), text_of(route, "result"),
                      frame.empty() ? "" : which + frame, describe_change(route), text_of(route, "reason")});

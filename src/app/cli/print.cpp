@@ -91,6 +91,15 @@ std::string describe_change(const boost::json::value& route) {
                      unplayed.empty() ? "" : "; not seen to play: ", fmt::join(unplayed, ", "));
 }
 
+std::string first_frame_of(const boost::json::value& route) {
+  if (const boost::json::value* levels = route.as_object().if_contains("levels")) {
+    for (const boost::json::value& level : levels->as_array()) {
+      if (!level.at("frame").is_null()) return text_of(level, "frame");
+    }
+  }
+  return text_of(route, "frame");
+}
+
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {
   const boost::json::value list = Replicas(client).read_confirmed(target);
   if (client.json) {

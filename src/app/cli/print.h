@@ -38,6 +38,9 @@ std::string describe_lock(const boost::json::value& destination);
 // A route's `levels`: "cam1 -> cam2 (video, audio)". Empty if it has none.
 std::string describe_change(const boost::json::value& route);
 
+// The frame from which a route played, or else the one named for it. They differ if its node restarted on it.
+std::string first_frame_of(const boost::json::value& route);
+
 // Asks a replica that has a quorum for a list, and prints these members of each row, or else the JSON.
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members);
 

@@ -76,6 +76,7 @@ pb::Report Agent::survey(LocalTime now) {
   for (const Plane plane : kPlanes) report.add_plane_bounds(clock_.bound_by(now, plane).count());
   report.set_write_ahead(media_.write_ahead().count());
   report.set_decided_through(epoch_ns(time));
+  report.set_made(dated_ ? epoch_ns(time) : 0);
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
     Reported& reported = reported_[slot];
@@ -86,7 +87,8 @@ pb::Report Agent::survey(LocalTime now) {
     reported.observation = std::move(observation);
     reported.changed = report_number_;
   }
-  blemishes_.survey(time, report_number_);
+  blemishes_.survey(time, report_number_, [this](DestinationId id) { return lines_[slots_[id]].last_frame; });
+  blemishes_.forget(time, contacts_.held_by_most());
   arrivals_.survey(time, report_number_);
   for (pb::TakeReport& take : *report.mutable_takes()) {
     if (take.has_miss()) arrivals_.explain(time, take);

@@ -1,6 +1,7 @@
 #include "node/agent/blemishes.h"
 
 #include "control/codec.h"
+#include "control/source_name.h"
 #include "control/timing.h"
 
 namespace fabric {
@@ -9,10 +10,18 @@ namespace {
 // Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
+// A node that is cut off keeps about so many old runs for its return. They add 30 kB to each report.
+constexpr std::size_t kMostUntold = 1'000;
+
 Flows route_of(const OutputFrame& frame) {
   Flows route;
   for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
   return route;
+}
+
+void set_route(const Plant& plant, const Flows& route, pb::Blemish& run) {
+  append_flows(*run.mutable_active(), route);
+  for (std::string& name : source_names(plant, run.destination(), route)) run.add_sources(std::move(name));
 }
 
 }  // namespace
@@ -30,7 +39,7 @@ void Blemishes::note_start(const OutputFrame& frame) {
   start.set_destination(frame.destination);
   start.set_first_frame(frame.frame.value);
   start.set_last_frame(frame.frame.value);
-  append_flows(*start.mutable_active(), route_of(frame));
+  set_route(*plant_, route_of(frame), start);
 }
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
@@ -40,7 +49,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
   const Flows route = route_of(frame);
   const auto goes_on = [&](const pb::Blemish& run) {
     const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
-    return std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
+    return !run.cleared() && std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
            level >= run.marked_level() && decode_flows(run.active()) == route;
   };
   const auto extend = [&](pb::Blemish& run) {
@@ -49,7 +58,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
       run.set_first_frame(first.value);
       run.set_mark(static_cast<std::uint32_t>(mark));
       run.set_marked_level(level);
-      append_flows(*run.mutable_active(), route);
+      set_route(*plant_, route, run);
     }
     run.set_last_frame(last.value);
     run.set_frames(run.frames() + (last - first + 1));
@@ -76,28 +85,54 @@ void Blemishes::split_off_tail(std::vector<MarkedSpan>& runs) {
   runs.push_back({std::move(tail)});
 }
 
-void Blemishes::survey(PlantTime now, std::uint64_t number) {
+Nanos Blemishes::ended_for(PlantTime now, const MarkedSpan& run) const {
+  const Destination& spec = plant_->destinations[run.blemish.destination()];
+  return now - run.left_at.value_or(due_at(spec, FrameNumber{run.blemish.last_frame()} + 2));
+}
+
+// Only frames can show that a run is over. The time cannot, since it passes in a stall too.
+void Blemishes::survey(PlantTime now, std::uint64_t number,
+                       const std::function<FrameNumber(DestinationId)>& written) {
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
-    const auto ended_for = [&](const MarkedSpan& run) {
-      return now - run.left_at.value_or(due_at(spec, FrameNumber{run.blemish.last_frame()} + 2));
-    };
-    for (MarkedSpan& run : runs) {
-      if (ended_for(run) < -timing::kFarAhead) run.left_at = now;
-      const bool open = &run == &runs.back() && !run.left_at && ended_for(run) <= 0ns;
-      if (run.changed == 0 || open != run.blemish.open()) run.changed = number;
-      run.blemish.set_open(open);
+    for (auto run = runs.begin(); run != runs.end(); ++run) {
+      pb::Blemish& told = run->blemish;
+      if (ended_for(now, *run) < -timing::kFarAhead) run->left_at = now;
+      const bool is_latest = run + 1 == runs.end();
+      const bool open = is_latest && !run->left_at && ended_for(now, *run) <= 0ns;
+      const PlantTime last = due_at(spec, FrameNumber{told.last_frame()});
+      const bool cleared =
+          told.cleared() || (is_latest ? !spec.removed && due_at(spec, written(destination)) - last >= kGap
+                                       : run[1].blemish.first_frame() > told.last_frame() + 1);
+      if (run->changed == 0 || open != told.open() || cleared != told.cleared()) run->changed = number;
+      told.set_open(open);
+      told.set_cleared(cleared);
     }
-    std::erase_if(runs, [&](const MarkedSpan& run) {
-      return run.changed != number && ended_for(run) > timing::kBlemishesKept;
-    });
+  }
+  for (Start& start : starts_) {
+    if (start.report == 0) start.report = number;
+  }
+}
+
+void Blemishes::forget(PlantTime now, std::uint64_t held) {
+  const auto is_stored = [&](std::uint64_t report, std::optional<PlantTime>& since) {
+    since = report <= held ? std::optional(since.value_or(now)) : std::nullopt;
+    return since && abs(now - *since) > timing::kBlemishesKept;
+  };
+  for (auto& [destination, runs] : runs_) {
+    const std::size_t share = kMostUntold / runs_.size() + 1;
+    const bool is_removed = plant_->destinations[destination].removed;
+    std::size_t dropped = 0;  // only the earliest, since each run's end is judged by the next
+    for (std::size_t at = 0; at < runs.size(); ++at) {
+      MarkedSpan& run = runs[at];
+      const bool is_told = is_stored(run.changed, run.held_since) || runs.size() - at > share;
+      const bool is_over = at + 1 < runs.size() || run.blemish.cleared() || run.left_at || is_removed;
+      if (at == dropped && is_told && is_over && ended_for(now, run) > timing::kBlemishesKept) ++dropped;
+    }
+    runs.erase(runs.begin(), runs.begin() + static_cast<std::ptrdiff_t>(dropped));
   }
   std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
-  for (Start& start : starts_) {
-    if (start.report == 0) start = {start.frame, number, now};
-  }
-  std::erase_if(starts_,
-                [&](const Start& start) { return abs(now - start.reported) > timing::kBlemishesKept; });
+  std::erase_if(starts_, [&](Start& start) { return is_stored(start.report, start.held_since); });
 }
 
 void Blemishes::report(std::uint64_t since, pb::Report& report) const {

@@ -2,6 +2,7 @@
 // go unseen. The frame on which an output starts is reported in the same way.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/media/output.h"
@@ -24,8 +25,11 @@ class Blemishes {
   void note_skipped(const OutputFrame& next, FrameNumber first);
   void note_start(const OutputFrame& frame);
 
-  // Notes which runs have begun or ended since the last report.
-  void survey(PlantTime now, std::uint64_t number);
+  // Notes which runs have begun or ended since the last report. `written` gives an output's latest frame.
+  void survey(PlantTime now, std::uint64_t number, const std::function<FrameNumber(DestinationId)>& written);
+
+  // Drops what has ended, once most replicas have had time to store it. They hold report `held`.
+  void forget(PlantTime now, std::uint64_t held);
 
   // Adds those that did so after report `since`, which a replica holds.
   void report(std::uint64_t since, pb::Report& report) const;
@@ -40,15 +44,17 @@ class Blemishes {
     std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
     pb::Blemish tail = {};  // its frames since `own_last`, on which only later levels were marked
     std::int64_t own_last = 0;
+    std::optional<PlantTime> held_since = std::nullopt;  // by most replicas, as it is
   };
 
   struct Start {
     pb::Blemish frame;
     std::uint64_t report = 0;  // the first to have it
-    PlantTime reported;
+    std::optional<PlantTime> held_since = std::nullopt;
   };
 
   void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
+  Nanos ended_for(PlantTime now, const MarkedSpan& run) const;
   static void split_off_tail(std::vector<MarkedSpan>& runs);
 
   const Plant* plant_;

@@ -4,6 +4,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "control/source_name.h"
 #include "plant/text.h"
 #include "registry/evidence/status.h"
 
@@ -38,7 +39,7 @@ auto rank_of(const Item& item) {
   const auto is_cut = [](const Item::Line& line) {
     return static_cast<Progress>(line.progress()) == Progress::cut;
   };
-  const auto has_from = [](const Item::Line& line) { return line.from() != kNotKnown; };
+  const auto has_from = [](const Item::Line& line) { return line.from() != kUnknownSource; };
   return std::tuple(certainty_of(item), lines(is_cut), item.lines(0).progress(), lines(has_from));
 }
 
@@ -84,14 +85,6 @@ void put_in_order(Items& items) {
 void put_in_output_order(Items& items) {
   put_in_order(items);
   std::ranges::stable_sort(items, {}, place_of);
-}
-
-std::string source_name(std::string_view source, std::span<const std::string> its_levels, std::size_t flow,
-                        std::string_view on_level) {
-  const auto is_audio = [](std::string_view level) { return level.starts_with("audio"); };
-  const bool is_plain = its_levels[flow] == on_level ||
-                        (is_audio(on_level) && std::ranges::count_if(its_levels, is_audio) == 1);
-  return is_plain ? std::string(source) : std::string(source) + ':' + its_levels[flow];
 }
 
 // A third party's takes are filed under the name that was asked for, in whatever case.

@@ -10,8 +10,6 @@ namespace fabric::as_run {
 using Item = pb::AsRunItem;
 using Items = std::vector<Item>;
 
-inline constexpr const char* kNotKnown = "(unknown)";  // in place of a source
-
 inline PlantTime time_of(const Item& item) { return PlantTime{Nanos{item.time()}}; }
 inline Second second_of(PlantTime time) { return std::max<Second>(epoch_ns(time) / kNanosPerSecond, 0); }
 
@@ -26,10 +24,6 @@ bool supersedes(const Item& one, const Item& other);
 // Leaves the best of each thing, earliest first.
 void put_in_order(Items& items);
 void put_in_output_order(Items& items);  // and those of one instant as they were asked for
-
-// As a route would name it: "SOURCE", or "SOURCE:LEVEL" if the name alone would mean another of its flows.
-std::string source_name(std::string_view source, std::span<const std::string> its_levels, std::size_t flow,
-                        std::string_view on_level);
 
 Term destination_term(std::string_view name);
 Term user_term(std::string_view user);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
+#include "control/source_name.h"
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
@@ -27,38 +28,24 @@ Item& Outages::add(Item::Kind kind, DestinationId destination, FrameNumber frame
   return item;
 }
 
-// An output that starts had no source before, and one that is removed has none after.
-void Outages::add_line(Item& item, DestinationId destination, std::size_t level, const Flows& active) const {
+// An output that starts had no source before.
+void Outages::add_line(Item& item, DestinationId destination, std::size_t level,
+                       const std::string& source) const {
   Item::Line& line = *item.add_lines();
   line.set_level(plant_.destinations[destination].levels[level].name);
-  if (!is_flow(active[level])) return;
-  const SourceId source = plant_.flow_sources[active[level]];
-  const auto flows = plant_.source_levels.flows(source);
-  const auto flow = std::ranges::find(flows, active[level]);
-  // A node may tell of a flow that a change to the plant has since removed.
-  const std::string name = flow == flows.end()
-                               ? kNotKnown
-                               : source_name(plant_.sources[source].name, plant_.source_levels.names(source),
-                                             flow - flows.begin(), line.level());
-  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kNotKnown : name);
-  if (item.kind() != Item::REMOVED) line.set_to(name);
+  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kUnknownSource : source);
+  line.set_to(source);
 }
 
-void Outages::add_routed(Item& item, DestinationId destination, const Flows& active) const {
-  for (std::size_t level = 0; level < active.size(); ++level) {
-    if (is_flow(active[level])) add_line(item, destination, level, active);
+void Outages::add_routed(Item& item, DestinationId destination,
+                         const std::vector<std::string>& sources) const {
+  for (std::size_t level = 0; level < sources.size(); ++level) {
+    if (!sources[level].empty()) add_line(item, destination, level, sources[level]);
   }
 }
 
 void Outages::expect_edition(PlantTime now, const Plant& next) {
   nodes_.resize(next.processes.size(), {.through = now});
-  for (const DestinationId id : present(plant_.destinations)) {
-    if (!next.destinations[id].removed) continue;
-    runs_.erase(id);
-    const Flows& active = evidence_.observation(id)->active;
-    if (is_routed(active) && now != PlantTime{})
-      add_routed(add(Item::REMOVED, id, now, "a change to the plant removed or replaced it"), id, active);
-  }
 }
 
 bool Outages::is_sound(ProcessId from, const pb::Blemish& run) const {
@@ -69,8 +56,9 @@ bool Outages::is_sound(ProcessId from, const pb::Blemish& run) const {
   const FrameNumber last_of_time = first_due(destination, PlantTime::max() - 24h * 365 * 50);
   const auto is_a_frame = [&](std::int64_t frame) { return frame > 0 && frame < last_of_time.value; };
   return destination.node == from && !destination.removed && run.marked_level() == seen.marked_level &&
-         registry::fits(plant_, destination, seen) && is_routed(seen.active) &&
-         is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
+         registry::fits(plant_, destination, seen) && run.sources_size() == run.active_size() &&
+         !std::ranges::all_of(run.sources(), &std::string::empty) && is_a_frame(run.first_frame()) &&
+         is_a_frame(run.last_frame());
 }
 
 void Outages::on_report(PlantTime now, ProcessId from, const pb::Report& report) {
@@ -78,10 +66,10 @@ void Outages::on_report(PlantTime now, ProcessId from, const pb::Report& report)
   for (const pb::Blemish& start : report.starts()) {
     if (!is_sound(from, start)) continue;
     add_routed(add(Item::STARTED, start.destination(), FrameNumber{start.first_frame()}, ""),
-               start.destination(), decode_flows(start.active()));
+               start.destination(), {start.sources().begin(), start.sources().end()});
   }
   for (const pb::Blemish& run : report.blemishes()) {
-    if (is_sound(from, run)) note_run(now, run);
+    if (is_sound(from, run)) note_run(run);
   }
 }
 
@@ -98,7 +86,8 @@ void Outages::note_account(PlantTime now, ProcessId node, const pb::Report& repo
     for (const DestinationId id : plant_.processes[node].destinations) {
       const Observation& seen = *evidence_.observation(id);
       if (!is_routed(seen.active) || started.contains(id)) continue;
-      add_routed(add(Item::HEARD, id, through, std::string(describe(seen.mark))), id, seen.active);
+      add_routed(add(Item::HEARD, id, through, std::string(describe(seen.mark))), id,
+                 source_names(plant_, id, seen.active));
     }
   }
   account = {report.sent().run(), through};
@@ -107,57 +96,35 @@ void Outages::note_account(PlantTime now, ProcessId node, const pb::Report& repo
 void Outages::note_silence(ProcessId node, PlantTime from, const char* reason) {
   nodes_[node].unheard = true;
   for (const DestinationId id : plant_.processes[node].destinations) {
-    if (const auto run = runs_.extract(id)) end_run(run.mapped());
     const bool is_wanted = id < state_.destinations() && is_routed(state_.timeline(id).base);
     if (is_wanted || is_routed(evidence_.observation(id)->active))
       add(Item::UNHEARD, id, from, reason).add_lines();
   }
 }
 
-void Outages::note_run(PlantTime now, const pb::Blemish& run) {
-  const auto [latest, is_only] = runs_.try_emplace(run.destination());
-  const pb::Blemish& before = latest->second.frames;
-  const bool is_new = is_only || run.first_frame() != before.first_frame();
-  if (is_new && !is_only) {
-    // A node repeats only its last few seconds, so one that is further back means that the time has gone
-    // back.
-    const std::int64_t behind = before.first_frame() - run.last_frame();
-    if (behind > 0 && behind < timing::kFarAhead / frame_period(plant_.destinations[run.destination()].rate))
-      return;
-    if (run.first_frame() != before.last_frame() + 1) end_run(latest->second);
-  }
-  if (is_new) {
-    const Mark mark = decode_enum(run.mark(), kLastMark);
-    Item& item = add(
-        mark == Mark::none ? Item::SKIPPED : Item::MARKED, run.destination(), FrameNumber{run.first_frame()},
-        mark == Mark::none ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
-    // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
-    if (mark == Mark::none) {
+// A node tells of a run again whenever it changes, and the archive keeps each item once.
+void Outages::note_run(const pb::Blemish& run) {
+  const Mark mark = decode_enum(run.mark(), kLastMark);
+  const bool skipped = mark == Mark::none;
+  // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
+  const auto note = [&](Item::Kind kind, std::int64_t frame, std::string reason) {
+    Item& item = add(kind, run.destination(), FrameNumber{frame}, std::move(reason));
+    if (skipped) {
       item.add_lines();
     } else {
-      add_line(item, run.destination(), run.marked_level(), decode_flows(run.active()));
+      add_line(item, run.destination(), run.marked_level(),
+               run.sources(static_cast<int>(run.marked_level())));
     }
-    latest->second.line = item.lines(0);
-  }
-  latest->second.frames = run;
-  latest->second.reported = now;
-}
-
-void Outages::end_run(const Run& ended) {
-  const pb::Blemish& run = ended.frames;
-  if (run.open()) return;
-  *add(Item::CLEAR, run.destination(), FrameNumber{run.last_frame() + 1},
-       fmt::format("after {} {} frame{}", run.frames(), run.mark() == 0 ? "skipped" : "marked",
-                   run.frames() == 1 ? "" : "s"))
-       .add_lines() = ended.line;
+  };
+  note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
+       skipped ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
+  if (!run.cleared()) return;
+  note(Item::CLEAR, run.last_frame() + 1,
+       fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : "marked",
+                   run.frames() == 1 ? "" : "s"));
 }
 
 void Outages::poll(PlantTime now, PlantTime watching_from) {
-  std::erase_if(runs_, [&](const auto& each) {
-    const bool is_over = !each.second.frames.open() && abs(now - each.second.reported) > kRunMayResume;
-    if (is_over) end_run(each.second);
-    return is_over;
-  });
   if (evidence_.listening_for() <= timing::kEvidenceAge) return;
   for (const ProcessId node : present(plant_.processes)) {
     nodes_[node].through = std::min(nodes_[node].through, now);  // the time may have gone back

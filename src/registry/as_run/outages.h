@@ -28,29 +28,22 @@ class Outages {
     PlantTime through;
     bool unheard = false;
   };
-  struct Run {
-    pb::Blemish frames;
-    PlantTime reported;
-    Item::Line line;  // named when it began, since a change to the plant may remove its source
-  };
 
   Item& add(Item::Kind kind, DestinationId destination, PlantTime time, std::string reason);
   Item& add(Item::Kind kind, DestinationId destination, FrameNumber frame, std::string reason);
-  void add_line(Item& item, DestinationId destination, std::size_t level, const Flows& active) const;
-  void add_routed(Item& item, DestinationId destination, const Flows& active) const;
+  void add_line(Item& item, DestinationId destination, std::size_t level, const std::string& source) const;
+  void add_routed(Item& item, DestinationId destination, const std::vector<std::string>& sources) const;
 
   bool is_sound(ProcessId from, const pb::Blemish& run) const;
   void note_account(PlantTime now, ProcessId node, const pb::Report& report);
   void note_silence(ProcessId node, PlantTime from, const char* reason);
-  void note_run(PlantTime now, const pb::Blemish& run);
-  void end_run(const Run& run);
+  void note_run(const pb::Blemish& run);
 
   const Plant& plant_;
   const registry::Evidence& evidence_;
   const registry::State& state_;
   Items& out_;
   std::vector<Account> nodes_;
-  std::map<DestinationId, Run> runs_;  // the latest of each, until it is sure to have ended
 };
 
 }  // namespace fabric::as_run

@@ -26,8 +26,14 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       filler_(plant, self, channel, scribe_, std::bind_front(&Recorder::on_stored, this)),
       outages_(plant, evidence, state, gathered_.events) {}
 
+void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
+  if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
+}
+
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
+  if (removals_) removals_->add(state_.catalog(), gathered_.events);
+  removals_.reset();
   if (gathered_.catalog != state_.shared_catalog()) seal();
   std::vector<SalvoKey> keys = state_.history().touched();
   std::ranges::sort(keys);

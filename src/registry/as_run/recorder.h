@@ -5,6 +5,7 @@
 #include "registry/as_run/gap_filler.h"
 #include "registry/as_run/outages.h"
 #include "registry/as_run/query.h"
+#include "registry/as_run/removals.h"
 
 namespace fabric::as_run {
 
@@ -14,6 +15,7 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
+  void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
   // By a snapshot, which may lack salvos that this replica never saw. A `provisional` one is the first state
@@ -66,6 +68,7 @@ class Recorder {
   GapFiller filler_;
   Batch gathered_;
   Outages outages_;
+  std::optional<Removals> removals_;  // while an entry that may have any is applied
 
   std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times
   std::set<SalvoKey> partly_ended_;        // those of them that have changed since the last write

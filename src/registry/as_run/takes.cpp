@@ -1,6 +1,7 @@
 #include "registry/as_run/takes.h"
 
 #include "control/codec.h"
+#include "control/source_name.h"
 #include "registry/state/as_run.h"
 #include "registry/state/heading.h"
 
@@ -53,12 +54,15 @@ PlantTime TakeNames::due(const SalvoResult& salvo, const RouteResult& route, Fra
   return frame_due(frame, {shape->rate_num(), shape->rate_den()}, Nanos{shape->link_offset()});
 }
 
+std::string TakeNames::source(FlowId flow, std::string_view on_level) const {
+  if (flow >= origins_.size() || origins_[flow].source < 0) return kUnknownSource;
+  const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
+  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, on_level);
+}
+
 std::string TakeNames::played(const SalvoResult& salvo, FlowId flow, std::string_view level) const {
   if (flow == kNoFlow) return {};
-  if (is_former(flow)) return std::string(former_name(salvo, flow));
-  if (flow >= origins_.size() || origins_[flow].source < 0) return kNotKnown;
-  const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, level);
+  return is_former(flow) ? std::string(former_name(salvo, flow)) : source(flow, level);
 }
 
 void TakeNames::name(const SalvoResult& salvo, const RouteResult& route, const LevelChange& change,
@@ -92,7 +96,8 @@ Item TakeNames::item(const registry::Record& salvo, std::size_t place, const Rou
   const auto add_line = [&](FrameNumber frame, Progress outcome) -> Item::Line& {
     Item::Line& line = *item.add_lines();
     line.set_frames_later(frame - route.frame);
-    line.set_later((due(result, route, frame) - time).count());
+    // One that never played bears the time by which it is filed, or an export of that time would lack it.
+    if (aired || is_pending(route.state)) line.set_later((due(result, route, frame) - time).count());
     line.set_progress(static_cast<std::uint32_t>(outcome));
     return line;
   };

@@ -20,6 +20,7 @@ class TakeNames {
   explicit TakeNames(std::shared_ptr<const pb::Catalog> catalog);
 
   const std::string& destination(const RouteResult& route) const;
+  std::string source(FlowId flow, std::string_view on_level) const;
 
   // `route` has its levels, and is the one at `place`.
   Item item(const registry::Record& salvo, std::size_t place, const RouteResult& route,

@@ -18,9 +18,6 @@ inline constexpr std::size_t kMostWaiting = 500'000;
 // Nodes repeat their marked runs for longer than this, so a replica that is away for less misses nothing.
 inline constexpr Nanos kHarmlessAbsence = timing::kBlemishesKept - timing::kEvidenceAge;
 
-// A node joins marked frames into one run if they are within two reports of each other.
-inline constexpr Nanos kRunMayResume = 3 * timing::kReportPeriod;
-
 // By then a replica has heard of everything that happened at an instant. A node's silence takes longest, and
 // the replica may have lost its quorum a lease before it knew.
 inline constexpr Nanos kSettledAfter = timing::kEvidenceAge + timing::kLease + timing::kReportPeriod;

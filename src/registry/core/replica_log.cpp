@@ -21,6 +21,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (Migration::is_old(entry->format())) return replay(committed.data);
   if (context.migration.end(context.state)) on_state_replaced();
   void_if_flawed(*entry, context.state);
+  recorder->expect_entry(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   recorder->on_entry();
   if (in_service_ && !context.same_plant()) follow_edition();

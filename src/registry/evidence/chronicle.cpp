@@ -147,13 +147,21 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
                          .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
   const FrameNumber now = first_due(destination, surveyed_);
   const auto recent = [&](FrameNumber frame) { return std::clamp(frame, now - 100'000'000, now + 1'000); };
-  // A node repeats only its last few seconds, so one that is further back means that the time has gone back.
+  // A node that was cut off repeats older runs too, for the as-run log. Here that time is unheard.
+  const auto open = annals_.open_blemishes.find(blemish.destination());
+  const PlantTime began = due_at(destination, recent(decode_frame(blemish.first_frame())));
+  const bool is_awaited =
+      blemish.open() || (open != annals_.open_blemishes.end() && open->second.before == epoch_ns(began));
+  if (!is_awaited && annals_.heard_through[destination.node] - due_at(destination, recent(last)) >
+                         timing::kFarAhead - timing::kEvidenceAge)
+    return;
+  // So one that is further back than the last on record means that the time has gone back.
   const std::int64_t behind = blemished_[blemish.destination()] - last;
   const bool is_known = behind >= 0 && behind < timing::kFarAhead / frame_period(destination.rate);
   if (is_known || !fits(plant_, destination, seen)) return;
   Event event{.time = due_at(destination, recent(last) + 1),
               .id = blemish.destination(),
-              .before = epoch_ns(due_at(destination, recent(decode_frame(blemish.first_frame())))),
+              .before = epoch_ns(began),
               .after = blemish.frames(),
               .seen = std::make_shared<const Observation>(seen)};
   if (blemish.open()) {

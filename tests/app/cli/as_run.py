@@ -51,6 +51,18 @@ class AsRun(unittest.TestCase):
         wait_until(lambda: {"cut", "unheard"} <= set(self.results("reg3")), "reg3 has the outage")
         wait_until(lambda: not {"missing", "horizon"} & set(self.results("reg3")), "reg3 has no gap")
 
+    def test_a_cue_that_fell_in_an_outage_is_dated_by_the_frame_that_played(self) -> None:
+        node = self.plant.get("/api/v1/destinations/mon1")["node"]
+        self.assertEqual(self.plant.fabric("take", "mon1", "cam3", "--in", "4", "--id", "cue").returncode, 0)
+        self.kill(node)
+        named = self.plant.get("/api/v1/salvos/cue")["frame"]
+        wait_until(lambda: self.plant.get("/api/v1/plant")["frame"] > named + 10, "the cue has passed")
+        self.start(node)
+        wait_until(lambda: "resumed" in self.plant.fabric("history", "cue").stdout, "the node starts on it")
+        frame = self.plant.get("/api/v1/history/cue")["routes"][0]["levels"][0]["frame"]
+        for command in ("history", "lookup"):
+            self.assertIn(f"from source frame {frame}", self.plant.fabric(command, "cue").stdout)
+
     def test_an_export_says_that_it_reaches_past_the_horizon(self) -> None:
         run = self.plant.fabric("as-run", "--since", "2h", "--csv")
         self.assertEqual(run.returncode, 0)

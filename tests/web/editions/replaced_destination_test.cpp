@@ -47,6 +47,22 @@ TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
               testing::ElementsAre("started \"cam1\"", "cut \"cam2\"", "removed null", "started \"cam2\""));
 }
 
+TEST_F(ReplacedDestination, AReplicaThatWasCutOffMeanwhileLogsTheSameRemoval) {
+  const ProcessId away = follower();
+  tap = [away](ProcessId from, ProcessId to, std::string_view) { return from != away && to != away; };
+  await(take(leader(), "pgm", "cam2"));
+  run(1s);
+  ASSERT_EQ(verdict(await(order(leader(), {{"60ms", "130ms"}}, {{"force", true}}))), "\"accepted\"");
+  run(6s);
+  tap = nullptr;
+  run(15s);
+  const auto log_of = [&](ProcessId replica) {
+    return await(send(replica, "GET", "/api/v1/as-run?all=true&destination=pgm"));
+  };
+  ASSERT_THAT(logged(), testing::Contains("removed null"));
+  EXPECT_EQ(log_of(away), log_of(leader()));
+}
+
 TEST_F(ReplacedDestination, KeepsACueThatHasCutAndIsNotYetSettled) {
   const Answer cue = submit({.id = "cue", .frame = frame_in(1s), .routes = {route("pgm", "cam2")}});
   run(800ms);

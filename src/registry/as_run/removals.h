@@ -1,0 +1,24 @@
+// The routed destinations that an entry removes from the plant, as items. They follow from the log alone, so
+// a replica that applies the entry late enters the same.
+#pragma once
+
+#include "registry/as_run/items.h"
+#include "registry/state/state.h"
+
+namespace fabric::as_run {
+
+class Removals {
+ public:
+  static bool may_come_of(const pb::Entry& entry);
+
+  Removals(const pb::Entry& entry, registry::State& before);
+
+  void add(const pb::Catalog& after, Items& into) const;
+
+ private:
+  PlantTime made_;
+  std::shared_ptr<const pb::Catalog> catalog_;
+  registry::Timelines timelines_;
+};
+
+}  // namespace fabric::as_run
