@@ -126,7 +126,8 @@ void Recorder::watch(PlantTime now, Era era) {
     watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
     may_lack_lines_ = true;
   }
-  if (watch_->from_birth && has_a_past(era)) watch_->from_birth = false;
+  if (watch_->from_birth && (era.epoch > 0 || is_shunned(era))) watch_->from_birth = false;
+  if (watch_->resumed && is_shunned(era)) watch_->vouched = std::max(watch_->vouched, watch_->from);
   watch_->through = now;
   watch_->seen = steady();
 }
@@ -136,20 +137,20 @@ void Recorder::resume_watch() {
   const Span before = *std::exchange(unsettled_, std::nullopt);
   const PlantTime from{Nanos{before.lower()}};
   const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
-  if (away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from) watch_->vouched = from;
+  watch_->resumed = away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
+  if (watch_->resumed) watch_->vouched = from;
 }
 
-// An empty log may only have lost its disks. The nodes then play by another era's.
-bool Recorder::has_a_past(Era era) const {
-  return era.epoch > 0 ||
-         std::ranges::any_of(evidence_.all(), [&](const auto& said) { return shuns(said.era, era); });
+// The log may have gone back with its disks, or be empty only since it has lost them.
+bool Recorder::is_shunned(Era era) const {
+  return std::ranges::any_of(evidence_.all(), [&](const auto& said) { return shuns(said.era, era); });
 }
 
 // One that has fallen behind may get a snapshot in place of the entries that it lacks.
 void Recorder::vouch() {
   if (!watch_) return;
   const PlantTime known = std::min(watch_->through, applied_);
-  if (known <= watch_->vouched) return;
+  if (known <= watch_->vouched || (watch_->resumed && known < watch_->from + kSettledAfter)) return;
   const PlantTime from = std::exchange(watch_->vouched, std::max(watch_->vouched, known - kSettledAfter));
   next_.unsettled = Span(epoch_ns(watch_->vouched), epoch_ns(known));
   if (from == watch_->vouched) return;

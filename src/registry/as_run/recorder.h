@@ -38,6 +38,7 @@ class Recorder {
     SteadyTime seen;          // when that was
     PlantTime vouched;        // what is before this has been passed on to the ledger
     bool from_birth = false;  // of the plant, as far as is known; false once that has been passed on too
+    bool resumed = false;  // `vouched` is from before a restart, and the nodes have yet to bear out the log
   };
 
   SteadyTime steady() const { return evidence_.clock().now(); }
@@ -46,7 +47,7 @@ class Recorder {
   void seal();
   void watch(PlantTime now, Era era);
   void resume_watch();
-  bool has_a_past(Era era) const;
+  bool is_shunned(Era era) const;
   void vouch();
   void end_watch();
   std::int64_t first_lost_salvo() const;

@@ -286,6 +286,18 @@ TEST_F(KeptLog, ACueThatWasCancelledWhileAReplicaWasAwayIsCopiedToIt) {
   EXPECT_EQ(all("reg3"), all());
 }
 
+TEST_F(KeptLog, AQuickRestartOnALogThatHasGoneBackLeavesAGap) {
+  kill("reg3");
+  take("lost", "cam2");
+  for (const char* replica : {"reg1", "reg2"}) {
+    kill(replica);
+    lose_disk(replica);
+  }
+  for (const char* replica : kReplicas) start(replica);
+  wait(10s);
+  EXPECT_THAT(all("reg3"), Contains("missing"));
+}
+
 TEST_F(KeptLog, AQuickRestartOfEveryReplicaLeavesNoGap) {
   take("before", "cam1");
   for (const char* replica : kReplicas) kill(replica);
