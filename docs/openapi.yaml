@@ -666,7 +666,7 @@ components:
         replicas:
           type: array
           items: {type: object, required: [name, url], properties: {name: {type: string}, url: {type: string}}}
-        needs_recovery: {type: string, description: "Present after a restart that kept no majority of the replicas. It says what to do"}
+        needs_recovery: {type: string, description: "Present after a restart that kept no majority of the replicas, or while a late recovery or restore waits for them. It says what to do"}
         of_another_life: {type: boolean, description: Present if the nodes that it hears have followed another log}
         disk: {type: string, description: "What is wrong with its disk, if anything"}
     Backup:

@@ -23,7 +23,9 @@ Always giving a late epoch up was the first idea. But after a recovery from the 
 Before it decides, the replica asks the others to refuse proposals. That is no part of the rule above, since it lapses by a timer. It only keeps them from confirming
 changes that a restore which succeeds would set aside.
 
-What remains is the stated cost of forcing: a replica that is cut off as it announces answers `accepted`, and the others lose what they accept until they hear of it.
+What remains is the stated cost of forcing: a replica that has no quorum answers `accepted`, and the others lose what they accept until they hear of it.
+One that has a quorum [waits for it](bugs/cut-off-restore-loses-later-takes.md).
 
-A model that tested this found a second cost. If the others are gone for good, nobody can consent to a late epoch, so it never begins, though `fabric recover` lists its replica as the leader. A second recovery with a quicker write mends it.
-That is open (`FailedEpoch.KnownIssue`). The survivor cannot tell dead replicas from ones that have carried on out of its reach, but it could say that it waits for them.
+A model that tested this found that a late epoch never began if the others were gone for good, since nobody could consent. The survivor cannot tell dead replicas from ones that have carried on
+out of its reach, but the nodes can: a replica that none of them hears confirms no take. So their word now stands for that replica's consent. While a node is silent too, the survivor says that it waits.
+The test is `FailedRestore.ALateOneBegins*`.

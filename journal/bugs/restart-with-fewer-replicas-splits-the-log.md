@@ -11,8 +11,7 @@ and lost all that the one had confirmed. One host tried a file with only its own
 forced recovery, whose epoch keeps the histories apart. A lone replica that finds most of the old voters stopped in its own folder needs none:
 it writes the fullest log, and a joint change to itself, on each of their disks.
 
-**Cost.** Going from replicas on several hosts to one, or renaming most at once, now takes `fabric recover --confirm`. A log of 0.7.0 has no names until a leader of this
-release has run on it, so at that one restart the voters are only counted.
+**Cost.** Going from replicas on several hosts to one now takes `fabric recover --confirm`.
 
 **Test.** `Origin.*` in `log_test`, and `Restarts.test_one_replica_of_three_carries_on_only_by_a_recovery_which_outlasts_their_return` in `several_hosts.py`.
 
@@ -20,5 +19,11 @@ release has run on it, so at that one restart the voters are only counted.
 Beginning the epoch unasked would let one host's trial set aside what a running quorum confirms. Refusing to vote as well as to
 stand would let one old disk stop an election; the fullest log knows the latest voters, so its word is enough.
 
-**Open.** A model that tested the fix found two more cases, which have no test yet. A log of 0.7.0 has no names, so an upgrade that also replaces two of three replicas still loses what the third lacks.
-The log's catalog has the names, and is left to try. And replicas that are all renamed with their folders now need a forced recovery.
+**Two more cases,** found by a model that tested the fix.
+
+| How it showed | Fix |
+|---|---|
+| An upgrade from 0.7.0 that also replaced two of three replicas lost what the third lacked. | Voters that were stored without names get those of the log's catalog. |
+| Replicas that were all renamed with their folders needed a forced recovery. | A replica whose log never knew its name says so, and counts as one of that log's voters. |
+
+Counting every replica that has a log was weighed, and dropped: two that had been removed would pass for voters. The tests are the last three of `Origin.*`, and `Restarts.test_an_upgrade_that_replaces*`, on a folder that 0.7.0 wrote.

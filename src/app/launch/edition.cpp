@@ -18,6 +18,7 @@
 #include "host/store/store.h"
 #include "plant/change.h"
 #include "registry/core/lineage_reader.h"
+#include "registry/core/names_reader.h"
 #include "registry/log/bequest.h"
 
 namespace fabric::launch {
@@ -260,14 +261,15 @@ void inherit_log(const fs::path& dir, const Plant& plant) {
     disks[name] = opened.back().get();
   };
   open_disk(heir);
-  for (const std::string& name : log::former_voters(*disks.at(heir), plant.edition.digests.front())) {
+  for (const std::string& name :
+       log::former_voters(*disks.at(heir), plant.edition.digests.front(), registry::names_reader())) {
     try {
       if (name != heir && store::has_log(runtime::data_path(dir, name))) open_disk(name);
     } catch (const log::StorageError& error) {
       spdlog::warn("{}", error.what());  // as when that replica still runs
     }
   }
-  if (disks.size() > 1 && log::bequeath(disks, heir, registry::lineage_reader()))
+  if (disks.size() > 1 && log::bequeath(disks, heir, registry::lineage_reader(), registry::names_reader()))
     spdlog::info("this replica carries on alone, from the fullest of {} logs in its folder", disks.size());
 }
 

@@ -44,6 +44,10 @@ void Folder::sync() const {
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
     if (entry.is_regular_file()) sync_one(entry.path());
   }
+  sync_names();
+}
+
+void Folder::sync_names() const {
   for (fs::path folder = fs::canonical(path_);; folder = folder.parent_path()) {
     sync_one(folder);
     if (!folder.has_relative_path()) return;

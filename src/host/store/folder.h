@@ -20,6 +20,7 @@ class Folder {
   // folders above its own, nor a commit that it finds from a process which was killed before syncing it. Not
   // while a database is open here: closing any descriptor of a file drops SQLite's locks on it.
   void sync() const;
+  void sync_names() const;  // but not what the files hold
 
  private:
   std::filesystem::path path_;

@@ -31,7 +31,7 @@ ReachNote::~ReachNote() {
 
 void ReachNote::lower_to(Reach reach) {
   if (reach >= reach_) return;
-  if (!write(reach) || ::fdatasync(descriptor_) != 0) {
+  if (!write(reach) || !sync()) {
     throw log::StorageError(
         fmt::format("cannot write {}: {}", file_.string(), std::generic_category().message(errno)));
   }
@@ -43,6 +43,8 @@ void ReachNote::raise_to(Reach reach) {
   reach_ = reach;
   write(reach);
 }
+
+bool ReachNote::sync() const { return ::fdatasync(descriptor_) == 0; }
 
 bool ReachNote::write(Reach reach) {
   if (descriptor_ < 0) descriptor_ = ::open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644);

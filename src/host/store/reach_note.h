@@ -26,11 +26,14 @@ class ReachNote {
 
   Reach reach() const { return reach_; }
 
+  void create() { write(reach_); }  // unless it is there
+
   // Before a commit, in case that shortens the log. Throws log::StorageError.
   void lower_to(Reach reach);
 
   // After a commit.
   void raise_to(Reach reach);
+  bool sync() const;  // so that it outlasts a power cut
 
  private:
   bool write(Reach reach);

@@ -98,6 +98,8 @@ class Store final : public log::Storage {
       connect();
     }
     note_.lower_to(reach_with(head_));
+    note_.create();
+    folder_.sync_names();
     database_->leave_files_at_close(false);
     database_->reserve_wal(kWalBytes);
   }
@@ -132,6 +134,7 @@ class Store final : public log::Storage {
       note_.lower_to(reach);
       database_->run("COMMIT");
       note_.raise_to(reach);
+      if (batch.only_copy) note_.sync();
       unmarked_damage_ = copied_ = false;
       head_ = head;
     } catch (const StorageError&) {

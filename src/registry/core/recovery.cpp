@@ -252,7 +252,7 @@ Salvaged held_routes(Context& context, const Restored* restored) {
   return held;
 }
 
-log::Epoch start_epoch(Context& context, const Restored* restored) {
+log::Epoch start_epoch(Context& context, const Restored* restored, log::Beginning beginning) {
   auto [state, sittings] = salvage(context, restored);
   if (restored != nullptr) {
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
@@ -270,7 +270,15 @@ log::Epoch start_epoch(Context& context, const Restored* restored) {
   std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
   pieces.push_back(sittings.piece());
-  return context.log->start_epoch(context.now, at_least, std::move(pieces));
+  return context.log->start_epoch(context.now, at_least, std::move(pieces), beginning);
+}
+
+bool no_node_hears(const Context& context, ProcessId replica) {
+  return std::ranges::all_of(present(context.plant.processes), [&](ProcessId id) {
+    return context.plant.processes[id].role != Role::node ||
+           (context.evidence.age(id) <= timing::kContact &&
+            std::ranges::count(context.evidence.of(id).unanswering, replica) != 0);
+  });
 }
 
 }  // namespace fabric::registry

@@ -11,6 +11,9 @@ namespace fabric::registry {
 Salvaged held_routes(Context& context, const Restored* restored);
 
 // With `restored`, every take that waits is cancelled, and one salvo puts its routes on.
-log::Epoch start_epoch(Context& context, const Restored* restored);
+log::Epoch start_epoch(Context& context, const Restored* restored, log::Beginning beginning);
+
+// By the word of every node. That replica can then confirm no take, even if it still runs.
+bool no_node_hears(const Context& context, ProcessId replica);
 
 }  // namespace fabric::registry

@@ -141,11 +141,12 @@ Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
   return registry::held_routes(replica_->context, restored);
 }
 
-void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {
+void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done,
+                           log::Beginning beginning) {
   replica_->wake(now);
   // An epoch that is written at the last moment is announced before the answer leaves.
   constexpr Nanos kTimeToAnnounce = 500ms;
-  const log::Epoch epoch = registry::start_epoch(replica_->context, restored);
+  const log::Epoch epoch = registry::start_epoch(replica_->context, restored, beginning);
   await_epoch(now, now + log::kTimeToWriteEpoch + kTimeToAnnounce, epoch, std::move(done));
 }
 

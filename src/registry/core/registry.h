@@ -96,7 +96,8 @@ class Registry {
   bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that
   bool is_of_another_life() const;  // than the nodes that it hears, so its log ranks last in a recovery
   registry::Salvaged held_routes(LocalTime now, const registry::Restored* restored = nullptr);
-  void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
+  void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done,
+                   log::Beginning beginning = log::Beginning::forced);
 
  private:
   void await_epoch(LocalTime now, LocalTime until, log::Epoch epoch, std::function<void(bool)> done);

@@ -11,6 +11,8 @@
 #include "registry/as_run/recorder.h"
 #include "registry/core/founding.h"
 #include "registry/core/lineage_reader.h"
+#include "registry/core/names_reader.h"
+#include "registry/core/recovery.h"
 
 namespace fabric::registry {
 namespace {
@@ -57,6 +59,8 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
                                  [this](log::Replica id) {
                                    return id < own_plant.processes.size() ? own_plant.processes[id].name : "";
                                  },
+                             .stored_names = names_reader(),
+                             .is_gone = [this](log::Replica id) { return no_node_hears(context, id); },
                              .lineage = lineage_reader(),
                              .is_on_air =
                                  [this](std::uint64_t lineage) {

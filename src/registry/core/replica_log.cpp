@@ -118,7 +118,7 @@ void Replica::warn_of_strangers() {
   if (context.steady() < next_warning_) return;
   const log::Status log = context.log->status();
   std::string trouble = describe_strangers(context.plant, log);
-  if (trouble.empty()) trouble = describe_voters_left_out(log);
+  if (trouble.empty()) trouble = describe_need_of_recovery(log);
   if (!trouble.empty()) spdlog::error("{}", trouble);
   next_warning_ = context.steady() + (trouble.empty() ? 1s : 60s);
 }

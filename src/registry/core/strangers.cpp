@@ -15,7 +15,11 @@ std::string describe_strangers(const Plant& plant, const log::Status& log) {
       fmt::join(names, "\" and \""));
 }
 
-std::string describe_voters_left_out(const log::Status& log) {
+std::string describe_need_of_recovery(const log::Status& log) {
+  if (log.epoch_waits) {
+    return "this replica's recovery or restore has not begun, since the other replicas may have carried on; "
+           "bring them back, or stop them and run `fabric recover --confirm`";
+  }
   if (!log.voters_left_out) return {};
   return "the plant file keeps no majority of the replicas that wrote the log, and the others may hold "
          "confirmed changes; go back to the former file, or stop them and run `fabric recover --confirm`";

@@ -1,16 +1,14 @@
 #include "registry/log/bequest.h"
 
 #include "registry/log/parts.h"
-#include "registry/log/seats.h"
+#include "registry/log/tenure.h"
 
 namespace fabric::log {
 namespace {
 
-std::optional<Seats> last_seats_in(const Stored& log) {
-  for (auto entry = log.entries.rbegin(); entry != log.entries.rend(); ++entry) {
-    if (auto seats = decode_seats(*entry->data)) return seats;
-  }
-  return log.snapshot.pieces.empty() ? std::nullopt : decode_seats(log.snapshot.pieces.front());
+std::optional<Seats> last_seats_in(const Stored& log, const NamesReader& names) {
+  const std::optional<Tenure> tenure = last_tenure(log, names);
+  return tenure ? std::optional(tenure->seats) : std::nullopt;
 }
 
 std::uint64_t lineage_of(const Stored& log, const LineageReader& reader) {
@@ -37,8 +35,8 @@ Batch batch_of_all(const Stored& log) {
 
 }  // namespace
 
-std::vector<std::string> former_voters(Storage& disk, std::uint64_t origin) {
-  const std::optional<Seats> seats = last_seats_in(disk.load());
+std::vector<std::string> former_voters(Storage& disk, std::uint64_t origin, const NamesReader& reader) {
+  const std::optional<Seats> seats = last_seats_in(disk.load(), reader);
   std::vector<std::string> names;
   if (!seats || seats->origin == origin || seats->names.size() < 2) return names;
   for (const auto& [id, name] : seats->names) names.push_back(name);
@@ -46,7 +44,7 @@ std::vector<std::string> former_voters(Storage& disk, std::uint64_t origin) {
 }
 
 bool bequeath(const std::map<std::string, Storage*>& disks, const std::string& heir,
-              const LineageReader& reader) {
+              const LineageReader& reader, const NamesReader& names) {
   std::map<std::string, Stored> logs;
   for (const auto& [name, disk] : disks) logs[name] = disk->load();
   const std::uint64_t lineage = lineage_of(logs.at(heir), reader);
@@ -60,7 +58,7 @@ bool bequeath(const std::map<std::string, Storage*>& disks, const std::string& h
     if (end_of(log) > end_of(*fullest)) fullest = &log;
     term = std::max(term, log.ballot.term + 1);
   }
-  const std::optional<Seats> old = last_seats_in(*fullest);
+  const std::optional<Seats> old = last_seats_in(*fullest, names);
   if (!old) return false;
   Seats next{
       .origin = old->origin, .before = old->changing() ? old->before : old->voters, .names = old->names};

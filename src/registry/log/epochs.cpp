@@ -36,7 +36,8 @@ bool Raft::is_held() const {
       peers_, [&](const auto& each) { return each.second.holds_until > now_ && !each.second.hung_up; });
 }
 
-Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
+Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state,
+                        Beginning beginning) {
   tick(now);
   // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
   Epoch epoch = std::max({local_.ballot().epoch + 1, highest_epoch_ + 1, at_least});
@@ -48,6 +49,7 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
                 [&](Replica id) { return seats().has(id) && std::ranges::count(seats().unearned, id) == 0; });
   forget_early();
   new_epoch_ = {.replaced = history_end(), .announce_by = now_ + kTimeToWriteEpoch};
+  if (beginning == Beginning::with_quorum && !alone_) new_epoch_->quorum_of = seats();
   if (local_.keep_way_back()) commit_before_epoch_ = commit_;
   highest_epoch_ = epoch;
   nonce_ += 2;  // so that what the others say of their logs is known to be said after the write
@@ -59,6 +61,8 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   restore_due_ = true;
   for (auto& [id, other] : peers_) {
     other.unproven = true;
+    other.gave_standing = false;
+    other.greet_at = now_;
     other.consent.reset();
     other.holds_until.reset();
   }
@@ -86,25 +90,41 @@ void Raft::resume_old_epoch() {
 // fuller log has all that this one had committed, so this one may catch up as if its disk were new.
 void Raft::hear_standing(Peer& from, const pb::Message& message) {
   if (!new_epoch_ || new_epoch_->announced) return;
+  from.gave_standing = true;
+  if (new_epoch_->quorum_of && now_ < new_epoch_->announce_by) return;  // they are held
   const LogEnd replaced = new_epoch_->replaced;
   if (!message.standing().has_quorum() && decode(message.standing().end()) <= replaced) {
     from.consent = {now_, !message.unproven()};
     return;
   }
+  // A replica that has heard of the epoch has set its own log aside, and is waiting for this one.
+  if (new_epoch_->retracted && !message.standing().has_quorum()) return;
   join_epoch({replaced.epoch, replaced.term});
   may_vote_ = false;
   quorum_stamp_ = 0;
 }
 
 // As in an election, the word of a replica whose disk may be old counts only if all agree.
-bool Raft::nobody_carried_on() {
+bool Raft::nobody_carried_on(LocalTime asking_since) {
   const auto consents = [&](Replica id, bool must_be_proven) {
     if (id == self_) return true;
     const auto& consent = peer(id).consent;
     return consent && now_ - consent->came < timing_.absent && (consent->proven || !must_be_proven);
   };
+  const auto is_gone = [&](Replica id) {
+    return !peer(id).gave_standing && now_ - asking_since > timing_.absent && options_.is_gone(id);
+  };
+  // Only the start that began the epoch goes on alone.
   return seats().most([&](Replica id) { return consents(id, true); }) ||
-         seats().all([&](Replica id) { return consents(id, false); });
+         seats().all([&](Replica id) { return consents(id, false) || (alone_ && is_gone(id)); });
+}
+
+// If its quorum was cut off during the write, that may carry on, and a minority must not hear of the epoch.
+bool Raft::may_announce(NewEpoch& epoch) {
+  if (!epoch.written) epoch.written = now_;
+  if (now_ >= epoch.announce_by) return nobody_carried_on(*epoch.written);
+  return !epoch.quorum_of ||
+         epoch.quorum_of->most([&](Replica id) { return id == self_ || peer(id).gave_standing; });
 }
 
 // Once the epoch is on the disk. Its second entry follows the announcement by a round trip, so that no crash
@@ -112,11 +132,16 @@ bool Raft::nobody_carried_on() {
 LocalTime Raft::poll_new_epoch() {
   if (!new_epoch_) return LocalTime::max();
   std::optional<LocalTime>& announced = new_epoch_->announced;
+  if (new_epoch_->quorum_of && now_ >= new_epoch_->announce_by) {
+    new_epoch_->quorum_of.reset();
+    new_epoch_->retracted = std::exchange(announced, std::nullopt).has_value();
+  }
   if (!announced) {
-    if (now_ >= new_epoch_->announce_by && !nobody_carried_on()) return LocalTime::max();
+    if (!may_announce(*new_epoch_)) return LocalTime::max();
     announced = now_;
     for (auto& [id, other] : peers_) other.greet_at = now_;
   }
+  if (new_epoch_->quorum_of) return new_epoch_->announce_by;  // it waits for an answer
   const LocalTime heard_by = *announced + (roster_.voters.size() > 1 ? timing_.retry : 0ns);
   if (now_ < heard_by) return heard_by;
   establish_epoch();

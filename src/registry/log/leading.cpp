@@ -207,7 +207,7 @@ LocalTime Raft::poll_leader() {
   }
   vouch_for_peers();
   reseat();
-  local_.flush(now_);
+  local_.flush(now_, alone_);
   LocalTime wake = now_ + timing_.absent;
   const bool reading = std::exchange(reading_, false);
   for (auto& [id, to] : peers_) {

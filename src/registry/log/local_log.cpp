@@ -136,7 +136,7 @@ Batch LocalLog::gather() {
   return batch;
 }
 
-LocalTime LocalLog::flush(LocalTime now) {
+LocalTime LocalLog::flush(LocalTime now, bool only_copy) {
   if (retry_at_) {
     if (now < *retry_at_) return *retry_at_;
     retry_at_.reset();
@@ -151,6 +151,7 @@ LocalTime LocalLog::flush(LocalTime now) {
     job_->batch.staged.push_back({build_->staged, build_->snapshot.pieces[build_->staged]});
   } else if (changed()) {
     job_ = std::make_shared<Job>(Job{.batch = gather()});
+    job_->batch.only_copy = only_copy;
   } else {
     return LocalTime::max();
   }

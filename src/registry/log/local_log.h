@@ -46,7 +46,7 @@ class LocalLog {
   bool building_snapshot() const { return build_ != nullptr; }
 
   // Starts the next write, if one is wanted and none is running. Returns when to call again at the latest.
-  LocalTime flush(LocalTime now);
+  LocalTime flush(LocalTime now, bool only_copy);
   enum class Written : std::uint8_t { as_asked_or_retried, went_back };
   Written finish(LocalTime now);
 

@@ -55,6 +55,9 @@ enum class Fate : std::uint8_t {
   unknown,    // a snapshot or a new epoch has replaced the log, and may hold it
 };
 
+// How an epoch begins. Whoever forces one has been warned that it sets aside what the others accept.
+enum class Beginning : std::uint8_t { forced, with_quorum };
+
 using OnFate = std::function<void(LocalTime now, Fate fate)>;
 using OnRead = std::function<void(LocalTime now, bool current)>;
 
@@ -78,6 +81,7 @@ struct Status {
   std::string damage;              // why the disk was emptied at this start, until the replica has caught up
   std::string epoch_error;         // why the last epoch that it began could not be written, if so
   bool voters_left_out = false;    // the roster lacks too many of its log's voters, so it does not stand
+  bool epoch_waits = false;        // the one that it began is late, and the others may have carried on
 };
 
 class Log {
@@ -138,9 +142,10 @@ class Log {
   // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
   // set their history aside when they hear of it. It keeps its log, as for an election, or starts from
   // `state`. If that cannot be written, the replica goes back to its log as it was. If the write takes over
-  // kTimeToWriteEpoch, or the replica stops first, the epoch begins only if no other has carried on.
-  virtual Epoch start_epoch(LocalTime now, Epoch at_least,
-                            std::optional<std::vector<std::string>> state = {}) = 0;
+  // kTimeToWriteEpoch, or the replica stops first, the epoch begins only if no other has carried on. So
+  // it is if it begins with a quorum, and loses that before another replica has joined it.
+  virtual Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state = {},
+                            Beginning beginning = Beginning::forced) = 0;
 
   // The entries held after the last one applied, committed or not.
   virtual std::vector<std::shared_ptr<const std::string>> unapplied() const = 0;
@@ -168,15 +173,26 @@ struct LineageReader {
   std::function<std::uint64_t(std::string_view entry)> in_entry;
 };
 
+// Where the application keeps its own list of names, by a replica's number. Each gives none if there is none.
+struct NamesReader {
+  using Names = std::vector<std::string>;
+  std::function<Names(std::span<const std::string> pieces)> in_snapshot = [](auto) { return Names(); };
+  std::function<Names(std::string_view entry)> in_entry = [](auto) { return Names(); };
+};
+
 struct Options {
   Replica self = 0;
   Roster roster{0, 1, 2};  // who votes, until the log says
   Nanos round_trip = 6ms;  // the longest between two replicas, from which every timeout is derived
 
   // What the replicas' numbers refer to. Voters that were stored under another origin give way to
-  // the roster, if it has most of their names.
+  // the roster, if it has most of them, by their names or their logs.
   std::uint64_t origin = 0;
   std::function<std::string(Replica)> name_of = [](Replica id) { return std::to_string(id); };
+  NamesReader stored_names;
+  std::function<bool(Replica)> is_gone = [](Replica) {
+    return false;
+  };                                     // nobody that it could serve hears it
   std::optional<LineageReader> lineage;  // without it, all logs are taken to be of one
   std::function<bool(std::uint64_t lineage)>
       is_on_air;  // whether the plant has moved to that one; may be unset

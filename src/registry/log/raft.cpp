@@ -49,6 +49,7 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       applied_epoch_(local_.ballot().epoch) {
   assert(!options.roster.empty() && std::ranges::is_sorted(options.roster));
   commit_ = std::max(commit_, std::min(seats().committed, local_.seats_index()));
+  if (&seats() == &roster_) former_ = last_tenure(storage.load(), options.stored_names);
   recall_new_epoch();
 }
 
@@ -85,6 +86,7 @@ void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
 
 // Takes in what the header says, and returns whether the body is for this start, epoch and term.
 bool Raft::admit(Peer& from, const pb::Message& message) {
+  const std::optional<LocalTime> held_until = from.holds_until;
   if (message.nonce() != from.nonce) {
     const Replica id = from.id;
     from = {};
@@ -98,13 +100,19 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     return false;
   }
   from.stranger = false;
+  from.renamed_from = message.renamed_from();
   if (message.has_standing() && message.to_nonce() == nonce_) hear_standing(from, message);
   from.unannounced = message.unannounced() && message.epoch() != local_.ballot().epoch;
   if (from.unannounced) {
+    from.holds_until = message.hold() ? held_until : std::nullopt;
     highest_epoch_ = std::max(highest_epoch_, message.epoch());
     return false;
   }
-  if (message.epoch() > local_.ballot().epoch) join_epoch({message.epoch(), message.term()});
+  if (message.epoch() > local_.ballot().epoch) {
+    join_epoch({message.epoch(), message.term()});
+    // This need not wait for the disk: a replica that restarts is unproven, and no help to the old epoch.
+    send(from, message_to(from));
+  }
   const bool same_epoch = message.epoch() == local_.ballot().epoch;
   if (new_epoch_ && !same_epoch) return false;
   if (new_epoch_) establish_epoch();  // that replica has joined it
@@ -180,8 +188,9 @@ pb::Message Raft::message_to(Peer& to) {
   if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
   const bool prevails = to.stranger && role_ == Role::leader && has_quorum(now_, timing_.election);
   message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);
-  message.set_hold(holding_others_);
   message.set_unannounced(new_epoch_ && !new_epoch_->announced);
+  message.set_hold(holding_others_ || (new_epoch_ && new_epoch_->quorum_of && message.unannounced()));
+  message.set_renamed_from(renamed_from());
   if (to.unannounced) {
     encode(history_end(), *message.mutable_standing()->mutable_end());
     message.mutable_standing()->set_has_quorum(has_quorum(now_ - steps_, timing_.election));
@@ -285,7 +294,8 @@ LocalTime Raft::poll(LocalTime now) {
   // A change of role just now is told at once, and what the application does about it goes out next.
   if (deliver(now)) wake = now_;
   spare_entries();
-  wake_by_ = std::min({wake, local_.flush(now_), waiters_.next_deadline(), thorough_.next_deadline()});
+  wake_by_ =
+      std::min({wake, local_.flush(now_, alone_), waiters_.next_deadline(), thorough_.next_deadline()});
   return wake_by_ - steps_;
 }
 
@@ -298,21 +308,27 @@ void Raft::greet_peers() {
 }
 
 Status Raft::status() const {
-  Status status{.self = self_,
-                .serving = serving(),
-                .leading = leading(),
-                .leader = leader_,
-                .epoch = local_.ballot().epoch,
-                .term = term(),
-                .first = local_.base() + 1,
-                .applied = applied_,
-                .last = local_.last(),
-                .last_term = local_.last_term(),
-                .alone = alone_ && roster_.voters.size() > 1,
-                .disk_error = local_.error(),
-                .damage = unproven_ ? local_.damage() : "",
-                .epoch_error = local_.epoch_error(),
-                .voters_left_out = !leader_ && are_voters_left_out()};
+  // One that has yet to speak may turn out to be a former voter, under a new name.
+  const bool all_spoke = roster_.all(
+      [&](Replica id) { return id == self_ || (peers_.contains(id) && peers_.at(id).nonce != 0); });
+  Status status{
+      .self = self_,
+      .serving = serving(),
+      .leading = leading(),
+      .leader = leader_,
+      .epoch = local_.ballot().epoch,
+      .term = term(),
+      .first = local_.base() + 1,
+      .applied = applied_,
+      .last = local_.last(),
+      .last_term = local_.last_term(),
+      .alone = alone_ && roster_.voters.size() > 1,
+      .disk_error = local_.error(),
+      .damage = unproven_ ? local_.damage() : "",
+      .epoch_error = local_.epoch_error(),
+      .voters_left_out = !leader_ && all_spoke && are_voters_left_out(),
+      .epoch_waits = new_epoch_ && !new_epoch_->announced && new_epoch_->written &&
+                     now_ >= std::max(new_epoch_->announce_by, *new_epoch_->written + timing_.absent)};
   std::ranges::set_union(seats().voters, seats().before, std::back_inserter(status.voters));
   for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;

@@ -5,6 +5,7 @@
 #include "registry/log/lineage.h"
 #include "registry/log/parts.h"
 #include "registry/log/pulse.h"
+#include "registry/log/tenure.h"
 #include "registry/log/waiters.h"
 
 namespace fabric::log {
@@ -30,7 +31,8 @@ class Raft final : public Log {
   bool hears(Replica id) const override;
   std::optional<Replica> swifter() const override;
   void hold_others(bool hold) override;
-  Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) override;
+  Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state,
+                    Beginning beginning) override;
 
   std::vector<std::shared_ptr<const std::string>> unapplied() const override;
   bool serving() const override { return told_serving_ && may_serve(); }
@@ -88,8 +90,11 @@ class Raft final : public Log {
   // One that this replica has begun, and that has yet to be used.
   struct NewEpoch {
     LogEnd replaced;
-    LocalTime announce_by;  // or else only with the others' consent
+    LocalTime announce_by;           // or else only with the others' consent
+    std::optional<Seats> quorum_of;  // until then, unless it is forced
+    std::optional<LocalTime> written;
     std::optional<LocalTime> announced;
+    bool retracted = false;  // nobody answered the announcement, though some may have heard it
   };
 
   // Another replica, since the start that `nonce` names.
@@ -104,8 +109,10 @@ class Raft final : public Log {
     bool unproven = true;
     bool damaged = false;
     bool stranger = false;
-    bool unannounced = false;  // its epoch is, so it is told our standing
+    bool unannounced = false;    // its epoch is, so it is told our standing
+    bool gave_standing = false;  // since our own epoch was written
     std::optional<Consent> consent;
+    std::string renamed_from;
     std::optional<LocalTime> holds_until;  // it is starting an epoch
     std::optional<Notice> notice;
     bool will_vote = false;
@@ -141,7 +148,8 @@ class Raft final : public Log {
   void recall_new_epoch();
   void resume_old_epoch();
   void hear_standing(Peer& from, const pb::Message& message);
-  bool nobody_carried_on();
+  bool nobody_carried_on(LocalTime asking_since);
+  bool may_announce(NewEpoch& epoch);
   LocalTime poll_new_epoch();
   void establish_epoch();
 
@@ -186,6 +194,7 @@ class Raft final : public Log {
 
   // seating.cpp
   const Seats& seats() const;  // the last in the log, committed or not
+  std::string renamed_from() const;
   bool are_voters_left_out() const;
   Seats with_names(Seats next) const;
   std::string first_entry(Mandate mandate) const;
@@ -217,6 +226,7 @@ class Raft final : public Log {
   Application& application_;
   Send send_;
   LocalLog local_;
+  std::optional<Tenure> former_;  // if its disk was of another origin at its start
   mutable LineageWatch lineage_;
   bool lineage_compared_ = false;
   Epoch highest_epoch_ = 0;  // of those that it has heard of and not joined

@@ -13,16 +13,28 @@ const Seats& Raft::seats() const {
 // voter, and all must store its first entry. If they include most of the old, the winner therefore has all
 // that was committed, and the rest can commit no more. If not, only a new epoch keeps the histories apart.
 bool Raft::are_voters_left_out() const {
-  const Seats* old = local_.seats_at(local_.last());
-  if (old == nullptr || old->origin == roster_.origin) return false;
+  if (!former_ || &seats() != &roster_ || local_.last() == 0) return false;
+  const Seats& old = former_->seats;
   // Whoever holds a lone voter's log is that voter, by any name.
-  if (old->voters.size() == 1 && !old->changing()) return false;
-  if (old->names.empty()) return 2 * roster_.voters.size() <= old->voters.size();
-  return !old->most([&](Replica id) {
-    const auto name = old->names.find(id);
-    return name != old->names.end() &&
-           std::ranges::count(roster_.voters, name->second, options_.name_of) != 0;
+  if (old.voters.size() == 1 && !old.changing()) return false;
+  if (old.names.empty()) return 2 * roster_.voters.size() <= old.voters.size();
+  const auto keeps_name = [&](Replica id) {
+    const auto name = old.names.find(id);
+    return name != old.names.end() && std::ranges::count(roster_.voters, name->second, options_.name_of) != 0;
+  };
+  const auto renamed = std::ranges::count_if(roster_.voters, [&, mark = former_->mark()](Replica id) {
+    return id == self_ ? renamed_from() == mark : peers_.contains(id) && peers_.at(id).renamed_from == mark;
   });
+  const auto lacks_most = [&](const Roster& voters) {
+    return 2 * (std::ranges::count_if(voters, keeps_name) + renamed) <= std::ssize(voters);
+  };
+  return lacks_most(old.voters) || (old.changing() && lacks_most(old.before));
+}
+
+// A log that has never known this replica's name was another's, whose folder was renamed.
+std::string Raft::renamed_from() const {
+  if (!former_ || &seats() != &roster_ || former_->names.contains(options_.name_of(self_))) return {};
+  return former_->mark();
 }
 
 // The application may have forgotten the name of a voter that leaves.

@@ -60,7 +60,8 @@ struct Batch {
   std::optional<Seal> seal;
   Index first = 0;  // unless 0, the entries from here on are replaced by `entries`
   std::vector<Entry> entries;
-  bool mended = false;  // the replica has caught up since its disk was emptied
+  bool mended = false;     // the replica has caught up since its disk was emptied
+  bool only_copy = false;  // no other disk need hold it, so its loss must show even after a power cut
 };
 
 class StorageError : public std::runtime_error {

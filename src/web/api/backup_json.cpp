@@ -220,7 +220,8 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log,
     if (url_of) json.open('{').key("name").text(name(id)).key("url").text(url_of(id)).close('}');
   }
   json.close(']');
-  if (log.voters_left_out) json.key("needs_recovery").text(registry::describe_voters_left_out(log));
+  if (const std::string need = registry::describe_need_of_recovery(log); !need.empty())
+    json.key("needs_recovery").text(need);
   if (of_another_life) json.key("of_another_life").flag(true);
   if (!log.disk_error.empty() || !log.damage.empty()) {
     json.key("disk").text(log.disk_error.empty() ? log.damage : log.disk_error);

@@ -181,12 +181,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     if (const std::string cause = choose_routes(*plan, paths); !cause.empty())
       return plan->reply(web::Ready{http::error_response(409, cause)});
-    registry_.start_epoch(now, restored, [this, plan, answer](bool begun) {
+    const auto done = [this, plan, answer](bool begun) {
       const log::Status log = registry_.log().status();
       if (begun || log.epoch_error.empty() || log.epoch != plan->before.epoch)
         return answer(begun ? "accepted" : "unknown", begun ? 201 : 504);
       plan->reply(web::Ready{http::error_response(409, cannot_write(log.epoch_error))});
-    });
+    };
+    registry_.start_epoch(now, restored, done,
+                          plan->status->confirmed() ? log::Beginning::with_quorum : log::Beginning::forced);
   }
 
   void write_lifted_locks(JsonText& json, const Plan& plan) const {

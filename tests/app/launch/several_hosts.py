@@ -530,6 +530,22 @@ class Restarts(Hosts):
             wait_until(lambda: "lock" in self.get("/api/v1/destinations/mon2", name), f"{name} has the lock")
             self.assertTrue((self.folder / "away/data" / name / "set-aside/1").exists())
 
+    def test_an_upgrade_that_replaces_two_of_three_replicas_asks_for_a_recovery(self) -> None:
+        main = self.folder / "main"
+        stored = Path(__file__).parents[2] / "independent/stored/0.7.0.tar.xz"
+        shutil.unpack_archive(stored, self.folder / "old")
+        shutil.copytree(self.folder / "old/data/room1-registry1", main / "data/room1-registry1")
+        text = (self.folder / "old/plant.toml").read_text().replace("registry{1..3}", "registry{1,4,5}")
+        self.file.write_text('defaults.process.host = "main"\n' + text)
+        self.up("main")
+        wait_until(lambda: "needs_recovery" in self.get("/api/v1/admin/log"), "it says what it waits for")
+        self.assertIsNone(self.get("/api/v1/admin/log")["leader"])
+        self.stop("main")
+        shutil.rmtree(main / "data/room1-registry4")
+        (self.folder / "old/data/room1-registry2").rename(main / "data/room1-registry4")
+        self.up("main")  # one of the two is now only renamed
+        self.await_live("room1-mon1", "venue1-cam5")
+
 
 class Crashes(Hosts):
     """Each process is started as its service unit does it, again and again with the same words."""

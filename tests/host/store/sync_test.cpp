@@ -49,6 +49,15 @@ TEST_F(Syncs, AWriteTakesExactlyOne) {
   EXPECT_THAT(synced, testing::ElementsAre(folder / "log.sqlite-wal"));
 }
 
+// With the note, damage to the last write is noticed: see Damage.SoIsOneInTheLastCommit.
+TEST_F(Syncs, TheOnlyCopysNoteOutlastsAPowerCut) {
+  const auto store = open(folder);
+  EXPECT_TRUE(fs::exists(folder / "log.reach"));
+  synced.clear();
+  store->write({.ballot = log::Ballot{0, 1}, .only_copy = true});
+  EXPECT_THAT(synced, testing::ElementsAre(folder / "log.sqlite-wal", folder / "log.reach"));
+}
+
 TEST_F(Syncs, NoSmallWriteLengthensTheFileThatItSyncs) {
   const auto store = open(folder);
   const auto size = fs::file_size(folder / "log.sqlite-wal");

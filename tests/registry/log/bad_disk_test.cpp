@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "registry/log/peer.pb.h"
-#include "tests/known_issue.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -152,6 +151,31 @@ TEST_F(BadDisk, ALeaderWithAFullDiskStandsAsideAndComesBack) {
   cluster.commit(cluster.leader().value_or(a), 200);
   cluster.disk(a).set_full(false);
   expect_nothing_lost();
+}
+
+TEST(OnlyCopy, TheDiskIsToldWhenNoOtherNeedHoldAWrite) {
+  struct Noting : Storage {
+    Stored load() override { return {}; }
+    void write(const Batch& batch) override { only_copy = batch.only_copy; }
+    bool only_copy = false;
+  } disk;
+  struct Idle : Application {
+    void apply(LocalTime, const Committed&) override {}
+    SnapshotPieces snapshot() override { return {}; }
+    void restore(LocalTime, Index, std::span<const std::string>) override {}
+    void on_leading(LocalTime, bool) override {}
+  } application;
+  DiskIo io(1);
+  const auto log = make_raft({.roster = {0}}, io, disk, application, {});
+  for (LocalTime now; !log->leading() && now < LocalTime{1s}; now += 1ms) {
+    log->poll(now);
+    for (const auto& job : std::exchange(io.jobs, {})) {
+      job.work();
+      job.done(now);
+    }
+  }
+  ASSERT_TRUE(log->leading());
+  EXPECT_TRUE(disk.only_copy);
 }
 
 TEST_F(BadDisk, TwoCorruptDisksNeedAForcedRecovery) {
@@ -307,15 +331,53 @@ TEST_P(FailedEpoch, BeginsLateIfNobodyHasCarriedOn) {
   EXPECT_THAT(cluster.state(other), ElementsAre("one"));
 }
 
-TEST_P(FailedEpoch, KnownIssueBeginsLateAtTheOnlySurvivor) {
-  const test::KnownIssue issue("serving()");
-  cluster.commit(a, 10);
-  ASSERT_TRUE(cluster.settle());
-  cluster.stop(c);
-  cluster.stop(other);
-  hang_in_restore();
-  cluster.run(4 * kTimeToWriteEpoch);
-  EXPECT_TRUE(cluster.log(starter).serving());
+TEST_P(FailedEpoch, WithAQuorumUndoesNothingWheneverItsReplicaIsCutOff) {
+  int carried_on = 0;
+  int begun = 0;
+  for (int step = 0; step < 80; ++step) {
+    Cluster trial(step);
+    const Replica leader = trial.await_leader();
+    const Replica lone = GetParam() ? leader : (leader + 1) % 3;
+    trial.commit(leader, 3);
+    trial.start_epoch(lone, {{"one\n"}}, Beginning::with_quorum);
+    trial.run(250us * step);
+    trial.isolate(lone);
+    trial.run(2 * kTimeToWriteEpoch);
+    const auto next = trial.leader();
+    const bool is_old = next && trial.log(*next).epoch() == 0;
+    if (is_old) {
+      ASSERT_FALSE(trial.log(lone).serving()) << step;
+      trial.commit(*next, 3);
+    } else {
+      trial.acknowledged.clear();
+    }
+    ++(is_old ? carried_on : begun);
+    trial.heal();
+    trial.run(2s);
+    ASSERT_TRUE(trial.settle()) << step;
+    ASSERT_THAT(trial.violations(lone), IsEmpty()) << step;
+    ASSERT_EQ(trial.state(lone).size(), is_old ? 6 : 1) << step;
+  }
+  EXPECT_GT(carried_on, 6);
+  EXPECT_GT(begun, 6);
+}
+
+TEST_P(FailedEpoch, NorIfTwoOfFiveAreCutOffWhileItIsWritten) {
+  Cluster five(1, {.roster = {0, 1, 2, 3, 4}});
+  const Replica lone = (five.await_leader() + (GetParam() ? 0 : 1)) % 5;
+  const Replica mate = (lone + 1) % 5;
+  ASSERT_TRUE(five.settle());
+  five.start_epoch(lone, {{"one\n"}}, Beginning::with_quorum);
+  five.lose = [&](Replica from, Replica to, const std::string&) {
+    return (from == lone || from == mate) != (to == lone || to == mate);
+  };
+  five.run(2 * kTimeToWriteEpoch);
+  ASSERT_FALSE(five.log(lone).serving());
+  five.commit(five.leader().value_or(lone), 3);
+  five.lose = nullptr;
+  five.run(2s);
+  ASSERT_TRUE(five.settle());
+  EXPECT_THAT(five.violations(lone), IsEmpty());
 }
 
 // Either the others have heard of it, and wait, or what they go on to confirm stands.

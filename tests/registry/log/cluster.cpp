@@ -241,9 +241,9 @@ void Cluster::read(Replica id) {
   wake(id);
 }
 
-Epoch Cluster::start_epoch(Replica id, std::optional<std::vector<std::string>> state) {
+Epoch Cluster::start_epoch(Replica id, std::optional<std::vector<std::string>> state, Beginning beginning) {
   wake(id);
-  return log(id).start_epoch(now_, 0, std::move(state));
+  return log(id).start_epoch(now_, 0, std::move(state), beginning);
 }
 
 void Cluster::check_applied(Epoch epoch, std::size_t position, const std::string& value) {

@@ -47,7 +47,8 @@ class Cluster {
   bool propose(Replica id, std::size_t padding = 0);
   void commit(Replica id, std::size_t count);  // proposes, and waits for the acknowledgements
   void read(Replica id);
-  Epoch start_epoch(Replica id, std::optional<std::vector<std::string>> state = {});
+  Epoch start_epoch(Replica id, std::optional<std::vector<std::string>> state = {},
+                    Beginning beginning = Beginning::forced);
 
   bool up(Replica id) const { return processes_.at(id) != nullptr; }
   Log& log(Replica id);

@@ -137,5 +137,50 @@ TEST(Origin, VotersThatWereStoredWithoutNamesAreCountedUntilALeaderNamesThem) {
   EXPECT_FALSE(elects_anyone(cluster));
 }
 
+TEST(Origin, OrNamedByTheApplicationsEntries) {
+  bool named = false;
+  Cluster cluster(1, {.name_of = [&](Replica id) { return named ? std::to_string(id) : ""; },
+                      .stored_names{.in_entry = [](auto) {
+                        return NamesReader::Names{"0", "1", "2"};
+                      }}});
+  cluster.commit(cluster.await_leader(), 5);
+  ASSERT_TRUE(cluster.settle());
+  named = true;
+  restart_as(cluster, 1, {0, 3, 4});
+  EXPECT_FALSE(elects_anyone(cluster));
+  restart_as(cluster, 2, {0, 1, 4});
+  EXPECT_TRUE(elects_anyone(cluster));
+}
+
+TEST(Origin, VotersThatAreRenamedWithTheirLogsStillCount) {
+  for (const Replica moved : {1, 2, 3}) {
+    Cluster cluster(1);
+    ASSERT_TRUE(cluster.settle());
+    cluster.stop(0);
+    cluster.commit(cluster.await_leader(), 5);
+    restart_as(cluster, 1, {});
+    for (Replica id = 0; id < moved; ++id) cluster.disk(id + 3) = cluster.disk(id);
+    restart_as(cluster, 1, {3, 4, 5});
+    ASSERT_EQ(elects_anyone(cluster), moved > 1);
+    ASSERT_EQ(cluster.log(3).status().voters_left_out, moved == 1);
+    if (moved == 1) continue;
+    ASSERT_TRUE(cluster.settle());
+    EXPECT_THAT(cluster.violations(3), IsEmpty());
+  }
+}
+
+TEST(Origin, VotersThatHadLeftDoNotPassForRenamedOnes) {
+  Cluster cluster(1, {.roster = {0, 1, 2, 3, 4}});
+  ASSERT_TRUE(cluster.settle());
+  cluster.set_roster({0, 1, 2});
+  for (Replica id = 0; id < 5; ++id) cluster.tell_roster(id);
+  cluster.run(2s);
+  ASSERT_EQ(cluster.log(0).status().voters, cluster.roster());
+  restart_as(cluster, 1, {});
+  cluster.disk(3) = cluster.disk(4) = cluster.disk(0);  // as if they had stored the entry that removed them
+  restart_as(cluster, 1, {0, 3, 4});
+  EXPECT_FALSE(elects_anyone(cluster));
+}
+
 }  // namespace
 }  // namespace fabric::log

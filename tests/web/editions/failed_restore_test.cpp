@@ -1,5 +1,4 @@
 // A restore whose replica's disk is full or slow, in virtual time.
-#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -58,8 +57,7 @@ TEST_F(FailedRestore, NothingIsConfirmedWhileItIsWrittenThatItThenSetsAside) {
 }
 
 // The replica is cut off while its disk writes the epoch.
-TEST_F(FailedRestore, KnownIssueOneThatIsCutOffSetsAsideWhatIsConfirmedAfterIt) {
-  const KnownIssue issue("a confirmed take is lost");
+TEST_F(FailedRestore, OneThatIsCutOffSetsNothingAsideThatIsConfirmedAfterIt) {
   const json::value backup = get("/api/v1/admin/backup");
   const ProcessId alone = follower();
   const ProcessId other = leader();
@@ -71,7 +69,7 @@ TEST_F(FailedRestore, KnownIssueOneThatIsCutOffSetsAsideWhatIsConfirmedAfterIt) 
   const Reply restored = send(alone, "POST", "/api/v1/admin/restore?confirm=0", backup);
   run(200ms);
   tap = [alone](ProcessId from, ProcessId to, std::string_view) { return from != alone && to != alone; };
-  await(restored);
+  EXPECT_EQ(verdict(await(restored)), "\"unknown\"");
   run(10s);
   ASSERT_EQ(verdict(await(take(other, "mon1", "cam2"))), "\"accepted\"");
   run(1s);
@@ -79,6 +77,30 @@ TEST_F(FailedRestore, KnownIssueOneThatIsCutOffSetsAsideWhatIsConfirmedAfterIt) 
   tap = {};
   run(10s);
   EXPECT_EQ(playing("mon1"), "cam2 cam2") << "a confirmed take is lost";
+}
+
+TEST_F(FailedRestore, ALateOneBeginsOnceEveryNodeSaysThatTheOtherReplicasAreGone) {
+  const json::value backup = get("/api/v1/admin/backup");
+  const ProcessId alone = follower();
+  ASSERT_EQ(verdict(await(take(alone, "mon1", "cam2"))), "\"accepted\"");
+  for (const ProcessId id : plant.replicas) {
+    if (id != alone) sim.kill(id, true);
+  }
+  tap = [node = process("in")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  run(3s);
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 4s,
+              .targets = {alone},
+              .amount = log::kTimeToWriteEpoch + 2s});
+  ASSERT_EQ(verdict(await(send(alone, "POST", "/api/v1/admin/restore?confirm=0", backup))), "\"unknown\"");
+  run(15s);
+  EXPECT_THAT(serialize(await(send(alone, "GET", "/api/v1/admin/log"))), testing::HasSubstr("has not begun"));
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  tap = {};
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(verdict(await(take(alone, "mon1", "cam3"))), "\"accepted\"");
 }
 
 }  // namespace
