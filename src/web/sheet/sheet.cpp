@@ -117,6 +117,17 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
   }
 }
 
+// A row with another separator passes for a remark, if that column comes first. Its leading tabs were
+// trimmed.
+bool is_row_in_one_cell(const std::string& cell, char separator, std::size_t most_tabs, const auto& is_row) {
+  for (const char other : kSeparators) {
+    for (std::size_t tabs = 0; other != separator && tabs <= most_tabs; ++tabs) {
+      if (std::ranges::any_of(split_cells(std::string(tabs, '\t') + cell, other).rows, is_row)) return true;
+    }
+  }
+  return false;
+}
+
 Sheet read_table(const Table& table, std::size_t header, char separator, const IsName& is_destination) {
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
@@ -135,6 +146,8 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
       fail(index, "it is a second header, with other columns; give the sheet one header");
     }
     json::object route = read_route(keys, row, index);
+    if (route.empty() && !row.empty() && is_row_in_one_cell(row.front(), separator, named_in, is_row))
+      fail(index, "it has another separator than the header; save the sheet as one");
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
     if (route.size() == 1) {
