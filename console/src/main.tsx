@@ -1,3 +1,4 @@
+import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { App } from "./App";
 import { changed } from "./model/changes";
@@ -52,7 +53,15 @@ async function readCatalog(drawn: boolean): Promise<Catalog> {
 
 async function main(): Promise<void> {
   const desk = new Desk(replicas);
-  addEventListener("hashchange", changed);
+  // A change of the hash is announced behind waiting keys, which would then act in the view that the operator has left.
+  let hash = location.hash;
+  const catchUp = () => {
+    if (hash !== location.hash) flushSync(changed);
+    hash = location.hash;
+  };
+  addEventListener("hashchange", catchUp);
+  addEventListener("keydown", catchUp, { capture: true });
+  addEventListener("pointerdown", catchUp, { capture: true });
   ignoreBlindInput((text) => desk.notices.tell(text));
   ignoreRepeats();
   let catalog = await readCatalog(false);

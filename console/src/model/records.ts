@@ -31,6 +31,7 @@ export class Records {
   sent: Sent[] = []; // the latest first
   shown?: string; // the id that the salvo view shows
   readonly cancelledHere = new Set<string>();
+  private delivery: Promise<unknown> = Promise.resolve(); // of the last change
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
   private readonly waiting: Poll<Summary[]>;
@@ -95,7 +96,9 @@ export class Records {
       this.shown = sent.id;
       changed();
     }
-    sent.verdict = await deliver(this.replicas, sent, change);
+    const send = () => deliver(this.replicas, sent, change);
+    // One after another, or a resend of an earlier press could overturn a later one.
+    sent.verdict = await (change.body?.dry_run ? send() : (this.delivery = this.delivery.then(send, send)));
     this.refresh();
     changed();
     return sent.verdict;

@@ -51,6 +51,7 @@ export function Grid<Item>({
     const top = Math.floor(target / columns) * height;
     setCursor(target);
     box.current?.scrollTo({ top: Math.min(top, Math.max(scrolled, top + height - boxHeight)) });
+    setScrolled(box.current?.scrollTop ?? 0); // the next key may come before the event that says so
   }
 
   function press(event: KeyboardEvent): void {

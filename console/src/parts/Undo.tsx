@@ -34,11 +34,16 @@ export function UndoButton(): React.JSX.Element {
         earlier: letters.current.latest,
       };
     };
+    // It would take the next click likewise.
+    const point = () => {
+      letters.current.count += 1;
+      endWord();
+    };
     addEventListener("keydown", note, true);
-    addEventListener("pointerdown", endWord, true);
+    addEventListener("pointerdown", point, true);
     return () => {
       removeEventListener("keydown", note, true);
-      removeEventListener("pointerdown", endWord, true);
+      removeEventListener("pointerdown", point, true);
     };
   }, []);
 

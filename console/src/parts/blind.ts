@@ -21,17 +21,19 @@ const wasCovered = ({ timeStamp }: Event): boolean =>
   performance.now() >= coverFalls || timeStamp <= lastLifted;
 
 export function ignoreBlindInput(tell: (text: string) => void): void {
-  let typing: { at: number; field?: Element } | undefined; // it has no field once it is being dropped
+  let typing: { at: number; field: Element } | undefined;
+  // No pause ends this: an operator who has waited for a stopped page takes it to have had all their input.
+  let dropping = false;
   const drop = (event: Event, text: string) => {
+    dropping = true;
     event.preventDefault();
     event.stopImmediatePropagation();
     tell(text);
   };
   const press = (event: KeyboardEvent) => {
     const at = event.timeStamp;
-    const astray = typing && at - typing.at < PAUSE_MS && !typing.field?.isConnected;
+    const astray = dropping || (typing && at - typing.at < PAUSE_MS && !typing.field.isConnected);
     if (wasCovered(event) || (astray && event.key !== "Escape")) {
-      typing = { at };
       drop(
         event,
         "The page changed or stopped as you typed, so it ignores your keys. Press Escape to go on.",
@@ -39,6 +41,7 @@ export function ignoreBlindInput(tell: (text: string) => void): void {
       return;
     }
     notePress(at);
+    dropping = false;
     const field = event.target as Element;
     typing = isField(field) && !["Enter", "Escape", "Tab"].includes(event.key) ? { at, field } : undefined;
   };
@@ -48,6 +51,7 @@ export function ignoreBlindInput(tell: (text: string) => void): void {
       return;
     }
     notePress(event.timeStamp);
+    dropping = false;
     typing = undefined;
   };
   addEventListener("keydown", press, { capture: true });

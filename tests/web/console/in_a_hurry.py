@@ -39,6 +39,30 @@ class HeldUp(WithSaved):
         self.page.see(".notice", "ignored your click")
         self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam1")
 
+    def test_nor_do_keys_until_the_operator_has_answered_that(self) -> None:
+        self.open()
+        self.preset("mon1", "cam3")
+        self.page.run(CLICK_AND_STALL)
+        self.page.see(".notice", "ignored your click")
+        self.page.see(".counts", "5 live")
+        self.page.driver.execute_async_script("setTimeout(arguments[0], 2500)")
+        self.page.type(CONTROL_ENTER)
+        self.page.see(".notice", "Press Escape to go on")
+        self.assertEqual(self.rows(), ["mon1 cam3"])
+
+    def test_a_key_that_follows_a_click_on_a_view_acts_in_that_view(self) -> None:
+        self.save("seen")
+        self.open()
+        self.preset("mon2", "cam3")
+        self.pick("seen")
+        self.page.run("""
+        document.querySelector('a[href="#panel"]').click();
+        const press = new KeyboardEvent("keydown", { key: "Enter", ctrlKey: true, bubbles: true });
+        document.body.dispatchEvent(press);
+        """)
+        self.plant.wait_for("mon2", video="cam3")
+        self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam1")
+
     def test_a_take_with_no_answer_is_settled_and_leaves_the_preset(self) -> None:
         self.open()
         self.preset("mon1", "cam3")
@@ -141,6 +165,21 @@ class Searching(WithConsole):
         self.page.type("d", "mon1", Keys.ENTER, Keys.ARROW_DOWN, Keys.END)
         self.page.type("s", "feed", Keys.ARROW_DOWN, Keys.ENTER)
         self.page.see(".preset", "feed100")
+
+    def test_enter_picks_where_the_cursor_has_just_scrolled_to(self) -> None:
+        self.open()
+        self.page.click(named(".tile", "mon1"))
+        picked = self.page.driver.execute_async_script("""
+        const list = document.querySelector(".sources [role=listbox]");
+        (async () => {
+          for (const key of ["End", "Enter"]) {
+            list.dispatchEvent(new KeyboardEvent("keydown", { key, bubbles: true }));
+            await null; // so the page is drawn, and hears of no scrolling
+          }
+          return [list.scrollTop > 0, list.querySelector(".cursor")?.ariaSelected];
+        })().then(arguments[0]);
+        """)
+        self.assertEqual(picked, [True, "true"])
 
 
 if __name__ == "__main__":

@@ -12,9 +12,11 @@ from selenium.webdriver.common.keys import Keys
 HOLD_ANSWERS = """
 const real = fetch, gate = new Promise((open) => (window.release = open));
 window.asked = window.held = 0;
+window.targets = [];
 window.fetch = async (url, options) => {
   if (options.method === "GET") return real(url, options);
   window.asked += 1;
+  targets.push(url);
   const reply = await real(url, { ...options, signal: undefined });
   const body = await reply.json();
   reply.json = async () => body;
@@ -78,6 +80,15 @@ class LateTakes(WithLateAnswers):
             self.page.click("label", "Force")
         self.assertEqual((self.rows(), self.page.ticked()), (["mon2 cam3"], ["Force"]))
 
+    def test_the_next_preset_does_not_inherit_what_the_take_used(self) -> None:
+        self.open()
+        self.preset("mon1", "cam2")
+        self.page.click("label", "All or nothing")
+        self.page.type(Keys.ESCAPE, "t", "+600")
+        with self.before_the_answer():
+            self.preset("mon2", "cam3")
+        self.assertEqual((self.page.value("Take at"), self.page.ticked()), ("", ["All or nothing"]))
+
     def test_an_edit_begun_since_goes_on(self) -> None:
         self.save("next", "cam3", require="any")
         self.open()
@@ -106,6 +117,18 @@ class LateSaved(WithLateAnswers):
         self.page.see(".held", "You have fired this")
         self.assertEqual(self.page.value("Take at"), "+600")
 
+    def test_a_later_take_is_not_sent_while_a_firing_may_be_sent_again(self) -> None:
+        self.save("first")
+        self.open()
+        self.preset("mon1", "cam3")
+        self.pick("first")
+        with self.before_the_answer():
+            self.page.type("1")
+            self.page.take()
+            self.page.driver.execute_async_script("setTimeout(arguments[0])")
+            self.assertFalse(self.page.run("return targets.some((url) => url.endsWith('/salvos'))"))
+        self.plant.wait_for("mon1", video="cam3")
+
 
 class LateUndo(WithLateAnswers):
     def test_its_dialog_does_not_open_under_a_search_begun_since(self) -> None:
@@ -116,6 +139,15 @@ class LateUndo(WithLateAnswers):
         with self.before_the_answer("u"):
             self.page.click('[aria-label="Search destinations"]')
             self.page.type("mon2")
+        self.assertEqual(self.page.texts("dialog"), [])
+
+    def test_nor_under_a_pointer_that_has_gone_on(self) -> None:
+        self.open()
+        self.preset("mon1", "cam2")
+        self.page.take()
+        self.page.see(".latest", "1 cut")
+        with self.before_the_answer("u"):
+            self.page.click('[aria-label="Search destinations"]')
         self.assertEqual(self.page.texts("dialog"), [])
 
 
