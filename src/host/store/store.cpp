@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 using log::StorageError;
 
 constexpr std::uint64_t kFormat = 1;
+constexpr std::string_view kMarkFormat = "PRAGMA user_version = 1";
 constexpr std::string_view kFile = "log.sqlite";
 constexpr std::string_view kReachNote = "log.reach";
 constexpr std::string_view kCorrupt = "corrupt.sqlite";
@@ -57,7 +58,7 @@ constexpr std::string_view kSchema[] = {
     "CREATE TABLE head(id INTEGER PRIMARY KEY, epoch, term, generation, through, through_term, pieces, sum)",
     "CREATE TABLE pieces(generation, number, data, sum, PRIMARY KEY(generation, number))",
     "CREATE TABLE entries(id INTEGER PRIMARY KEY, term, data, sum)",
-    "PRAGMA user_version = 1",
+    kMarkFormat,
     "COMMIT",
 };
 
@@ -132,7 +133,7 @@ class Store final : public log::Storage {
       if (batch.mended) database_->run("PRAGMA application_id = 0");
       const Reach reach = reach_with(head);
       note_.lower_to(reach);
-      database_->run("COMMIT");
+      commit();
       note_.raise_to(reach);
       if (batch.only_copy) note_.sync();
       unmarked_damage_ = copied_ = false;
@@ -145,6 +146,14 @@ class Store final : public log::Storage {
   }
 
  private:
+  // A commit whose sync fails is still whole in the write-ahead file, where the next start would find it.
+  // The next commit goes in the same place, so one that changes nothing is written over it.
+  void commit() try { database_->run("COMMIT"); } catch (const StorageError&) {
+    database_->roll_back();
+    database_->run(kMarkFormat);
+    throw;
+  }
+
   void connect() {
     head_ = {};
     folder_.sync();

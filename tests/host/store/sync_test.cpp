@@ -13,10 +13,11 @@ namespace {
 namespace fs = std::filesystem;
 
 std::vector<fs::path> synced;
+bool syncs_fail = false;
 
 int note_sync(long call, int descriptor) {
   synced.push_back(fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
-  return static_cast<int>(syscall(call, descriptor));
+  return static_cast<int>(syscall(call, syncs_fail ? -1 : descriptor));
 }
 
 }  // namespace
@@ -74,6 +75,22 @@ TEST_F(Syncs, WhatAKilledProcessLeftIsSyncedBeforeItIsBelieved) {
   const auto store = open(top / "left");
   EXPECT_EQ(store->load().ballot.term, 9U);
   EXPECT_THAT(synced, Contains(top / "left" / "log.sqlite-wal"));
+}
+
+TEST_F(Syncs, AWriteWhoseSyncFailedIsNotFoundAtTheNextStart) {
+  const auto killed = open(folder);
+  killed->write({.ballot = log::Ballot{0, 1}});
+  const log::Entry entry{1, std::make_shared<const std::string>(20'000, 'e')};
+  syncs_fail = true;
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_THROW(killed->write({.ballot = log::Ballot{7, 2}, .first = 1, .entries = {entry}}),
+                 log::StorageError);
+  syncs_fail = false;
+  fs::copy(folder, top / "left");
+  const log::Stored found = open(top / "left")->load();
+  EXPECT_EQ(found.ballot.term, 1U);
+  EXPECT_TRUE(found.entries.empty());
+  EXPECT_EQ(found.damage, "");
 }
 
 TEST_F(Syncs, ACorruptLogIsOutOfTheWayBeforeANewOneIsWritten) {
