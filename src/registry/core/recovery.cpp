@@ -68,6 +68,11 @@ Salvage salvage(Context& context, const Restored* restored) {
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];
     if (process.role == Role::node) state.await_adoption(process.name, end);
+    // The log may have missed the end of a drain, and that router may now be the only way.
+    const auto carries = [&](const Port& port) { return context.transit.paths().carries_media(port.link); };
+    if (!end.whole() && process.role == Role::router && state.drains()->names.contains(process.name) &&
+        std::ranges::any_of(process.ports, carries))
+      state.lift_drain(process.name);
   }
   state.forget_last_salvos();
   return salvaged;

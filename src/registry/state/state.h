@@ -43,6 +43,7 @@ class State {
   void await_adoption(const std::string& node, const pb::Unadopted::Log& recovered);
   // Any user may have sent a later one that is lost, and an undo must not pass over that.
   void forget_last_salvos() { history_.forget_lasts(); }
+  void lift_drain(const std::string& process) { apply_undrain({process}); }
   void note_relocked(std::span<const DestinationId> destinations);
   // Cancels every take that waits, but those of the `spared` salvos, and puts these routes on by one salvo.
   void restore_routes(pb::Unadopted::Restore restore, std::vector<RouteRequest> routes,

@@ -1,5 +1,6 @@
 // Drains and changes that meet: what is drained may still play, and will come back.
 #include "plant/change.h"
+#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -68,6 +69,40 @@ TEST_F(Upkeep, SoItDoesWhileTheRoutesNodeIsDown) {
   EXPECT_THAT(drain("fibre"), HasSubstr("max_asymmetry"));
   EXPECT_THAT(apply({{"\"{fibre,wan}\"", "\"wan\""}}), HasSubstr("max_asymmetry"));
   EXPECT_EQ(drain("wan"), "\"accepted\"");
+}
+
+TEST_F(Upkeep, AForcedRecoveryKeepsOnlyTheDrainsThatStillStand) {
+  const ProcessId survivor = process("reg3");
+  ASSERT_EQ(drain("wan"), "\"accepted\"");
+  ASSERT_EQ(drain("core"), "\"accepted\"");
+  sim.kill(survivor, true);
+  run(2s);
+  const auto ask = [&](const char* via, const char* method, const std::string& path) {
+    const Reply reply = send(process(via), method, "/api/v1/" + path, json::object{{"id", path + method}});
+    run(3s);
+    return verdict(await(reply));
+  };
+  ASSERT_EQ(ask("reg1", "POST", "nodes/core/undrain"), "\"accepted\"");
+  ASSERT_EQ(ask("reg1", "POST", "nodes/x/drain"), "\"accepted\"");
+  for (const char* lost : {"x", "reg1", "reg2"}) sim.kill(process(lost), true);
+  sim.start(survivor);
+  run(4s);
+  const std::string epoch = std::to_string(registry(survivor).log().epoch());
+  ASSERT_EQ(verdict(await(send(survivor, "POST", "/api/v1/admin/recover?confirm=" + epoch))), "\"accepted\"");
+  run(6s);
+  const auto read = [&](const std::string& path) { return await(send(survivor, "GET", "/api/v1/" + path)); };
+  EXPECT_EQ(read("destinations/mon1").at("status"), "live");
+  EXPECT_TRUE(status(survivor)->is_drained(process("wan")));
+}
+
+TEST_F(Upkeep, KnownIssueASaveOfTheCurrentRoutesOvertakesATakeThatHasNoAnswerYet) {
+  const KnownIssue issue("it has the source from before the take");
+  const Reply taken = take(follower(), "mon1", "guest");
+  const json::object body{{"id", "save"}, {"current", json::array{"mon1"}}};
+  ASSERT_EQ(verdict(await(send(follower(), "PUT", "/api/v1/saved/now", body))), "\"accepted\"");
+  ASSERT_EQ(verdict(await(taken)), "\"accepted\"");
+  EXPECT_THAT(serialize(get("/api/v1/saved/now")), HasSubstr("guest"))
+      << "it has the source from before the take";
 }
 
 TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfTheRing) {
