@@ -17,7 +17,8 @@ so [sound played misaligned](bugs/queue-passes-for-an-earlier-path.md).
 | is alike both ways | no asymmetry |
 | is in one way | that much, until that way goes back or the other follows |
 | is unalike in both | the same, or until the round trip falls to where it was, since a clock may have stepped just then |
-| was not seen, as in a creep or a restart | all in the worse way. After such a fall, later growth adds to it |
+| crept, or came in a cut, in one way | that much, by [the line from before it](bugs/creep-and-opposite-change-cancel.md) |
+| was not seen, as in a restart | all in the worse way. After such a fall, later growth adds to it |
 
 Changes of under 12 us count only while they last, or a busy host would pile them up.
 

@@ -21,9 +21,7 @@ Found by a model that tested the clocks on real processes and had written none o
 | A queue that moved to the other way, and then ended, muted for good. The fix had caused this. | The move kept the round trip, and was dropped as a step. | It is kept, and counts if the path then adds up to even. |
 | One way had grown and the other shrunk. A step beside a queue unmuted it, 60 us out. | A possible step forgave all that was known. | It does not forgive a way that had shortened. |
 | So did one end's lost file. | The other end told only its first round trip. | It tells that of its shorter way, twice. |
-| So does a creep in one way, with a sudden opposite change in the other. | The way of a creep is not measured. To assume the worse would mute for good after any queue that builds or drains slowly. | **Open**: `Symmetry.KnownIssue` |
+| So does a creep in one way, with a sudden opposite change in the other. | The way of a creep was not measured. | [It is](creep-and-opposite-change-cancel.md). |
 | Mixes of passing delays and cuts muted for good in 3 of 49 runs. The fix had caused this too. | A growth in a cut was not entered, but its fall was, so one way seemed shorter than ever. | After a change that was missed, a fall to the first round trip is believed (`Symmetry.DelaysAndCuts`). |
 
 The widened search found one more, `drills.seed-30000000893`. A line that was drawn from two paths passed for sharp, and its error now counts that.
-
-**Open.** Of 400 drawn mixes of passing delays and cuts on one plane, one played 7 frames misaligned and one stayed muted. Neither is traced. They are `Symmetry.KnownIssuePassing*`, and the passing test runs the first 150.

@@ -101,7 +101,8 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
   if (first) origin_ = in;
   const Pair pair{inward(in), outward(out)};
   const LocalTime when = std::min(in.here, out.here);
-  if (abs(when - std::exchange(checked_, when)) > kDown && first) symmetry_.forget_line();
+  if (abs(when - std::exchange(checked_, when)) > kDown && first) symmetry_.on_long_silence();
+  symmetry_.on_exchange(in, out);
 
   // A step delays one direction and advances the other. Noise can hide the advance, but never the delay.
   if (ready() && !SABOTAGED("clock-follows-steps")) {
@@ -401,7 +402,7 @@ RoundTrip LinkFilter::delay() const {
 }
 
 // A best pair that is under the floor has its two ways from different paths, and its line is out by as much.
-Symmetry::Reading LinkFilter::reading(LocalTime now) const {
+Reading LinkFilter::reading(LocalTime now) const {
   return {delay(), line(now, std::max(floor_ - slack_ - round_trip(best_), 0.0))};
 }
 
@@ -429,7 +430,7 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
 
 // The declared asymmetry is of the path as it first was.
 void LinkFilter::compare_delay(LocalTime now) {
-  const Symmetry::Reading latest = reading(now);
+  const Reading latest = reading(now);
   heed_other_end(latest.trip);
   if (!first_trip().now && is_longer_than_stated()) {
     path_change_ = floor_ - injected_round_trip_;

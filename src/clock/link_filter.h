@@ -11,12 +11,6 @@
 
 namespace fabric::clock {
 
-// One message's two stamps.
-struct Crossing {
-  LocalTime here;
-  LocalTime there;
-};
-
 // Every crossing limits the offset from one side, so the best of each direction make an interval.
 class LinkFilter {
  public:
@@ -127,7 +121,7 @@ class LinkFilter {
   void follow_shift(double by_in, double by_out);
   double hidden_asymmetry() const;
   Estimate<LocalTime> line(LocalTime now, double asymmetry) const;
-  Symmetry::Reading reading(LocalTime now) const;
+  Reading reading(LocalTime now) const;
   std::optional<Pair> contemporary(const Pair& pair);
   Verdict measure(LocalTime now, const Pair& pair);
   bool is_blunted_by_its_past() const;

@@ -24,6 +24,7 @@ bool Symmetry::same(const RoundTrip& earlier, const RoundTrip& later) {
 
 void Symmetry::start_from(const FirstTrip& first) {
   first_ = first;
+  apart_at_rest_.reset();
   forget_line();
 }
 
@@ -53,6 +54,7 @@ void Symmetry::account_for(const Reading& reading) {
     if (moved) before_.reset();
   }
   shift_ = 0;
+  was_down_ = false;
 }
 
 void Symmetry::remember(const Reading& reading) {
@@ -77,11 +79,54 @@ void Symmetry::add(const Reading& reading, bool level) {
     account_for(reading);
     on_fall(trip);
     if (level) remember(reading);
+    if (level && course_.is_at_rest(reading)) audit(reading);
   } else {
     changed_ = true;
   }
   if (first_.since == PathChange{} && same(*first_.now, trip) && trip.doubt < 0.75 * first_.now->doubt)
     first_.now = trip;
+}
+
+// The way out less the way in, where the course shows that the account has it wrong.
+std::optional<double> Symmetry::apart_by_course() const {
+  const std::optional<Course::Growth> growth = course_.growth();
+  if (!growth || !apart_at_rest_) return std::nullopt;
+  const double apart = *apart_at_rest_ + growth->out - growth->in;
+  const double missed = apart - (first_.since.out - first_.since.in);
+  return std::abs(missed) > kPlainChange + 2 * growth->error ? std::optional(apart) : std::nullopt;
+}
+
+// Enters what the account has missed or guessed wrongly, as the way that a creep was in.
+void Symmetry::correct(double apart, const Course::Growth& growth, const RoundTrip& trip) {
+  PathChange& since = first_.since;
+  const double grown = trip.value - first_.now->value;
+  // The round trip is known far better than the line, so a way that may not have moved has not.
+  const double measured = (grown - apart) / 2;
+  double in = measured;
+  for (const double unmoved : {0.0, grown, measured - growth.in, measured + growth.out}) {
+    if (std::abs(measured - unmoved) < growth.error) in = unmoved;
+  }
+  const double out = grown - in;
+  // What both ways share stays unexplained: see journal/bugs/creeping-delay-mutes-for-good.md.
+  const double rise = std::max(std::min(in, out) - std::max(std::min(since.in, since.out), 0.0), 0.0);
+  const double fall = std::max(std::min(std::max(since.in, since.out), 0.0) - std::max(in, out), 0.0);
+  since = {.in = in - rise + fall, .out = out - rise + fall, .unseen_fall = 2 * fall, .lowest = since.lowest};
+}
+
+void Symmetry::audit(const Reading& reading) {
+  PathChange& since = first_.since;
+  const std::optional<Course::Growth> growth = course_.growth();
+  if (growth && apart_at_rest_ && course_.foretold(reading)) {
+    if (const std::optional<double> apart = apart_by_course()) {
+      correct(*apart, *growth, reading.trip);
+    } else if (growth->error < std::max(kSharpLine, std::abs(growth->in + growth->out) / 3)) {
+      since = {.in = since.in, .out = since.out, .unseen_fall = since.unseen_fall, .lowest = since.lowest};
+    }
+  }
+  const bool sure =
+      !since.in_part && !since.may_mislead && std::abs(reading.trip.value - expected().value) < kPlainChange;
+  apart_at_rest_ = sure ? std::optional(since.out - since.in) : std::nullopt;
+  course_.start_from(reading);
 }
 
 void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
@@ -98,7 +143,7 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
     since.swung += skew;
     since.in_part = true;
   }
-  if (same(before.trip, after.trip)) return;
+  if (was_down_ || same(before.trip, after.trip)) return;
   const double slight = std::clamp(error, 2 * kDelayDeadband, to_double(kUndetectableStep));
   const bool alike = std::abs(skew) < std::min(slight, std::abs(grown) / 2);
   // A creep in one way bends the line along with it, within its error.
@@ -169,15 +214,19 @@ void Symmetry::on_fall(const RoundTrip& trip) {
   const double fall = expected().value - trip.value;
   if (fall < plain) return;
   doubt_account();
-  // A queue that came at once may drain slowly.
+  // A queue that came at once may drain slowly. If both ways have grown, nothing says which has drained.
   double& longer = since.in > since.out ? since.in : since.out;
-  const double drained = std::clamp(longer - std::max(std::min(since.in, since.out), 0.0), 0.0, fall);
+  const double drained = std::min(since.in, since.out) < kPlainChange ? std::clamp(longer, 0.0, fall) : 0;
   longer -= drained;
   if (fall - drained >= plain) since.unseen_fall += fall - drained;
 }
 
-// Delays only add, so however doubtful the first figure is, the path was no longer than that.
 double Symmetry::asymmetry(const RoundTrip& trip) const {
+  return std::max(by_account(trip), std::abs(apart_by_course().value_or(0)));
+}
+
+// Delays only add, so however doubtful the first figure is, the path was no longer than that.
+double Symmetry::by_account(const RoundTrip& trip) const {
   const double known = std::abs(first_.since.out - first_.since.in) + first_.since.unseen_fall;
   const RoundTrip first = expected();
   if (same(first, trip)) return known;

@@ -1,6 +1,7 @@
 // Keeps account of how far a link's two ways may have come to differ, beyond what the plant file declares.
 #pragma once
 
+#include "clock/course.h"
 #include "clock/first_trip.h"
 
 namespace fabric::clock {
@@ -9,16 +10,14 @@ namespace fabric::clock {
 // change is set against the line of the two oscillators from before it, which says how much was in each way.
 class Symmetry {
  public:
-  struct Reading {
-    RoundTrip trip;
-    Estimate<LocalTime> line;  // of the far oscillator, as if the two ways were equal
-  };
-
   // `shortest` is the least round trip that the link can have.
-  Symmetry(double shortest, double wander) : shortest_(shortest), wander_(wander) {}
+  Symmetry(double shortest, double wander) : shortest_(shortest), wander_(wander), course_(wander) {}
 
   const FirstTrip& first() const { return first_; }
   void start_from(const FirstTrip& first);
+
+  // Call for each, whether it agrees or not.
+  void on_exchange(const Crossing& in, const Crossing& out) { course_.add(in, out); }
 
   // The path or a clock has changed. The next sharp reading is set against the last before it.
   void on_change() { changed_ = true; }
@@ -30,6 +29,9 @@ class Symmetry {
   void on_jump(const Reading& last, double by_in, double by_out);
 
   void forget_line() { before_.reset(); }
+
+  // It may have been recabled, and a clock may have stepped meanwhile.
+  void on_long_silence() { changed_ = was_down_ = true; }
 
   // A reading is `level` if its round trip and its line are of the same path, as they are not in a creep.
   void add(const Reading& reading, bool level);
@@ -48,6 +50,10 @@ class Symmetry {
   void on_seen_change(const Reading& before, const Reading& after);
   void on_fall(const RoundTrip& trip);
   void doubt_account();
+  void audit(const Reading& reading);
+  void correct(double apart, const Course::Growth& growth, const RoundTrip& trip);
+  std::optional<double> apart_by_course() const;
+  double by_account(const RoundTrip& trip) const;
   void follow(const RoundTrip& trip);
   bool has_fallen_to(const RoundTrip& figure, const RoundTrip& trip) const;
 
@@ -56,7 +62,10 @@ class Symmetry {
   FirstTrip first_;
   std::optional<Reading> before_;
   bool changed_ = false;  // since then
-  double shift_ = 0;      // of that, what was seen to be alike as it came
+  bool was_down_ = false;
+  double shift_ = 0;  // of that, what was seen to be alike as it came
+  Course course_;
+  std::optional<double> apart_at_rest_;  // the way out less the way in as that began, if the account was sure
 };
 
 }  // namespace fabric::clock

@@ -174,15 +174,58 @@ TEST(Symmetry, AQueueThatMovesToTheOtherWayLeavesNoMute) {
   }
 }
 
-// Which way a creep is in is not measured. It is taken to be the one that changes at once.
-TEST(Symmetry, KnownIssueACreepAndAnOppositeChangeInTheOtherWayCancel) {
+TEST(Symmetry, ACreepAndAnOppositeChangeInTheOtherWayDoNotCancel) {
   for (const bool creeps_first : {true, false}) {
     OneLink link;
     creeps_first ? link.creep(1us, 0us, 60) : link.change(60us, 0us);
     ASSERT_FALSE(link.plays());
-    const KnownIssue issue("leaked");
     creeps_first ? link.change(0us, -60us) : link.creep(0us, -1us, 60);
-    link.pass(5s);
+    EXPECT_FALSE(link.plays());
+    link.restart();
+    EXPECT_FALSE(link.plays());
+  }
+}
+
+// Over four minutes, oscillators within their stated wander could make either way seem the one that crept.
+TEST(Symmetry, LimitACreepSlowerThanWanderIsTakenToBeInTheWayThatThenFalls) {
+  OneLink link;
+  for (int time = 0; time < 60; ++time) link.change(1us, 0us, 4s);
+  ASSERT_FALSE(link.plays());
+  lengthen(link, 0us, -60us);
+  EXPECT_GT(link.run(5s).leaked, 0U);
+}
+
+// One way grows, either loses as much, and both go back. Each change is sudden, creeps, or comes in a cut.
+void plays_just_while_even(std::uint64_t seed) {
+  OneLink link(seed);
+  Dice dice(seed, 3);
+  const int parts = 60;
+  const Nanos part = dice.chance(0.6) ? dice.between(800ns, 2us) : dice.between(2us, 30us);
+  const auto move = [&](bool outward, int sign) {
+    const Nanos there = outward ? sign * part : 0ns;
+    const Nanos back = sign * part - there;
+    const std::uint64_t how = dice.below(5);
+    const Nanos pause = how < 2 ? 0ms : dice.between(10ms, how == 2 ? 60ms : 200ms);
+    link.cut("home", "away", how == 2);
+    for (int time = 0; time < parts; ++time) link.change(there, back, pause);
+    link.cut("home", "away", false);
+    link.pass(dice.chance(0.5) ? dice.between(400ms, 2s) : dice.between(2s, 10s));
+  };
+  const bool first = dice.chance(0.5);
+  const bool second = dice.chance(0.5);
+  move(first, 1);
+  move(second, -1);
+  EXPECT_EQ(link.plays(), first == second);
+  if (first == second) return;
+  move(second, 1);
+  move(first, -1);
+  EXPECT_TRUE(link.plays());
+}
+
+TEST(Symmetry, DrawnCreepsPlayJustWhileTheyAreSymmetric) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    plays_just_while_even(seed);
   }
 }
 
@@ -230,14 +273,11 @@ TEST(Symmetry, DelaysAndCutsThatHavePassedLeaveNoMute) {
   for (std::uint64_t seed = 0; seed < 150; ++seed) EXPECT_TRUE(plays_after_passing_faults(seed)) << seed;
 }
 
-// Of 400 seeds. Neither is traced.
-TEST(Symmetry, KnownIssuePassingDelaysAndCutsCanMisalignAFewFrames) {
-  const KnownIssue issue("leaked");
-  plays_after_passing_faults(204);
+TEST(Symmetry, AnUnseenFallInTheShorterOfTwoGrownWaysStaysMuted) {
+  EXPECT_TRUE(plays_after_passing_faults(204));
 }
 
-TEST(Symmetry, KnownIssuePassingDelaysAndCutsCanLeaveAMute) {
-  const KnownIssue issue("plays_after_passing_faults");
+TEST(Symmetry, AQueueThatMovesToTheOtherWayInALongCutLeavesNoMute) {
   EXPECT_TRUE(plays_after_passing_faults(293));
 }
 

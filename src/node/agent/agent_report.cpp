@@ -138,8 +138,10 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
     if (is_flow(flow))
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
+  // Clocks that the two planes do not prove together, neither would alone.
+  const bool unproven = line.mark == Mark::clock_unconfirmed || line.mark == Mark::clock_bound;
   if (weakest == Protection::both &&
-      media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()}))
+      (unproven || media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()})))
     weakest = Protection::single;
   const Protection sent = media_.legs_sent(destination);
   seen.protection = std::min(weakest.value_or(Protection::none), sent);

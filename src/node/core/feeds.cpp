@@ -126,6 +126,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
     if (is_local(flow) || held.shed == plane) continue;
     if (joins) {
       joins_.join(stream, first.value);
+      held.watches[static_cast<int>(plane)].joined_at = time;
     } else if (first < had_from) {
       joins_.request(stream, range_of(first, had_from));
     }

@@ -32,7 +32,9 @@ void Feeds::settle_gaps(PlantTime now) {
     bool settled = true;
     for (const Plane plane : kPlanes) {
       PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
-      trust_.charge(now, plant_->flows[flow].node, plane, watch, watch.leg.settle(feed, useful_from));
+      const PacketNumber joined_by = held.cadence.next_after(watch.joined_at + held.round_trip);
+      trust_.charge(now, plant_->flows[flow].node, plane, watch,
+                    watch.leg.settle(feed, useful_from, joined_by));
       settled &= !watch.leg.unsettled();
     }
     return settled;

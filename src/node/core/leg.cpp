@@ -59,15 +59,17 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by) {
   std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
-    if (feed.next_present(gap->first, gap->end) != gap->end) {
+    const bool unasked = gap->end <= joined_by;
+    if (!unasked && feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
+      latest_loss_ = length_of(feed.packing(), gap->first, gap->end);
       interrupted_ = true;
       start_again(gap->end);
-    } else if (length_of(feed.packing(), gap->first, gap->end) > kSilence) {
+    } else if (unasked || length_of(feed.packing(), gap->first, gap->end) > kSilence) {
       start_again(gap->end);
     }
   }

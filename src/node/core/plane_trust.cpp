@@ -9,6 +9,7 @@ namespace fabric {
 namespace {
 
 constexpr Nanos kOneOutage = 100ms;  // which may leave several gaps
+constexpr Nanos kLongestLull = 60s;  // losses that are further apart have no one cause
 
 // The clock may have gone back since.
 bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
@@ -19,16 +20,33 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   if (packets == 0) return;
   lost_[static_cast<int>(plane)] += packets;
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
-  PlantTime& lost_at = lost_at_[{origin, plane}];
+  losses_[{origin, plane}].note(now, watch.leg.latest_loss() <= kOneOutage);
+}
+
+// A longer outage is a router or link that went down, which is mended once it is back. But brief losses that
+// have come back twice will come again, so the plane is doubted until the next is overdue.
+void PlaneTrust::Losses::note(PlantTime now, bool brief) {
   if (is_within(kOneOutage, lost_at, now)) return;
-  if (is_within(kMemory, std::exchange(lost_at, now), now)) lossy_at_[{origin, plane}] = now;
+  if (is_within(kMemory, std::exchange(lost_at, now), now)) doubt_for(now, kDoubt);
+  if (!brief) return;
+  const Nanos since = abs(now - std::exchange(brief_at, now));
+  if (since < kDoubt) return;
+  const Nanos before = std::exchange(lull, since < kLongestLull ? since : 0ns);
+  if (before > 0ns && lull > 0ns) doubt_for(now, 2 * std::max(before, lull));
+}
+
+void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {
+  doubt = std::max(span, doubt - abs(now - lossy_at));
+  lossy_at = now;
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
-  const auto found = lossy_at_.find({origin, plane});
-  if (found == lossy_at_.end()) return false;
-  found->second = std::min(found->second, now);  // or a clock that has gone back would meet the loss again
-  return now - found->second < kDoubt;
+  const auto found = losses_.find({origin, plane});
+  if (found == losses_.end()) return false;
+  Losses& losses = found->second;
+  losses.lossy_at =
+      std::min(losses.lossy_at, now);  // or a clock that has gone back would meet the loss again
+  return now - losses.lossy_at < losses.doubt;
 }
 
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
@@ -48,11 +66,13 @@ bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, 
 }
 
 void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
-  for (const auto& [way, time] : lossy_at_) {
+  for (const auto& [way, losses] : losses_) {
+    if (losses.doubt == 0ns) continue;
     pb::LossyPlaneHandOver& lossy = *out.add_lossy_planes();
     lossy.set_origin(way.first);
     lossy.set_plane(static_cast<std::uint32_t>(way.second));
-    lossy.set_at(epoch_ns(time));
+    lossy.set_at(epoch_ns(losses.lossy_at));
+    lossy.set_doubt(losses.doubt.count());
   }
   for (const auto& [link, standing] : links_) {
     if (standing.suspect) out.add_suspect_links(link);
@@ -61,8 +81,10 @@ void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
 
 void PlaneTrust::inherit(const pb::HandOverState& old) {
   for (const pb::LossyPlaneHandOver& lossy : old.lossy_planes()) {
-    PlantTime& time = lossy_at_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
-    time = std::max(time, PlantTime{Nanos{lossy.at()}});
+    Losses& losses = losses_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
+    const PlantTime at{Nanos{lossy.at()}};
+    const Nanos doubt = std::clamp(Nanos{lossy.doubt()}, kDoubt, 2 * kLongestLull);
+    if (at > losses.lossy_at + losses.doubt - doubt) losses.doubt_for(at, doubt);
   }
   for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }

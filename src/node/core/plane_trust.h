@@ -27,6 +27,7 @@ class PlaneTrust {
     Leg leg;
     boost::container::small_vector<LinkId, 8> links;  // of its path
     PlantTime vouched_at;
+    PlantTime joined_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
 
     // A path that has grown much longer is far behind the plan at one look after another, and yet moves on.
@@ -56,10 +57,23 @@ class PlaneTrust {
     bool suspect = false;  // a leg that crossed it lost packets, and none has vouched for it since
   };
 
+  // What one plane has lost of one source node's flows.
+  struct Losses {
+    PlantTime lost_at;
+    PlantTime lossy_at;
+    Nanos doubt{0};  // from then
+
+    // Of brief losses. Those closer than kDoubt are one spell.
+    PlantTime brief_at;
+    Nanos lull{0};  // before the latest spell, unless that was the first for long
+
+    void note(PlantTime now, bool brief);
+    void doubt_for(PlantTime now, Nanos span);
+  };
+
   std::unordered_map<LinkId, Standing> links_;
   // By source node, so that they outlive flows and paths.
-  std::map<std::pair<ProcessId, Plane>, PlantTime> lost_at_;
-  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;
+  std::map<std::pair<ProcessId, Plane>, Losses> losses_;
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

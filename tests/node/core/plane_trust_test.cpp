@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "control/hand_over_state.pb.h"
-#include "tests/known_issue.h"
 
 namespace fabric {
 namespace {
@@ -179,8 +178,7 @@ TEST_F(PlaneTrustTest, LossesCountTogetherThoughATakeCameBetween) {
   EXPECT_FALSE(trusted(next));
 }
 
-TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareLosses) {
-  const test::KnownIssue issue("between its losses");
+TEST_F(PlaneTrustTest, APlaneIsDoubtedBetweenRareLossesUntilTheNextIsOverdue) {
   pass(old_, 2s);
   ASSERT_TRUE(trusted(old_));
   for (int loss = 0; loss < 10; ++loss) {
@@ -188,6 +186,13 @@ TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareLosses) {
     pass(old_, 6s);
   }
   EXPECT_FALSE(trusted(old_)) << "between its losses";
+  pb::HandOverState handed;
+  std::exchange(trust_, {}).write_hand_over(handed);
+  trust_.inherit(handed);
+  pass(old_, 5s);
+  EXPECT_FALSE(trusted(old_));
+  pass(old_, 2s);
+  EXPECT_TRUE(trusted(old_));
 }
 
 }  // namespace

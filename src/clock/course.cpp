@@ -1,0 +1,69 @@
+#include "clock/course.h"
+
+namespace fabric::clock {
+namespace {
+
+// Enough that noise seldom delays them all.
+constexpr Nanos kLook = 50ms;
+constexpr int kLeastExchanges = 6;
+
+// A link keeps its least delays for about this long.
+constexpr Nanos kRest = 3s;
+
+}  // namespace
+
+void Course::start_from(const Reading& reading) {
+  start_ = reading;
+  rest_ = {reading.line.at};
+  looks_ = {rest_};
+  exchanges_ = 0;
+  may_have_stepped_ = false;
+}
+
+void Course::add(const Crossing& in, const Crossing& out) {
+  if (!start_) return;
+  const double one_way = start_->trip.value / 2;
+  const double late_in = to_double(start_->line.value_at(in.here) - in.there) - one_way;
+  const double late_out = to_double(out.there - start_->line.value_at(out.here)) - one_way;
+  if (exchanges_++ == 0) next_ = {in.here, late_in, late_out};
+  next_ = {next_.at, std::min(next_.in, late_in), std::min(next_.out, late_out)};
+  if (exchanges_ < kLeastExchanges || abs(in.here - next_.at) < kLook) return;
+  exchanges_ = 0;
+  compare(next_);
+}
+
+void Course::compare(const Look& look) {
+  for (const Look& earlier : looks_) {
+    const double in = look.in - earlier.in;
+    const double out = look.out - earlier.out;
+    if (std::min({std::abs(in), std::abs(out), std::abs(out - in) / 2}) > to_double(kAgreement))
+      may_have_stepped_ = true;
+  }
+  looks_.push_back(look);
+  // The way out is heard of a round trip late, and a way that grows shows a look after one that shrinks.
+  while (looks_.size() > 3 &&
+         to_double(abs(look.at - looks_[2].at)) > start_->trip.value + look.in + look.out)
+    looks_.pop_front();
+  if (std::abs(look.in + look.out - rest_.in - rest_.out) > kDelayDeadband) rest_ = look;
+  // Ways that part while the round trip stays are a change of rate.
+  if (std::abs(look.out - rest_.out) > error_at(look) - error_at(rest_) + to_double(kAgreement))
+    may_have_stepped_ = true;
+}
+
+bool Course::is_at_rest(const Reading& reading) const {
+  if (!start_) return true;
+  const double stray = reading.trip.value - start_->trip.value - rest_.in - rest_.out;
+  return abs(reading.line.at - rest_.at) > kRest && std::abs(stray) < 2 * kDelayDeadband;
+}
+
+std::optional<Course::Growth> Course::growth() const {
+  if (!start_ || may_have_stepped_) return std::nullopt;
+  return Growth{looks_.back().in, looks_.back().out, error_at(looks_.back())};
+}
+
+bool Course::foretold(const Reading& reading) const {
+  const Estimate<LocalTime> line = start_->line.moved_to(reading.line.at, wander_);
+  return std::abs(reading.line.rate - line.rate) <= reading.line.rate_error + line.rate_error;
+}
+
+}  // namespace fabric::clock
