@@ -6,8 +6,24 @@
 #include "clock/expected_leans.h"
 #include "clock/least_bound.h"
 #include "clock/stamp.h"
+#include "plant/eased.h"
+#include "plant/figure_step.h"
 
 namespace fabric {
+namespace {
+
+// As admission would judge each by itself. What is measured is rounded up, and that alone makes none late.
+PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destination& destination,
+                         std::span<const FlowId> route) {
+  std::vector<Transits> flows;
+  for (const FlowId flow : route) {
+    if (flow < plant.flows.size())
+      flows.push_back(eased(paths, destination, transits(plant, paths, destination, flow), kFigureStep));
+  }
+  return readiness(plant, destination, flows).late;
+}
+
+}  // namespace
 
 bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
                            std::span<const FlowId> route) {
@@ -22,7 +38,7 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
   }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
-    const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
+    const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
     const auto fails = [&](Plane plane) {
       return would_mute(plant, paths, route, plane) ||
              would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
