@@ -1,11 +1,11 @@
-# A route does not show `both`, though no link has a fault
+# A route did not show `both`, though no link had a fault
 
-Two seeds were found by the seeded search. This is **open**.
+Found by the seeded search, and traced by a model.
 
-**How it shows.** Both planes have had a path for 5 s, and a destination does not show `both`. The judge finds nothing else wrong.
+**How it showed.** Across links of unstated delay, a two-clock route stayed `single`. It did so on 0.7.0 too.
 
-**Cause.** Not traced, and there may be several. No fix was tried.
+**Cause.** Each measured figure is rounded up to 0.25 ms. By their sum the slower plane was late, by under 1 ms. [Admission](rounding-refuses-a-take.md) took the rounding off, but a node did not.
 
-- Seeds 771230894 and 123000000008 fail on 0.7.0 too. Both have links of unstated delay, so they may be what is left of [the rounding](rounding-refuses-a-take.md).
+**Fix.** Both use `eased`. The plane must still be seen to bring every frame in time.
 
-**Tests.** `drills.KnownIssue.seed-771230894` and `seed-123000000008` are expected to fail.
+**Tests.** `drills.seed-771230894`, `seed-123000000008` and `seed-3100012088`.

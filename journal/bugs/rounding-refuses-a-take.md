@@ -8,6 +8,6 @@ Found by the seeded search, and traced by a model.
 
 **Fix.** Admission refuses only what is late with a step taken off each. Rounding down was the other way, but slots and hurries must not be planned too early.
 
-**What is left.** A node still goes by the rounded figures, so a plane that only just fits can count as late, and the route shows `single`.
+A node [made the same mistake](both-is-not-shown-with-no-fault.md).
 
-**Tests.** `tests/drills/found/seed-3100007241.toml`, and for what is left, `drills.KnownIssue.seed-3100012088`.
+**Test.** `tests/drills/found/seed-3100007241.toml`.

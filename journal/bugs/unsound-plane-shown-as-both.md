@@ -8,10 +8,10 @@ Found by a model that tested the clocks on real processes and had written none o
 | `both` with 100 us in one way of blue, which muted once red died. | Blue's router took red's time from a node, and offered it back. | Adverts also sum each plane's own links, which makes them 8 bytes longer. | `LonePlane.NorIsOneWhoseRouterTakes` |
 | `both`, and black after 80 s on blue alone. | Each plane was judged by the leans of the better. | Each is judged by its own links. | `RealLinks.APlaneByWhichTheClocks` |
 | `why` was silent, or blamed packets, when a plane could not prove two clocks. | It read the node's verdict, and status made its own. | Both ask `would_mute_alone`. | `LonePlane.WhyNames` |
-| `both` between losses that came less often than every 3 s. | Doubt always ended after 3 s. | After a third spell of brief losses it lasts for twice the wait between them. | `PlaneTrustTest.APlaneIsDoubtedBetween` |
+| `both` between losses that came less often than every 3 s. | Doubt always ended after 3 s. | After three brief losses it lasts for twice the wait between them. | `PlaneTrustTest.APlaneIsDoubtedBetween` |
 | `both` while jitter in both planes muted the sound. | Only levels that played were asked for their confirmation. | A route that is muted for its clocks is `single` at best. | `drills.jitter-in-both-planes` |
 
 **What failed.** We first doubted a plane until its next loss of any length was overdue. One whose routers had failed three times then took over 5 s to count again, which `drills.router-loss` forbids.
-So outages of over 100 ms still count for 3 s only.
+So losses of over 25 ms still count for 3 s only, as do those over 30 s apart. We also counted spells of loss as one, and a link that was congested every few seconds then stayed `single` long after.
 
 **Open.** `why --at` does not know of a plane's bounds in the past.

@@ -9,7 +9,10 @@ namespace fabric {
 namespace {
 
 constexpr Nanos kOneOutage = 100ms;  // which may leave several gaps
-constexpr Nanos kLongestLull = 60s;  // losses that are further apart have no one cause
+
+constexpr Nanos kStrayLoss = 25ms;  // a datagram or two
+constexpr int kHabit = 3;
+constexpr Nanos kLongestLull = 30s;  // losses that are further apart have no one cause
 
 // The clock may have gone back since.
 bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
@@ -20,24 +23,20 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   if (packets == 0) return;
   lost_[static_cast<int>(plane)] += packets;
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
-  losses_[{origin, plane}].note(now, watch.leg.latest_loss() <= kOneOutage);
+  losses_[{origin, plane}].note(now, packets == 1 || watch.leg.latest_loss() <= kStrayLoss);
 }
 
-// A longer outage is a router or link that went down, which is mended once it is back. But brief losses that
-// have come back twice will come again, so the plane is doubted until the next is overdue.
-void PlaneTrust::Losses::note(PlantTime now, bool brief) {
+// An outage is mended once its router or link is back. But stray losses that have come back twice will come
+// again, so the plane is doubted until the next is overdue.
+void PlaneTrust::Losses::note(PlantTime now, bool stray) {
   if (is_within(kOneOutage, lost_at, now)) return;
-  if (is_within(kMemory, std::exchange(lost_at, now), now)) doubt_for(now, kDoubt);
-  if (!brief) return;
-  const Nanos since = abs(now - std::exchange(brief_at, now));
-  if (since < kDoubt) return;
-  const Nanos before = std::exchange(lull, since < kLongestLull ? since : 0ns);
-  if (before > 0ns && lull > 0ns) doubt_for(now, 2 * std::max(before, lull));
-}
-
-void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {
-  doubt = std::max(span, doubt - abs(now - lossy_at));
+  const Nanos since = abs(now - std::exchange(lost_at, now));
+  const Nanos before = std::exchange(lull, since);
+  if (!stray || since > kLongestLull) strays = 0;
+  if (stray) strays = std::min(strays + 1, kHabit);
+  if (since >= kMemory && strays < kHabit) return;
   lossy_at = now;
+  doubt = strays < kHabit ? kDoubt : std::max({kDoubt, 2 * before, 2 * since});
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
@@ -82,9 +81,8 @@ void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
 void PlaneTrust::inherit(const pb::HandOverState& old) {
   for (const pb::LossyPlaneHandOver& lossy : old.lossy_planes()) {
     Losses& losses = losses_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
-    const PlantTime at{Nanos{lossy.at()}};
-    const Nanos doubt = std::clamp(Nanos{lossy.doubt()}, kDoubt, 2 * kLongestLull);
-    if (at > losses.lossy_at + losses.doubt - doubt) losses.doubt_for(at, doubt);
+    losses.lossy_at = std::max(losses.lossy_at, PlantTime{Nanos{lossy.at()}});
+    losses.doubt = std::max({losses.doubt, kDoubt, Nanos{lossy.doubt()}});
   }
   for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }

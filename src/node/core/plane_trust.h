@@ -62,13 +62,10 @@ class PlaneTrust {
     PlantTime lost_at;
     PlantTime lossy_at;
     Nanos doubt{0};  // from then
+    Nanos lull{0};   // before the latest loss
+    int strays = 0;  // in a row, with no outage between
 
-    // Of brief losses. Those closer than kDoubt are one spell.
-    PlantTime brief_at;
-    Nanos lull{0};  // before the latest spell, unless that was the first for long
-
-    void note(PlantTime now, bool brief);
-    void doubt_for(PlantTime now, Nanos span);
+    void note(PlantTime now, bool stray);
   };
 
   std::unordered_map<LinkId, Standing> links_;
