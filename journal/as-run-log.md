@@ -25,11 +25,11 @@ replica that was away would never look for it. The frame on which an output star
 ## Knowing what is missing
 
 Each replica stores the spans of time for which it was in service and has written everything, in the same transaction as the items. Whatever
-else is a gap. It tells the others what it has, and they send the latest part of the rest. A replayed log, a snapshot's history and another's page all
+else is a gap. It tells the others what it has, and they send the latest part of the rest, and say which of that is whole. A replayed log, a snapshot's history and another's page all
 go through one writer, which drops what it has already. So no position in the log is kept, and recoveries and upgrades need no case of their own.
 
 I first meant to keep two such records, of revisions for takes and of time for outages. The first would have had to infer holes from the history's stubs, and
-could not see replicas that had all gone back to old disks. One record costs this: a restart of the only replica is a gap for good, though its takes are all there.
+could not see replicas that had all gone back to old disks. One record costs this: a stop of the only replica for over 2 s is a gap for good, though its takes are all there.
 
 A take is filed under the time when it played, and a cut-off node may say so an hour later. So the ledger lists the salvos that are due and still open.
 If one is gone from the history when the replica returns, it gives up its claim from that time on, and fetches it again.

@@ -1,9 +1,11 @@
-# The as-run CSV gives both passes of a repeated hour the same times
+# The as-run CSV gave both passes of a repeated hour the same times
 
-Found by a model that worked on the command line. This is **open**.
+Found by a model that worked on the command line.
 
-**How it shows.** On the night that the clocks go back, two takes an hour apart have the same `local_time`. Only `frame` and the order of the rows tell them apart.
+**How it showed.** On the night that the clocks go back, two takes an hour apart had the same `local_time`.
 
-**Cause.** The CSV has no UTC offset, and leaves out the plant time that `--json` gives. No fix was tried.
+**Cause.** The CSV had no UTC offset.
 
-**Test.** `test_known_issue_a_csv_gives_both_passes_of_a_repeated_hour_one_time`, in `cli.AsTyped`, is expected to fail. Its replica is a script.
+**Fix.** A last column, `utc_offset`, so that the others keep their places and forms.
+
+**Test.** `test_a_csv_tells_the_passes_of_a_repeated_hour_apart`, in `cli.AsTyped`.

@@ -8,4 +8,6 @@ Found by three models that tested the product apart.
 
 **Fix.** `read_period` reads them together, as [the manual](../../docs/as-run.md) says. A period that has not ended is given with a warning, not refused, since an operator may want the show so far. The API refuses `until` before `since`.
 
+A later tester found that `--until` alone still meant yesterday until its time had come. It is now the nearest such time, and the command says so if that is yesterday's.
+
 **Test.** `Periods` in `cli.AsTyped`.

@@ -7,6 +7,6 @@ Found by a model that tested the as-run log, upgrades and starts, and had writte
 **Cause.** A replica took an empty history for the birth of the plant.
 
 **Fix.** Nodes report the era whose routes they play. A replica records a birth only once its first watch has settled with no node reporting another era. If every node is out of reach for
-that time, it still cannot tell.
+that time, the birth is withdrawn on all replicas as soon as one reports another lineage.
 
-**Test.** `KeptLog.HasAHorizonOnceEveryDiskIsLostUnderNodesThatPlayOn`.
+**Test.** `KeptLog.HasAHorizonOnceEveryDiskIsLostUnderNodesThatPlayOn`, and `...OnceNodesThatWereOutOfReachShowThatEveryDiskWasLost`.

@@ -156,6 +156,7 @@ pb::AsRunMessage::Page Archive::page_for(const Spans& held, const Spans& wanted,
   pb::AsRunMessage::Page page;
   const Spans covered = decode_spans(ledger.covered()) - doubted;
   const Spans lacking = covered - held + wanted;
+  page.set_born(ledger.born());
   if (lacking.empty()) return page;
   Span span = *lacking.rbegin();
   Search search{span.lower() / kNanosPerSecond, (span.upper() - 1) / kNanosPerSecond};
@@ -176,7 +177,6 @@ pb::AsRunMessage::Page Archive::page_for(const Spans& held, const Spans& wanted,
     }
     search.last = found->second - 1;
   }
-  page.set_born(ledger.born());
   encode_span(span, *page.mutable_span());
   encode_spans(covered & span, *page.mutable_covered());
   return page;

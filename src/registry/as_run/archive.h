@@ -16,6 +16,9 @@ using Span = boost::icl::right_open_interval<std::int64_t>;  // of plant time, i
 using Spans = boost::icl::interval_set<std::int64_t, std::less, Span>;
 inline constexpr std::int64_t kForever = std::numeric_limits<std::int64_t>::max();
 
+// For a birth that has proved to be none. It is before any real one, so every replica comes to keep it.
+inline constexpr std::int64_t kBornLongAgo = -1;
+
 using StoredSpans = google::protobuf::RepeatedPtrField<pb::AsRunSpan>;
 Spans decode_spans(const StoredSpans& stored);
 void encode_spans(const Spans& spans, StoredSpans& stored);

@@ -48,7 +48,7 @@ void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& by
   // A replica that was started on a folder from another life of the plant has nothing of this one's.
   if (!message.ParseFromString(bytes) || message.lineage() != lineage_) return;
   if (message.has_ask()) return serve(from, message.ask(), covered);
-  if (message.page().has_span() && !storing_)
+  if ((message.page().has_span() || message.page().born() != born_[from]) && !storing_)
     return take(now, from, std::move(*message.mutable_page()), covered);
   if (from == peer_ && now < eager_until_) next_ask_ = std::min(next_ask_, asked_at_ + kEagerAsk);
 }
@@ -71,13 +71,16 @@ void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Span
 void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page, const Spans& covered) {
   storing_ = true;
   const Span span = decode_span(page.span());
+  const std::int64_t born = page.born();
   const SteadyTime rested = now + (now - asked_at_);  // so that pages have half of a slow link at most
   scribe_.run(
       [page = std::move(page), covered](const Archive& archive) { return archive.take_page(page, covered); },
-      [this, from, rested, span](const std::optional<pb::AsRunLedger>& ledger, const std::string& /*error*/) {
+      [this, from, rested, span, born](const std::optional<pb::AsRunLedger>& ledger,
+                                       const std::string& /*error*/) {
         storing_ = false;
         if (!ledger) return;
         copied_[from] += span;
+        born_[from] = born;
         on_stored_(*ledger);
         stays_ = true;
         peer_ = from;

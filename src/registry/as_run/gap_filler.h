@@ -34,7 +34,8 @@ class GapFiller {
   Scribe& scribe_;
   OnStored on_stored_;
   std::uint64_t lineage_ = 0;
-  std::map<ProcessId, Spans> copied_;  // the times of which each has sent all that it had
+  std::map<ProcessId, Spans> copied_;       // the times of which each has sent all that it had
+  std::map<ProcessId, std::int64_t> born_;  // as the last page from each had it
   std::optional<SteadyTime> copy_again_at_;
   PlantTime returned_;
   SteadyTime eager_until_;

@@ -190,7 +190,7 @@ class Inquiry {
   void add_gaps(Answer& answer) const {
     const Spans covered = has_read_the_same_file() ? view_.covered : Spans();
     std::int64_t horizon = covered.empty() ? epoch_ns(status_.time()) : boost::icl::lower(covered);
-    if (view_.born != 0) horizon = std::min(horizon, view_.born);
+    if (view_.born > 0) horizon = std::min(horizon, view_.born);
     horizon = std::max(horizon, view_.expired_before);
     answer.horizon = at(horizon);
 
@@ -206,7 +206,7 @@ class Inquiry {
     }
     // A question with no start means all that the plant has played.
     const bool has_all =
-        !question_.since && view_.born != 0 && view_.expired_before == 0 && until_ > answer.horizon;
+        !question_.since && view_.born == horizon && view_.expired_before == 0 && until_ > answer.horizon;
     if ((from < answer.horizon && !has_all) || covered.empty())
       answer.gaps.push_back({Gap::Cause::horizon, {}, answer.horizon});
     std::ranges::sort(answer.gaps, std::greater(), &Gap::until);

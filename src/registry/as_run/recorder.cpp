@@ -12,7 +12,7 @@ namespace {
 void follow(Vouching& first, const Vouching& then) {
   first.doubted += then.doubted;
   first.watched = first.watched - then.doubted + then.watched;
-  if (first.born == 0) first.born = then.born;
+  if (first.born == 0 || then.born == kBornLongAgo) first.born = then.born;
   if (then.unsettled) first.unsettled = then.unsettled;
 }
 
@@ -127,6 +127,12 @@ void Recorder::watch(PlantTime now, Era era) {
     may_lack_lines_ = true;
   }
   if (watch_->from_birth && (era.epoch > 0 || is_shunned(era))) watch_->from_birth = false;
+  const auto is_of_another_life = [&](const auto& said) {
+    const std::uint64_t own = said.era.lineage;  // which is inverted while the node is estranged
+    return own != 0 && ~own != 0 && own != era.lineage && ~own != era.lineage;
+  };
+  // That node may have been out of reach when the empty log began.
+  if (std::ranges::any_of(evidence_.all(), is_of_another_life)) next_.born = kBornLongAgo;
   if (watch_->resumed && is_shunned(era)) watch_->vouched = std::max(watch_->vouched, watch_->from);
   watch_->through = now;
   watch_->seen = steady();
@@ -155,7 +161,7 @@ void Recorder::vouch() {
   next_.unsettled = Span(epoch_ns(watch_->vouched), epoch_ns(known));
   if (from == watch_->vouched) return;
   next_.watched += Span(epoch_ns(from), epoch_ns(watch_->vouched));
-  if (std::exchange(watch_->from_birth, false)) next_.born = epoch_ns(watch_->from);
+  if (std::exchange(watch_->from_birth, false)) next_.born = epoch_ns(from);
 }
 
 void Recorder::end_watch() {
@@ -304,9 +310,9 @@ View Recorder::view() {
   if (stored_) view.ledger = *stored_;
   view.ledger.set_writes(writes_);
   view.on_damage = scribe_.on_damage();
-  if (watch_ && watch_->from_birth) view.born = epoch_ns(watch_->from);
+  if (watch_ && watch_->from_birth) view.born = epoch_ns(watch_->vouched);
   for (const std::int64_t born : {next_.born, writing_.born, stored_ ? stored_->born() : 0}) {
-    if (born != 0) view.born = born;
+    if (born != 0 && view.born != kBornLongAgo) view.born = born;
   }
   return view;
 }

@@ -35,6 +35,7 @@ class AsRunLog {
   AsRunLog(const Call& call, std::shared_ptr<const Names> names)
       : names_(std::move(names)),
         name_(call.find("destination")),
+        is_plain_(!call.find("all") && !call.find("since") && !call.find("until")),
         question_{.user = call.find("who"),
                   .since = read_instant(call, "since"),
                   .until = read_instant(call, "until"),
@@ -53,7 +54,7 @@ class AsRunLog {
 
     // The plain list of recent takes is as earlier releases gave it, and has only the header.
     std::span<const as_run::Gap> gaps = answer.gaps;
-    if (question_.only_takes && !question_.since && !question_.until) gaps = {};
+    if (is_plain_) gaps = {};
     json_.open('[');
     for (const Item& item : answer.items) {
       for (; !gaps.empty() && gaps.front().until > as_run::time_of(item); gaps = gaps.subspan(1))
@@ -148,6 +149,7 @@ class AsRunLog {
 
   std::shared_ptr<const Names> names_;
   std::optional<std::string> name_;
+  bool is_plain_;
   as_run::Question question_;
   std::vector<ThirdParty> guests_;
   std::unordered_map<std::string, bool> means_guest_;  // by the names that routes have given

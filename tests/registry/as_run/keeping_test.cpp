@@ -286,6 +286,39 @@ TEST_F(KeptLog, ACueThatWasCancelledWhileAReplicaWasAwayIsCopiedToIt) {
   EXPECT_EQ(all("reg3"), all());
 }
 
+TEST_F(KeptLog, HasAHorizonOnceNodesThatWereOutOfReachShowThatEveryDiskWasLost) {
+  take("lost", "cam2");
+  for (const char* node : {"in", "out", "aux"}) cut_off(node, 10s);
+  for (const char* replica : kReplicas) {
+    kill(replica);
+    lose_disk(replica);
+  }
+  for (const char* replica : kReplicas) start(replica);
+  wait(15s);
+  for (const char* replica : kReplicas) EXPECT_THAT(lines("all=false", replica), Contains("horizon"));
+}
+
+TEST_F(KeptLog, AReplayThatCannotWaitForTheDiskDisownsNothing) {
+  take("old", "cam2");
+  wait(5s);
+  const std::string period = fmt::format("since={}&until={}", began_, now());
+  const std::vector<std::string_view> routes(10'000, R"({"destination": "x"})");
+  for (int salvo = 0; salvo < 51; ++salvo)
+    request("reg1", "POST", "/api/v1/salvos",
+            fmt::format(R"({{"id": "s{}", "routes": [{}]}})", salvo, fmt::join(routes, ",")));
+  wait(5s);
+  for (const char* replica : kReplicas) {
+    kill(replica);
+    disk(replica).set_full(true);
+    start(replica);
+  }
+  wait(10s);
+  for (const char* replica : kReplicas) disk(replica).set_full(false);
+  wait(10s);
+  ASSERT_THAT(all(), Contains("missing"));
+  EXPECT_THAT(lines(period), ElementsAre("old cut cam2"));
+}
+
 TEST_F(KeptLog, AQuickRestartOnALogThatHasGoneBackLeavesAGap) {
   kill("reg3");
   take("lost", "cam2");
