@@ -48,6 +48,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
 - [An as-run log that lasts](as-run-log.md)
+- [Each node's account in the as-run log](as-run-accounts.md)
 - [Announcing an epoch](announcing-an-epoch.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [A saved salvo meets a lock](yielding-to-locks.md)

@@ -61,6 +61,7 @@ The last row is why a table says which ten minutes have a name at all. Without i
 - Removing a destination moved its takes to their salvos' times, so the next replay would have entered them twice. Its records now keep their times.
 - Over HTTP the plain question still lists only takes, since programs written for 0.6.0 read every line as one. The command and the console ask for all.
 - Replicas can differ in `unheard` lines, since each says what it heard. A node keeps its marked runs for only 5 s, so those of a longer cut are lost, inside an `unheard`.
+  [Accounts](as-run-accounts.md) have since replaced that.
 
 ## Protection while frames are lost
 

@@ -76,9 +76,12 @@ pb::Report Agent::survey(LocalTime now) {
   for (const Plane plane : kPlanes) report.add_plane_bounds(clock_.bound_by(now, plane).count());
   report.set_write_ahead(media_.write_ahead().count());
   report.set_decided_through(epoch_ns(time));
-  report.set_made(dated_ ? epoch_ns(time) : 0);
+  PlantTime told = time;
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
+    // After a stall, it cannot tell what was skipped until it writes the next frame.
+    if (const Line& line = lines_[slot]; line.mark != Mark::no_routes_yet)
+      told = std::min(told, due_at(plant_->destinations[crosspoints_[slot].id()], line.last_frame + 1));
     Reported& reported = reported_[slot];
     if (std::exchange(reported.last_frame, lines_[slot].last_frame) != lines_[slot].last_frame)
       reported.advanced = played_at_;
@@ -87,6 +90,7 @@ pb::Report Agent::survey(LocalTime now) {
     reported.observation = std::move(observation);
     reported.changed = report_number_;
   }
+  report.set_told_through(dated_ ? epoch_ns(told) : 0);
   blemishes_.survey(time, report_number_, [this](DestinationId id) { return lines_[slots_[id]].last_frame; });
   blemishes_.forget(time, contacts_.held_by_most());
   arrivals_.survey(time, report_number_);

@@ -115,9 +115,11 @@ void Blemishes::survey(PlantTime now, std::uint64_t number,
 }
 
 void Blemishes::forget(PlantTime now, std::uint64_t held) {
+  // Replicas that have gone quiet may have died before they wrote it.
+  const bool are_answering = std::exchange(held_, held) < held;
   const auto is_stored = [&](std::uint64_t report, std::optional<PlantTime>& since) {
     since = report <= held ? std::optional(since.value_or(now)) : std::nullopt;
-    return since && abs(now - *since) > timing::kBlemishesKept;
+    return since && are_answering && abs(now - *since) > timing::kBlemishesKept;
   };
   for (auto& [destination, runs] : runs_) {
     const std::size_t share = kMostUntold / runs_.size() + 1;

@@ -60,6 +60,7 @@ class Blemishes {
   const Plant* plant_;
   std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
   std::vector<Start> starts_;
+  std::uint64_t held_ = 0;
 };
 
 }  // namespace fabric

@@ -32,6 +32,17 @@ void amend(pb::AsRunLedger& ledger, const Vouching& vouching) {
   if (vouching.born != 0 && (ledger.born() == 0 || vouching.born < ledger.born()))
     ledger.set_born(vouching.born);
   if (vouching.unsettled) encode_span(*vouching.unsettled, *ledger.mutable_unsettled());
+  if (vouching.accounts.empty()) return;
+  Accounts accounts = decode_accounts(ledger.accounts());
+  merge(vouching.accounts, accounts);
+  for (auto& [node, account] : accounts) account.trim(ledger.expired_before());
+  encode_accounts(accounts, *ledger.mutable_accounts());
+}
+
+void unpack_sent(const google::protobuf::RepeatedPtrField<std::string>& blocks, Items& into) {
+  for (const std::string& block : blocks) {
+    if (!unpack(block, into)) throw log::StorageError("another replica sent a damaged block");
+  }
 }
 
 }  // namespace
@@ -185,16 +196,17 @@ pb::AsRunMessage::Page Archive::page_for(const Spans& held, const Spans& wanted,
 pb::AsRunLedger Archive::take_page(const pb::AsRunMessage::Page& page, const Spans& held) const {
   const Span span = decode_span(page.span());
   Items items;
-  for (const std::string& block : page.blocks()) {
-    if (!unpack(block, items)) throw log::StorageError("another replica sent a damaged block");
-  }
+  unpack_sent(page.blocks(), items);
   // Only a take can be filed under a time that had yet to come, and so be lacking from one that was watched.
   std::erase_if(items, [&](const Item& item) {
     return !boost::icl::contains(span, item.time()) ||
            (item.kind() != Item::TAKE && boost::icl::contains(held, item.time()));
   });
+  unpack_sent(page.accounts().blocks(), items);
   pb::AsRunLedger ledger = load();
-  amend(ledger, {.watched = decode_spans(page.covered()) - held, .born = page.born()});
+  amend(ledger, {.watched = decode_spans(page.covered()) - held,
+                 .born = page.born(),
+                 .accounts = decode_accounts(page.accounts().accounts())});
   expire(ledger);
   store(pack_new(std::move(items), ledger.expired_before()), ledger);
   return ledger;

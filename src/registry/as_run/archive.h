@@ -3,6 +3,7 @@
 
 #include <boost/icl/interval_set.hpp>
 
+#include "registry/as_run/accounts.h"
 #include "registry/as_run/items.h"
 #include "registry/state/history.h"
 
@@ -43,6 +44,7 @@ struct Vouching {
   Spans watched;
   std::int64_t born = 0;
   std::optional<Span> unsettled;
+  Accounts accounts;
   std::uint64_t after_writes = 0;  // it rests on those too, and is void if the file has had fewer
 };
 
@@ -61,6 +63,8 @@ class Archive {
   // Between replicas. The asker has all of `held`. A page vouches for nothing that is `doubted`.
   pb::AsRunMessage::Page page_for(const Spans& held, const Spans& wanted = {},
                                   const Spans& doubted = {}) const;
+  pb::AsRunMessage::Page answer(const pb::AsRunMessage::Ask& ask,
+                                const Spans& doubted) const;  // with accounts
   pb::AsRunLedger take_page(const pb::AsRunMessage::Page& page, const Spans& held = {}) const;
 
  private:

@@ -12,6 +12,11 @@ void GapFiller::on_return(SteadyTime now, PlantTime time) {
   next_ask_ = now + kEagerAsk;
 }
 
+void GapFiller::hurry(SteadyTime now) {
+  eager_until_ = now + kEagerFor;
+  next_ask_ = std::min(next_ask_, now + kEagerAsk);
+}
+
 bool GapFiller::is_due(SteadyTime now) const { return now >= next_ask_ && !storing_; }
 
 void GapFiller::send(ProcessId to, pb::AsRunMessage& message) {
@@ -22,7 +27,8 @@ void GapFiller::send(ProcessId to, pb::AsRunMessage& message) {
 }
 
 // A page that comes late is still taken, so a slow link only makes this slow.
-void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held) {
+void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Accounts& accounts,
+                    std::int64_t expired_before) {
   const bool stays = std::exchange(stays_, false) && std::ranges::count(plant_.replicas, peer_) != 0;
   next_ask_ = now + (stays ? kPagePatience : now < eager_until_ ? kEagerAsk : kIdleAsk);
   asked_at_ = now;
@@ -32,6 +38,8 @@ void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held) {
   if (!stays) peer_ = others[turn_++ % others.size()];
   pb::AsRunMessage message;
   encode_spans(held, *message.mutable_ask()->mutable_held());
+  encode_accounts(accounts, *message.mutable_ask()->mutable_accounts());
+  message.mutable_ask()->set_expired_before(expired_before);
   if (copy_again_at_ && now >= *copy_again_at_) {
     copy_again_at_.reset();
     copied_.clear();
@@ -48,24 +56,23 @@ void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& by
   // A replica that was started on a folder from another life of the plant has nothing of this one's.
   if (!message.ParseFromString(bytes) || message.lineage() != lineage_) return;
   if (message.has_ask()) return serve(from, message.ask(), covered);
-  if ((message.page().has_span() || message.page().born() != born_[from]) && !storing_)
+  const pb::AsRunMessage::Page& page = message.page();
+  if ((page.has_span() || page.has_accounts() || page.born() != born_[from]) && !storing_)
     return take(now, from, std::move(*message.mutable_page()), covered);
   if (from == peer_ && now < eager_until_) next_ask_ = std::min(next_ask_, asked_at_ + kEagerAsk);
 }
 
 void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Spans& covered) {
   if (!serving_.insert(to).second) return;
-  scribe_.run(
-      [ask, doubted = Spans(Span(0, kForever)) - covered](const Archive& archive) {
-        return archive.page_for(decode_spans(ask.held()), decode_spans(ask.wanted()), doubted);
-      },
-      [this, to](const std::optional<pb::AsRunMessage::Page>& page, const std::string& /*error*/) {
-        serving_.erase(to);
-        if (!page || std::ranges::count(plant_.replicas, to) == 0) return;
-        pb::AsRunMessage message;
-        *message.mutable_page() = *page;
-        send(to, message);
-      });
+  scribe_.run([ask, doubted = Spans(Span(0, kForever)) -
+                              covered](const Archive& archive) { return archive.answer(ask, doubted); },
+              [this, to](const std::optional<pb::AsRunMessage::Page>& page, const std::string& /*error*/) {
+                serving_.erase(to);
+                if (!page || std::ranges::count(plant_.replicas, to) == 0) return;
+                pb::AsRunMessage message;
+                *message.mutable_page() = *page;
+                send(to, message);
+              });
 }
 
 void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page, const Spans& covered) {

@@ -17,8 +17,10 @@ class GapFiller {
   // This replica may have missed something: it has begun to watch, has had a snapshot, or has met damage.
   void on_return(SteadyTime now, PlantTime time);
   void set_lineage(std::uint64_t lineage) { lineage_ = lineage; }
+  void hurry(SteadyTime now);  // a node has come or gone, and another replica may have heard more of it
   bool is_due(SteadyTime now) const;
-  void ask(SteadyTime now, PlantTime time, const Spans& held);
+  void ask(SteadyTime now, PlantTime time, const Spans& held, const Accounts& accounts,
+           std::int64_t expired_before);
 
   // `covered` has doubts that may not have reached the disk.
   void on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered);

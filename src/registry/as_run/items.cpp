@@ -16,7 +16,11 @@ constexpr std::size_t kLengthBytes = 4;
 constexpr std::size_t kBestCompression = 1032;  // that zlib can reach, so a longer length is damaged
 
 // On one frame, a run of the old source ends before the take, and one of the new source begins after it.
-int turn_of(const Item& item) { return item.kind() == Item::CLEAR ? -1 : item.kind(); }
+// A node may be heard only once.
+int turn_of(const Item& item) {
+  if (item.kind() == Item::UNHEARD) return Item::Kind_MAX + 1;
+  return item.kind() == Item::CLEAR ? -1 : item.kind();
+}
 
 // Not by its entry, which a forced recovery may number afresh.
 auto identity_of(const Item& item) {
@@ -90,12 +94,14 @@ void put_in_output_order(Items& items) {
 // A third party's takes are filed under the name that was asked for, in whatever case.
 Term destination_term(std::string_view name) { return term_of(0, fold_name(name)); }
 Term user_term(std::string_view user) { return term_of(1, user); }
+Term node_term(std::string_view node) { return term_of(2, node); }
 
 Block pack(Second second, const pb::AsRunItems& items) {
   Block block{second};
   for (const Item& item : items.items()) {
     block.terms.push_back(destination_term(item.destination()));
     if (item.kind() == Item::TAKE) block.terms.push_back(user_term(user_of(item.who())));
+    if (!item.node().empty()) block.terms.push_back(node_term(item.node()));
   }
   std::ranges::sort(block.terms);
   block.terms.erase(std::unique(block.terms.begin(), block.terms.end()), block.terms.end());

@@ -27,6 +27,7 @@ void put_in_output_order(Items& items);  // and those of one instant as they wer
 
 Term destination_term(std::string_view name);
 Term user_term(std::string_view user);
+Term node_term(std::string_view node);
 
 Block pack(Second second, const pb::AsRunItems& items);
 bool unpack(const std::string& data, Items& into);  // false if the block is damaged

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
+#include "control/digest.h"
 #include "control/source_name.h"
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
 namespace {
+
+constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that no sum overflows
 
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
@@ -17,6 +20,7 @@ Item& Outages::add(Item::Kind kind, DestinationId destination, PlantTime time, s
   Item& item = out_.emplace_back();
   item.set_kind(kind);
   item.set_destination(plant_.destinations[destination].name);
+  item.set_node(plant_.processes[plant_.destinations[destination].node].name);
   item.set_time(epoch_ns(time));
   item.set_reason(std::move(reason));
   return item;
@@ -44,16 +48,12 @@ void Outages::add_routed(Item& item, DestinationId destination,
   }
 }
 
-void Outages::expect_edition(PlantTime now, const Plant& next) {
-  nodes_.resize(next.processes.size(), {.through = now});
-}
-
 bool Outages::is_sound(ProcessId from, const pb::Blemish& run) const {
   if (run.destination() >= plant_.destinations.size()) return false;
   const Destination& destination = plant_.destinations[run.destination()];
   const Observation seen{.active = decode_flows(run.active()),
                          .marked_level = static_cast<std::uint8_t>(run.marked_level())};
-  const FrameNumber last_of_time = first_due(destination, PlantTime::max() - 24h * 365 * 50);
+  const FrameNumber last_of_time = first_due(destination, kEndOfTime);
   const auto is_a_frame = [&](std::int64_t frame) { return frame > 0 && frame < last_of_time.value; };
   return destination.node == from && !destination.removed && run.marked_level() == seen.marked_level &&
          registry::fits(plant_, destination, seen) && run.sources_size() == run.active_size() &&
@@ -61,8 +61,8 @@ bool Outages::is_sound(ProcessId from, const pb::Blemish& run) const {
          is_a_frame(run.last_frame());
 }
 
-void Outages::on_report(PlantTime now, ProcessId from, const pb::Report& report) {
-  if (report.decided_through() != 0 && now != PlantTime{}) note_account(now, from, report);
+void Outages::on_report(ProcessId from, const pb::Report& report) {
+  if (report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime)) note_account(from, report);
   for (const pb::Blemish& start : report.starts()) {
     if (!is_sound(from, start)) continue;
     add_routed(add(Item::STARTED, start.destination(), FrameNumber{start.first_frame()}, ""),
@@ -73,33 +73,46 @@ void Outages::on_report(PlantTime now, ProcessId from, const pb::Report& report)
   }
 }
 
-void Outages::note_account(PlantTime now, ProcessId node, const pb::Report& report) {
-  Account& account = nodes_[node];
-  const bool restarted = account.run != 0 && account.run != report.sent().run();
-  // One that restarted while this replica was away is in the gap, of which the others know more.
-  if (restarted && !account.unheard && now - account.through < kHarmlessAbsence)
-    note_silence(node, account.through, "its node stopped, and was started again");
-  const PlantTime through = std::clamp(decode_time(report.decided_through()), now - timing::kLease, now);
-  if (account.unheard) {
-    std::set<DestinationId> started;
-    for (const pb::Blemish& start : report.starts()) started.insert(start.destination());
-    for (const DestinationId id : plant_.processes[node].destinations) {
-      const Observation& seen = *evidence_.observation(id);
-      if (!is_routed(seen.active) || started.contains(id)) continue;
-      add_routed(add(Item::HEARD, id, through, std::string(describe(seen.mark))), id,
-                 source_names(plant_, id, seen.active));
-    }
-  }
-  account = {report.sent().run(), through};
+void Outages::extend(const std::string& node, const Stretch& stretch) {
+  heard_[node].add(stretch);
+  accounts_[node].add(stretch);
 }
 
-void Outages::note_silence(ProcessId node, PlantTime from, const char* reason) {
-  nodes_[node].unheard = true;
+void Outages::note_account(ProcessId node, const pb::Report& report) {
+  const std::string& name = plant_.processes[node].name;
+  const Latest latest{report.sent().run(), report.told_through(), evidence_.clock().now()};
+  if (!accounts_[name].leads_to(latest.run, latest.told)) note_return(node, report);
+  extend(name, {latest.run, latest.told, latest.told});
+  changed_ |= std::exchange(hearing_[name], latest).run != latest.run;
+}
+
+void Outages::note_return(ProcessId node, const pb::Report& report) {
+  std::set<DestinationId> started;
+  for (const pb::Blemish& start : report.starts()) started.insert(start.destination());
   for (const DestinationId id : plant_.processes[node].destinations) {
-    const bool is_wanted = id < state_.destinations() && is_routed(state_.timeline(id).base);
-    if (is_wanted || is_routed(evidence_.observation(id)->active))
-      add(Item::UNHEARD, id, from, reason).add_lines();
+    const Observation& seen = *evidence_.observation(id);
+    if (!is_routed(seen.active) || seen.mark == Mark::no_routes_yet) continue;
+    Item& item = add(Item::HEARD, id, decode_time(report.told_through()), std::string(describe(seen.mark)));
+    item.set_with_start(started.contains(id));
+    add_routed(item, id, source_names(plant_, id, seen.active));
   }
+}
+
+// A replica that has just started has no observation, and one of a node that has restarted is blank.
+void Outages::note_silence(const std::string& node, const Stretch& ended) {
+  const PlantTime time = decode_time(ended.through);
+  std::string names;
+  if (const auto found = plant_.process_ids.find(node); found != plant_.process_ids.end()) {
+    for (const DestinationId id : plant_.processes[found->second].destinations) {
+      const bool is_wanted =
+          id < state_.destinations() &&
+          is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
+      if (!is_wanted && !is_routed(evidence_.observation(id)->active)) continue;
+      add(Item::UNHEARD, id, time, "its node stopped, or was cut off from the registry").add_lines();
+      names += plant_.destinations[id].name + '\n';
+    }
+  }
+  extend(node, {ended.run, ended.through, ended.through, {digest(names)}});
 }
 
 // A node tells of a run again whenever it changes, and the archive keeps each item once.
@@ -124,14 +137,41 @@ void Outages::note_run(const pb::Blemish& run) {
                    run.frames() == 1 ? "" : "s"));
 }
 
-void Outages::poll(PlantTime now, PlantTime watching_from) {
-  if (evidence_.listening_for() <= timing::kEvidenceAge) return;
-  for (const ProcessId node : present(plant_.processes)) {
-    nodes_[node].through = std::min(nodes_[node].through, now);  // the time may have gone back
-    const PlantTime from = std::max(nodes_[node].through, watching_from);
-    if (!nodes_[node].unheard && now - from > timing::kEvidenceAge)
-      note_silence(node, from, "its node stopped, or was cut off from this replica");
+// This replica's clocks say only when to store the items. Whether they are shown is up to the accounts.
+bool Outages::has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const {
+  if (const auto heard = hearing_.find(node); heard != hearing_.end()) {
+    const Latest& latest = heard->second;
+    return latest.run != stretch.run || latest.told < stretch.from || latest.told > stretch.through;
   }
+  return evidence_.listening_for() > kLongestSilence &&
+         abs(now - decode_time(stretch.through)) > kLongestSilence;
+}
+
+void Outages::poll(PlantTime now, PlantTime watching_from) {
+  const auto is_silent = [&](const auto& each) {
+    return evidence_.clock().now() - each.second.came > kLongestSilence;
+  };
+  changed_ |= std::erase_if(hearing_, is_silent) > 0;
+  if (now - watching_from > kLongestSilence) {
+    for (const Process& process : plant_.processes) {
+      if (!process.destinations.empty() && !accounts_.contains(process.name))
+        extend(process.name, {Stretch::kNeverHeard, epoch_ns(watching_from), epoch_ns(watching_from)});
+    }
+  }
+  std::vector<std::pair<std::string, Stretch>> ended;
+  for (const auto& [node, account] : accounts_) {
+    for (const Stretch& stretch : account.stretches()) {
+      if (stretch.endings.empty() && has_ended(now, node, stretch)) ended.emplace_back(node, stretch);
+    }
+  }
+  for (const auto& [node, stretch] : ended) note_silence(node, stretch);
+}
+
+Accounts Outages::expected_accounts() const {
+  Accounts expected = accounts_;
+  for (const auto& [node, latest] : hearing_)
+    expected[node].add({latest.run, latest.told, epoch_ns(kEndOfTime)});
+  return expected;
 }
 
 }  // namespace fabric::as_run

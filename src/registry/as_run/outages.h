@@ -2,6 +2,7 @@
 // every replica, and none of it is in the registry's log, where a flood of it would hold up takes.
 #pragma once
 
+#include "registry/as_run/accounts.h"
 #include "registry/as_run/items.h"
 #include "registry/evidence/evidence.h"
 #include "registry/state/state.h"
@@ -10,23 +11,28 @@ namespace fabric::as_run {
 
 class Outages {
  public:
-  // Items are added to `out`.
-  Outages(const Plant& plant, const registry::Evidence& evidence, const registry::State& state, Items& out)
-      : plant_(plant), evidence_(evidence), state_(state), out_(out), nodes_(plant.processes.size()) {}
+  // Items are added to `out`, and the stretches of reports that they came of to `heard`.
+  Outages(const Plant& plant, const registry::Evidence& evidence, const registry::State& state, Items& out,
+          Accounts& heard)
+      : plant_(plant), evidence_(evidence), state_(state), out_(out), heard_(heard) {}
 
-  void expect_edition(PlantTime now, const Plant& next);  // while the plant is still the one before
-
-  // After the evidence has taken it in. `now` is 0 until the replica knows the time.
-  void on_report(PlantTime now, ProcessId from, const pb::Report& report);
+  void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
 
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
 
+  bool take_change() { return std::exchange(changed_, false); }  // whether a node has come or gone
+
+  // All that this replica has, written or not.
+  void set_accounts(Accounts accounts) { accounts_ = std::move(accounts); }
+  const Accounts& accounts() const { return accounts_; }
+  Accounts expected_accounts() const;  // and all that is to come from the nodes that it hears
+
  private:
-  struct Account {
+  struct Latest {
     std::uint64_t run = 0;
-    PlantTime through;
-    bool unheard = false;
+    std::int64_t told = 0;
+    SteadyTime came;
   };
 
   Item& add(Item::Kind kind, DestinationId destination, PlantTime time, std::string reason);
@@ -35,15 +41,21 @@ class Outages {
   void add_routed(Item& item, DestinationId destination, const std::vector<std::string>& sources) const;
 
   bool is_sound(ProcessId from, const pb::Blemish& run) const;
-  void note_account(PlantTime now, ProcessId node, const pb::Report& report);
-  void note_silence(ProcessId node, PlantTime from, const char* reason);
+  void extend(const std::string& node, const Stretch& stretch);
+  void note_account(ProcessId node, const pb::Report& report);
+  void note_return(ProcessId node, const pb::Report& report);
+  bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
+  void note_silence(const std::string& node, const Stretch& ended);
   void note_run(const pb::Blemish& run);
 
   const Plant& plant_;
   const registry::Evidence& evidence_;
   const registry::State& state_;
   Items& out_;
-  std::vector<Account> nodes_;
+  Accounts& heard_;
+  Accounts accounts_;
+  std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
+  bool changed_ = false;
 };
 
 }  // namespace fabric::as_run

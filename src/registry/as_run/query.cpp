@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "registry/as_run/doubles.h"
+#include "registry/as_run/silences.h"
 #include "registry/as_run/takes.h"
 #include "registry/log/storage.h"
 
@@ -94,12 +95,13 @@ class Inquiry {
     const bool of_kind =
         item.kind() == Item::TAKE ? is_by_user(item.who()) : !question_.only_takes && !question_.user;
     return of_kind && time_of(item) >= since_ && time_of(item) < until_ &&
-           question_.is_destination(item.destination());
+           question_.is_destination(item.destination()) && silences_.shows(item);
   }
 
   // Returns how many lines it added, to the past or to what is ahead as asked.
   std::size_t add(Item item, bool count_ahead = false) {
     if (!is_wanted(item)) return 0;
+    silences_.explain(item);
     const bool ahead = is_ahead(item);
     if (!ahead && !has_played(item) && played_.has(item)) return 0;
     const std::size_t lines = ahead == count_ahead ? item.lines_size() : 0;
@@ -218,6 +220,7 @@ class Inquiry {
   PlantTime now_;
   PlantTime since_;
   PlantTime until_;
+  Silences silences_{view_.accounts, view_.covered& Span(0, epoch_ns(now_))};
   Nearest past_{true, question_};
   Nearest ahead_{false, question_};
   std::unordered_set<std::string_view> open_;  // salvos' ids

@@ -13,6 +13,7 @@ struct View {
   std::shared_ptr<const pb::Catalog> catalog;
   Batches waiting;
   Spans covered;
+  Accounts accounts;
   std::int64_t expired_before = 0;
   std::int64_t born = 0;
   pb::AsRunLedger ledger;                                 // as it was last written

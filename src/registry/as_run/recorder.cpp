@@ -14,6 +14,7 @@ void follow(Vouching& first, const Vouching& then) {
   first.watched = first.watched - then.doubted + then.watched;
   if (first.born == 0 || then.born == kBornLongAgo) first.born = then.born;
   if (then.unsettled) first.unsettled = then.unsettled;
+  merge(then.accounts, first.accounts);
 }
 
 }  // namespace
@@ -24,7 +25,7 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       evidence_(evidence),
       options_(std::move(options)),
       filler_(plant, self, channel, scribe_, std::bind_front(&Recorder::on_stored, this)),
-      outages_(plant, evidence, state, gathered_.events) {}
+      outages_(plant, evidence, state, gathered_.events, next_.accounts) {}
 
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
   if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
@@ -105,9 +106,11 @@ void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   if (informed) {
     watch(now, era);
     outages_.poll(now, watch_->from);
+    if (outages_.take_change()) filler_.hurry(steady());
     if (std::exchange(may_lack_lines_, false)) filler_.on_return(steady(), now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
-      filler_.ask(steady(), now, covered() + Span(0, stored_->expired_before()));
+      filler_.ask(steady(), now, covered() + Span(0, stored_->expired_before()), outages_.expected_accounts(),
+                  stored_->expired_before());
   } else if (watch_ && steady() - watch_->seen > kHarmlessAbsence) {
     end_watch();
   }
@@ -206,6 +209,14 @@ void Recorder::reopen(const pb::AsRunLedger& ledger) {
 void Recorder::on_stored(const pb::AsRunLedger& ledger) {
   if (stored_ && ledger.written_off_size() > stored_->written_off_size()) may_lack_lines_ = true;
   stored_ = ledger;
+  renew_accounts();
+}
+
+void Recorder::renew_accounts() {
+  Accounts accounts = stored_ ? decode_accounts(stored_->accounts()) : Accounts();
+  merge(writing_.accounts, accounts);
+  merge(next_.accounts, accounts);
+  outages_.set_accounts(std::move(accounts));
 }
 
 void Recorder::load() {
@@ -215,7 +226,7 @@ void Recorder::load() {
                 busy_ = false;
                 note_error(error);
                 if (!ledger) return;
-                stored_ = ledger;
+                on_stored(*ledger);
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
                 reopen(*ledger);
@@ -229,7 +240,7 @@ void Recorder::write(PlantTime now) {
   seal();
   vouch();
   follow(writing_, std::exchange(next_, {}));
-  if (waiting_.empty() && !writing_.unsettled) return;
+  if (waiting_.empty() && !writing_.unsettled && writing_.accounts.empty()) return;
   writing_.after_writes = writes_;
   std::map<SalvoKey, std::int64_t> due;
   for (const auto& [key, time] : open_) {
@@ -273,6 +284,7 @@ void Recorder::give_up_claims() {
   unsettled_.reset();
   writing_ = {.doubted = writing_.doubted};
   next_ = {.doubted = next_.doubted, .unsettled = Span()};
+  renew_accounts();
 }
 
 // That spoils nothing on the disk.
@@ -306,6 +318,7 @@ View Recorder::view() {
             .catalog = state_.shared_catalog(),
             .waiting = waiting_,
             .covered = covered(),
+            .accounts = outages_.accounts(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
   if (stored_) view.ledger = *stored_;
   view.ledger.set_writes(writes_);

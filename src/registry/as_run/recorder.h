@@ -54,6 +54,7 @@ class Recorder {
   void doubt_lost_salvos(PlantTime now);
   void reopen(const pb::AsRunLedger& ledger);
   void on_stored(const pb::AsRunLedger& ledger);
+  void renew_accounts();
   void load();
   void write(PlantTime now);
   void on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
@@ -68,7 +69,6 @@ class Recorder {
   Scribe scribe_{options_};
   GapFiller filler_;
   Batch gathered_;
-  Outages outages_;
   std::optional<Removals> removals_;  // while an entry that may have any is applied
 
   std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times
@@ -84,6 +84,7 @@ class Recorder {
   std::uint64_t writes_ = 0;  // the ledger's, when it was loaded or last given batches
   Vouching writing_;          // of the write under way, or of those that failed
   Vouching next_;
+  Outages outages_;
   std::optional<Watch> watch_;
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
   PlantTime applied_;              // when it was last informed and up to date

@@ -18,6 +18,20 @@ inline constexpr std::size_t kMostWaiting = 500'000;
 // Nodes repeat their marked runs for longer than this, so a replica that is away for less misses nothing.
 inline constexpr Nanos kHarmlessAbsence = timing::kBlemishesKept - timing::kEvidenceAge;
 
+// Reports that are further apart than this leave their node unheard. The one after tells of all between.
+inline constexpr Nanos kLongestSilence = timing::kEvidenceAge;
+
+// While reports are unbroken, no item is filed further than this from the report that told of it.
+inline constexpr Nanos kToldWithin = 2 * kLongestSilence;
+
+// The ledger is written whole, and a node that keeps failing adds 40 bytes each time. So beyond this many,
+// its account keeps only the long stretches.
+inline constexpr std::size_t kMostStretches = 500;
+inline constexpr Nanos kLongStretch = 1h;
+
+// Of all nodes' accounts together, for one page, since the search holds up the writes.
+inline constexpr Nanos kMostSearched = 100 * 24h;
+
 // By then a replica has heard of everything that happened at an instant. A node's silence takes longest, and
 // the replica may have lost its quorum a lease before it knew.
 inline constexpr Nanos kSettledAfter = timing::kEvidenceAge + timing::kLease + timing::kReportPeriod;

@@ -98,7 +98,6 @@ void Replica::follow_links() {
 }
 
 void Replica::take_edition(const Plant& plant) {
-  recorder->outages().expect_edition(dated_, plant);
   context.reservations.release_removed(plant);
   if (moves_flows(own_plant, plant)) checker_.expect_moves(extra_move_time(own_plant, plant));
   own_plant = with_shared_flows(plant);

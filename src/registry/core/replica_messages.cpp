@@ -101,7 +101,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     context.lateness.hear(context.steady(), from, report, 2 * way);
     reconciler_.on_news();
     if (in_service_) context.reservations.on_report(report);
-    recorder->outages().on_report(dated_, from, report);
+    recorder->outages().on_report(from, report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
     ++context.counts.stale_reports;

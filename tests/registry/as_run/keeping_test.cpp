@@ -1,5 +1,4 @@
 // The as-run log of a whole plant, through restarts, lost disks and outages.
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -342,21 +341,20 @@ TEST_F(KeptLog, AQuickRestartOfEveryReplicaLeavesNoGap) {
     EXPECT_THAT(all(replica), ElementsAre("before cut cam1", "marked cam1", "clear cam1"));
 }
 
-TEST_F(KeptLog, KnownIssueAShortPowerCutLeavesNoLine) {
-  const test::KnownIssue issue("of_the_outage");
+TEST_F(KeptLog, HasAShortPowerCutToANodeAndTwoReplicas) {
   for (Nanos off = 2400ms; off < 4s; off += 200ms) {
     const std::string since = now();
+    wait(500ms);  // the line bears the time of the node's last report
     for (const char* process : {"out", "reg1", "reg2"}) kill(process);
     wait(off);
     for (const char* process : {"out", "reg1", "reg2"}) start(process);
     wait(10s);
-    const Lines of_the_outage = lines("all=true&since=" + since, "reg3");
-    EXPECT_THAT(of_the_outage, Contains(testing::AnyOf("unheard", "missing")));
+    for (const char* replica : kReplicas)
+      EXPECT_THAT(lines("all=true&since=" + since, replica), Contains("unheard"));
   }
 }
 
-TEST_F(KeptLog, KnownIssueAReplicaThatStartsEntersADeadNodeAgain) {
-  const test::KnownIssue issue(R"(all("reg3"))");
+TEST_F(KeptLog, AReplicaThatStartsEntersNoDeadNodeAgain) {
   kill("out");
   wait(8s);
   kill("reg3");
