@@ -16,5 +16,5 @@ The lock names that take as cancelled, and unconfirmed.
 
 **Tests.** `registry.DeadNode.*`.
 
-**What the fix broke.** A model that tested it showed that cost on real processes, where 0.7.0 resumed the take. It is open: `DeadNode.KnownIssue`. The fix stays, since the old fault took only a restart of the replicas, at any time.
-Left to try: a node writes each cut to its own disk, or no replica shows a cut until the log has it.
+**What the fix broke.** A model that tested it showed that cost on real processes, where 0.7.0 resumed the take. A node now [notes its cuts on its own disk](../noting-aired-takes.md).
+The time that is left open is that of the note's sync: `DeadNode.KnownIssue`.

@@ -41,8 +41,9 @@ knows the frame, and the reason says so. Either way the take stays `unconfirmed`
 **The search** had stopped drawing misses before the disks are lost, which hid this. It draws them again. One of its failures was no fault of the product: the judge had
 not looked the salvo up between its last new frame and the loss of its record. The theme now does.
 
-**Still open.** Two of 30,000 fresh seeds rescheduled a take, cancelled it, and lost both entries. Its record went back to an earlier frame, with no sign of doubt. The
-reason now says so. The frame itself is gone, since a node forgets a withdrawal once the log has confirmed it, so the judge still reports `withdrawn_renamed`.
+**Rescheduled, then cancelled.** Two of 30,000 fresh seeds lost both entries, and the record went back to an earlier frame. A node now keeps the last frames of its latest
+1,024 rescheduled takes, however they ended. Keeping them on the timeline would outlast a node's restart, but every push would carry them. So if the node has restarted too,
+the reason still says that the frame is in doubt. The drill is `seed-5100019862`.
 
 **Two other seeds of that search were the lab's.**
 
@@ -51,7 +52,7 @@ reason now says so. The frame itself is gone, since a node forgets a withdrawal 
 - In 5100016036 the operator's replica was killed 9 ms into an `apply`, and a red router 4 ms later. The change was made, but the operator is cabled to the red plane
   alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue.
 
-**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/known`.
+**Tests.** `LostReschedule`, and those two seeds in `tests/drills/known`.
 
 ## A cancel undid a take that had cut seconds before
 

@@ -23,9 +23,20 @@ such a destination wait until its takes are in order. A node starts on a take wh
 **Cost.** For 1.2 s after a jump, takes for outputs that were being switched wait for their answer.
 
 **What is left.** If no replica saw the jump, and a cue was asked for longer ago than the jump's length, its miss is made good on its frame, when that comes again.
-Such a cue that has cut is settled at once only if it is over 10 s ahead.
 
 **Tests.** `registry.Seconds/SetBackBy.*`, for jumps of 8 s, 12 s and an hour, and `SetBack.ANodeStartsOnATakeThatCutJustBeforeThePowerWent`.
 
 **What a second model found.** It tested the fix on real processes. A cue that had just cut before a power cut, or that fell due while its node was dead, waits again after the time goes back, and the earlier source airs.
-After a jump of 11 s a take at once aired its earlier source for 34 frames. These are open, and have no test of their own: a node starts on a take only if it was named soon and the jump is over 10 s.
+After a jump of 11 s a take at once aired its earlier source for 34 frames.
+
+| Who saw it come due | What now remembers |
+|---|---|
+| its node, which then restarted | [That node's disk](../noting-aired-takes.md). It starts on the take. |
+| its node alone, with a jump of under 10 s | The node says that a take which it has fired is ahead by its own time. A clock that is merely fast never says that. |
+| only the leader, as for a setting or a dead node's cue | The leader stores an empty entry. A later entry with an earlier date shows the jump to every replica. |
+
+The log's word alone brings no cue forward, since a leader that is cut off may have had the wrong date. It only tells a node what to start on, and only if that has not run since the jump.
+
+Reading the code showed one more. A replica that had seen a jump, and took the lead later, put into force any setting that had since been scheduled for before the old time. A jump now applies only to what was stored before it.
+
+**Tests.** The last two of `SetBackBy`, `UnseenSetBack`, and `SetBack.ASetting*`.

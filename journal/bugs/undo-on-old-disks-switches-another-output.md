@@ -10,9 +10,10 @@ Found by a model that tested the fixes for nodes whose state is not known, and h
 
 **Test.** `GoneBack.ABareUndoDoesNotTakeAnOlderSalvoForTheLast`.
 
-## Open, from the same tester
+## From the same tester
 
-| How it shows | Cause | Test |
-|---|---|---|
-| On such disks a lock stops an all-or-nothing cue, but an estranged node cuts its part. | The lock asks only about its own destination's node. | `GoneBack.KnownIssueALockSplits*` |
-| While a node is away since a recovery, a fire or undo that would be rejected gets 504. 0.7.0 rejected it. | With no routes, it could be the resend of any lost salvo. | `UnadoptedNode.KnownIssue` |
+**On such disks a lock stopped an all-or-nothing cue, but an estranged node cut its part.** The lock asked only about its own destination's node. It is now rejected until the recovery,
+as a lock at that node is. The test is `GoneBack.ALockSplitsNoCue*`.
+
+**Open: while a node is away since a recovery, a fire or undo that would be rejected gets 504.** 0.7.0 rejected it (`UnadoptedNode.KnownIssue`). The registry cannot mend that alone. If the log has lost
+a save and its fire, the resend of that fire is the same request, in the same state, as a fire of a name that was never saved, and the node will cut it. Only a client that says that its id is new could tell them apart.

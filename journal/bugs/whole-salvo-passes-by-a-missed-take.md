@@ -10,3 +10,6 @@ The journal gave this as [a cost](../yielding-to-locks.md). A model that tested 
 Nothing is forecast: only the end of a take that the lock had met can do this.
 
 **Tests.** `PassedByATake.*`, and `RestatedOverride.ThatMissesAfterAllLetsNoWholeSalvoPass`.
+
+**If the salvo's frame came first,** its other routes were settled, and it stayed split. They are now left open until that take is decided, and are put back if it is withdrawn, as for any whole salvo that a lock meets too late.
+That costs up to a second in which a route of it that misses gets no new frame. The test is `SavedSalvo.IsPutBackIfItCutsBefore*`.

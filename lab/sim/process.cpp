@@ -62,10 +62,16 @@ RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
     file = std::move(text);
     done("");
   };
+  std::string& aired = world_.aired(self_);
+  const auto note = [&aired](const std::string& bytes, bool sync, const std::function<void()>& done) {
+    if (sync) aired.replace(0, bytes.size(), bytes);  // a power cut may lose any other
+    done();
+  };
   const RoleOptions options{.storage = &world_.disk(self_),
                             .test_signal = true,
                             .hooks = world_.hooks_of(self_),
-                            .round_trips = {file, write}};
+                            .round_trips = {file, write},
+                            .aired = {aired, note}};
   return world_.start_role()(plant, self_, *this, now, options);
 }
 

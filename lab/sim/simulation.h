@@ -41,6 +41,7 @@ class Simulation {
   void begin(const Weather& weather);
   void request(ProcessId to, web::Request request, OnResponse done);
   std::string& round_trips(ProcessId process) { return hosts_[process].round_trips; }  // its file
+  std::string& aired(ProcessId process) { return hosts_[process].aired; }              // likewise
   log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
 
   // With no process running, before they start with a file whose rings have other sizes.
@@ -92,6 +93,7 @@ class Simulation {
     const Plant* plant = nullptr;
     log::MemoryStorage disk;
     std::string round_trips;
+    std::string aired;
     std::map<DestinationId, std::vector<std::uint8_t>> added_rings;
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;

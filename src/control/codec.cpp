@@ -296,6 +296,7 @@ void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
   out.set_key(withdrawal.key);
   out.set_due(epoch_ns(withdrawal.due));
   out.set_entry(withdrawal.entry);
+  out.set_new_frame(withdrawal.new_frame.value);
   append_flows(*out.mutable_flows(), withdrawal.flows);
 }
 
@@ -338,7 +339,8 @@ Timeline decode(const pb::Timeline& timeline) {
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())
-    out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry(), decode_flows(each.flows())});
+    out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry(), decode_flows(each.flows()),
+                             decode_frame(each.new_frame())});
   return out;
 }
 

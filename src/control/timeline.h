@@ -62,8 +62,9 @@ struct Take {
 struct Withdrawal {
   SalvoKey key = 0;
   PlantTime due;
-  Revision entry = 0;  // that withdrew it
-  Flows flows;         // which its node may still fetch
+  Revision entry = 0;     // that withdrew it
+  Flows flows;            // which its node may still fetch
+  FrameNumber new_frame;  // its last, if it had been rescheduled
 };
 
 // A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.

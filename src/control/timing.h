@@ -69,6 +69,9 @@ inline constexpr Nanos kRequestLife = 2500ms;  // then the answer is `unknown`, 
 // No take at once, nor any hint, is for a frame that is due this far ahead, unless the time has gone back.
 inline constexpr Nanos kFarAhead = 10s;
 
+// Clocks that are both taken to be right differ by less, so a jump of less is waited out.
+inline constexpr Nanos kLeastJump = 1s;
+
 // Contact. A node's lease ends at most kLease + kQuorumAge after its replica last heard from a quorum.
 inline constexpr Nanos kReportPeriod = 200ms;
 inline constexpr Nanos kHeartbeatPeriod = 1s;

@@ -14,6 +14,7 @@
 #include <future>
 
 #include "app/launch/access.h"
+#include "app/launch/aired_file.h"
 #include "app/launch/edition.h"
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
@@ -310,18 +311,20 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .last_restart = [&] { return last_restart(options.plant.dir); },
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
-  const RunningRole role =
-      start_role(plant, self, loop, loop.now(),
-                 {.storage = disk ? &*disk : nullptr,
-                  .test_signal = options.plant.test_signal,
-                  .url_of = url_of,
-                  .as_operator = access_as(security::Rank::operator_, credentials),
-                  .as_admin = access_as(security::Rank::admin, credentials),
-                  .web_context = &worker.context(),
-                  .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
-                  .hooks = hooks,
-                  .staged_file = staged_file(options.plant.dir, options.name),
-                  .round_trips = round_trip_disk(options.plant.dir, options.name, loop)});
+  const RunningRole role = start_role(
+      plant, self, loop, loop.now(),
+      {.storage = disk ? &*disk : nullptr,
+       .test_signal = options.plant.test_signal,
+       .url_of = url_of,
+       .as_operator = access_as(security::Rank::operator_, credentials),
+       .as_admin = access_as(security::Rank::admin, credentials),
+       .web_context = &worker.context(),
+       .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
+       .hooks = hooks,
+       .staged_file = staged_file(options.plant.dir, options.name),
+       .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
+       .aired = aired_disk(options.plant.dir / "aired" / options.name,
+                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop)});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

@@ -6,6 +6,7 @@
 #include "base/io/io.h"
 #include "base/io/web.h"
 #include "clock/round_trip_file.h"
+#include "node/agent/aired_disk.h"
 #include "registry/as_run/storage.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
@@ -35,6 +36,7 @@ struct RoleOptions {
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;
+  AiredDisk aired;  // of a node
 };
 
 struct RunningRole {

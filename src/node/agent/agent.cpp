@@ -213,6 +213,7 @@ void Agent::refresh_put_off() {
   for (const std::uint32_t slot : to_refresh_) {
     lines_[slot].put_off = false;
     refresh(slot);
+    aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
   }
   to_refresh_.clear();
 }
@@ -254,6 +255,7 @@ LocalTime Agent::poll(LocalTime now) {
   }
 
   const LocalTime next = send_reports(now);
+  aired_.poll(contacts_.clock().now());
   return pushes_.empty() ? next : now;
 }
 

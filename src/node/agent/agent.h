@@ -7,11 +7,13 @@
 #include "control/observation.h"
 #include "control/setting.h"
 #include "node/agent/activations.h"
+#include "node/agent/aired_note.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
+#include "node/agent/new_frames.h"
 #include "node/agent/pushes.h"
 
 namespace fabric {
@@ -38,6 +40,7 @@ class Agent final : public Switcher {
 
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
+  void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
   void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
   void time_fetches(LocalTime now, bool after_backfill);  // call it before and after backfill is stored
 
@@ -157,6 +160,7 @@ class Agent final : public Switcher {
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
   LostFrames lost_frames_;
+  AiredNote aired_;
   Arrivals arrivals_{media_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
@@ -182,6 +186,7 @@ class Agent final : public Switcher {
   Era era_;
   std::uint64_t asked_epoch_ = 0;  // the latest that has asked for its holdings, to adopt them
   Headings headings_;
+  NewFrames new_frames_;
   Revision revision_ = 0;
   std::uint64_t sitting_ = 0;                      // of that revision
   std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks

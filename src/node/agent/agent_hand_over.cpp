@@ -120,6 +120,7 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
   out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
   out.set_asked_epoch(asked_epoch_);
   headings_.write(crosspoints_, settings_, *out.mutable_salvos());
+  new_frames_.write(*out.mutable_new_frames());
   out.set_settings_after(settings_after);
   for (const auto& [key, setting] : settings_) {
     out.set_settings_sum(out.settings_sum() + setting->revision());
@@ -158,6 +159,7 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
   for (const pb::Setting& setting : old.settings()) keep(setting, setting.term());
   asked_epoch_ = std::max(asked_epoch_, old.asked_epoch());
   headings_.note(old.salvos());
+  new_frames_.note(old.new_frames());
   report_number_ = old.report_number();
   blemishes_.inherit(old);
   lost_frames_.inherit(old);

@@ -64,6 +64,8 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
     if (!is_sound(destination, timeline->base) || std::ranges::count(timeline->base, kKeepFlow) != 0 ||
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
+    new_frames_.note(message);
+    if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
     timeline->term = waiting.push.term();
     crosspoint.update(std::move(*timeline), now);
     if (const auto aside = set_aside_.find(destination);

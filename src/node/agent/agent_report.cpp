@@ -46,6 +46,7 @@ void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
     if (each.active() != nullptr) encode(each.id(), each.timeline(), *holdings.add_timelines());
   }
   headings_.write(crosspoints_, settings_, *holdings.mutable_salvos());
+  new_frames_.write(*holdings.mutable_new_frames());
   channel_.send(to, message);
 }
 

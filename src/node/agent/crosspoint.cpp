@@ -105,8 +105,10 @@ void Crosspoint::start(FrameNumber next) {
   // When a whole plant starts, backfill for every destination at once would double its load.
   starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
   lost_a_take_ = lost_a_take_ || std::ranges::any_of(timeline_.takes, &Take::repair);
+  FrameNumber reached = next;  // or later, if a take shows that the time has gone back
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    if (!starts_on(timeline_.takes[i], next)) continue;
+    if (!starts_on(timeline_.takes[i], reached)) continue;
+    reached = std::max(reached, timeline_.takes[i].place + 1);
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);

@@ -57,6 +57,9 @@ class Crosspoint {
   bool has_fired(std::size_t take) const {
     return take < runs_.size() && is_over(runs_[take].state) && !timeline_.takes[take].yields;
   }
+  bool has_played(std::size_t take) const {
+    return has_fired(take) && has_aired(runs_[take].state) && runs_[take].frame != kNever;
+  }
   bool awaits_vouching() const { return awaits_vouching_; }
   std::size_t in_sight() const { return runs_.size(); }  // takes: its other work does not grow with the rest
   bool needs_new_frame() const;

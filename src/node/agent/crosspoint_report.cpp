@@ -44,6 +44,9 @@ void Crosspoint::report(pb::Report& report) const {
     if (plain || (undecided && take.frame == take.place)) continue;
     pb::TakeReport& reported = add_report(take.key, undecided ? TakeProgress{} : run, report);
     reported.set_named_by(take.named_by);
+    if (const PlantTime due = due_at(spec_, take.place);
+        has_fired(i) && due > due_at(spec_, media_.next_frame(id_)) + timing::kLeastJump)
+      reported.set_due_again(epoch_ns(due));
     if (run.state == TakeState::resumed && !undecided && lost_a_take_)
       append_flows(*reported.mutable_from(), Flows(before.size(), kKeepFlow));
     if (run.state == TakeState::missed && run.short_of_media) reported.set_starved(starved(i).count());

@@ -155,6 +155,11 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
     if (lead.is_in_all() && lock && sittings.has_opened_between(held.sitting(), decode_time(lock->since())))
       entry.add_relocked(timeline.destination());
   }
+  for (const pb::NewFrame& each : held.new_frames()) {
+    if (each.destination() < state.destinations() &&
+        std::ranges::count(state.timeline(each.destination()).takes, each.key(), &Take::key) != 0)
+      *entry.add_new_frames() = each;
+  }
   add_settings(plant, state, lead, held, since.restore(), entry);
   add_headings(state, held, entry);
   return entry;

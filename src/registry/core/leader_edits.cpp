@@ -4,6 +4,7 @@
 #include "control/switching.h"
 #include "control/timing.h"
 #include "registry/core/leader.h"
+#include "registry/planning/lost_salvos.h"
 
 namespace fabric::registry {
 namespace {
@@ -37,14 +38,28 @@ void note_heard(const Context& context, std::span<const DestinationId> locked, p
   }
 }
 
+// Whether a lock there would stop a whole salvo, of which an estranged node would cut its part all the same.
+bool would_split_salvo(const Context& context, DestinationId id) {
+  const auto is_beyond_reach = [&](const RouteResult& route) {
+    return is_pending(route.state) && route.destination != kNoDestination &&
+           context.standing(context.plant.destinations[route.destination].node) == Standing::estranged;
+  };
+  return std::ranges::any_of(context.state.timeline(id).takes, [&](const Take& take) {
+    const auto salvo = context.state.history().record(take.key);
+    return !take.yields && salvo && salvo->result.require_all && salvo->result.time > context.time() &&
+           std::ranges::any_of(salvo->result.routes, is_beyond_reach);
+  });
+}
+
 // A lock binds a node's scheduled takes only once it is given it. An estranged node is given nothing.
 void note_standing(const Context& context, SalvoResult& edit) {
   if (edit.verb != Verb::lock && edit.verb != Verb::unlock) return;
+  const bool may_split = edit.verb == Verb::lock && nodes_are_estranged(context);
   for (std::uint32_t place = 0; place < edit.routes.size(); ++place) {
     RouteResult& route = edit.routes[place];
     if (route.destination == kNoDestination) continue;
     const Standing standing = context.standing(context.plant.destinations[route.destination].node);
-    if (standing == Standing::estranged) {
+    if (standing == Standing::estranged || (may_split && would_split_salvo(context, route.destination))) {
       route.state = TakeState::rejected;
       route.reason = kEstranged;
     } else if (standing == Standing::unadopted && edit.verb == Verb::lock) {

@@ -34,8 +34,10 @@ void Settler::settle() {
   Pooled<pb::Entry> entry;
   pb::SettleEntry& settle = *entry->mutable_settle();
   std::size_t done = 0;
+  bool dates = is_date_news();
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
     inquire_if_silent(slice[done]);
+    dates = dates || has_come_due_unheard(slice[done]);
     const std::span<const Take> finished = finished_takes(slice[done]);
     note_aired(slice[done], finished.size(), settle);
     for (const Take& take : finished) {
@@ -49,9 +51,25 @@ void Settler::settle() {
   }
   settle_from_ = done < slice.size() ? slice[done] : id;
   if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
-  const bool is_needed =
-      settle.entries_size() + settle.aired_size() > 0 || (settling_ == 0 && frames_.wants_commit());
+  const bool is_needed = settle.entries_size() + settle.aired_size() > 0 ||
+                         (settling_ == 0 && (dates || frames_.wants_commit()));
   if (is_needed && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+}
+
+// An entry's date is all that shows a later leader how far the time had got: see TimeReached.
+bool Settler::is_date_news() const {
+  const TimeReached& reached = context_.sittings.reached();
+  return reached.has_gone_back(context_.time()) ||
+         context_.state.settings().has_come_due(reached.latest, context_.time());
+}
+
+bool Settler::has_come_due_unheard(DestinationId id) const {
+  const Destination& destination = context_.plant.destinations[id];
+  return context_.evidence.silent_for(destination.node, timing::kContact) &&
+         std::ranges::any_of(context_.state.timeline(id).takes, [&](const Take& take) {
+           const PlantTime due = due_at(destination, take.frame);
+           return due > context_.sittings.reached().latest && due <= context_.time();
+         });
 }
 
 void Settler::note_aired(DestinationId id, std::size_t finished, pb::SettleEntry& entry) const {

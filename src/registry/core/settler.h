@@ -28,6 +28,8 @@ class Settler {
 
  private:
   void settle();
+  bool is_date_news() const;
+  bool has_come_due_unheard(DestinationId id) const;
   void note_aired(DestinationId id, std::size_t finished, pb::SettleEntry& entry) const;
   void inquire_if_silent(DestinationId id);
 

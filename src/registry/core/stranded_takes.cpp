@@ -5,8 +5,7 @@
 namespace fabric::registry {
 namespace {
 
-// Clocks that are both taken to be right differ by less, so a jump of less is waited out.
-constexpr Nanos kLeastJump = 1s;
+using timing::kLeastJump;
 
 // A node that has kept the old time a little longer must be able to say that it has cut.
 constexpr Nanos kTimeToHear = timing::kContact + timing::kReportPeriod;
@@ -19,9 +18,12 @@ bool StrandedTakes::is_stranded(DestinationId destination, const Take& take) con
   const PlantTime now = context_.time();
   if (due <= now + kLeastJump) return false;
   const bool was_near = take.was_named_soon() || take.closing;
-  const TakeState said = due <= std::max(gone_back_from_, context_.evidence.takes().passed_by(spec.node))
-                             ? reports_.of(destination, take).state
-                             : TakeState::accepted;
+  const ReportedTake reported =
+      due <= std::max(gone_back_from_, context_.evidence.takes().passed_by(spec.node))
+          ? reports_.of(destination, take)
+          : ReportedTake{};
+  if (reported.report != nullptr && reported.report->due_again() != 0) return true;
+  const TakeState said = reported.state;
   const bool is_passed = take.aired || said != TakeState::accepted;
   if (!was_near && !is_passed) return false;
   // A miss alone shows nothing: a node whose own clock is ahead must not bring a cue forward.
@@ -59,9 +61,13 @@ bool StrandedTakes::is_out_of_order(DestinationId destination, bool is_changing)
 
 void StrandedTakes::follow_time() {
   if (!context_.knows_time()) return;
+  if (const Revision logged = context_.sittings.reached().jump.after;
+      std::exchange(logged_jump_, logged) != logged)
+    may_be_stranded_ = true;
   const PlantTime before = std::exchange(last_time_, context_.time());
   if (before - last_time_ < kLeastJump) return;
   gone_back_from_ = before + timing::kContact;  // nodes may have kept that time a little longer
+  gone_back_after_ = context_.state.revision();
   nodes_heard_by_ = context_.steady() + kTimeToHear;
   may_be_stranded_ = true;
   next_search_ = {};
@@ -111,14 +117,18 @@ void StrandedTakes::look_for_stranded() {
 }
 
 void StrandedTakes::set_settings_back() {
-  if (!context_.knows_time() || !context_.state.settings().has_stranded(gone_back_from_, context_.time()))
-    return;
-  may_be_stranded_ = true;
-  pb::Entry entry;
-  pb::SetBack& set_back = *entry.mutable_amend()->mutable_set_back();
-  set_back.set_from(epoch_ns(gone_back_from_));
-  set_back.set_to(epoch_ns(context_.time()));
-  if (!amendments_.has(entry.amend().key())) amendments_.propose(entry);
+  if (!context_.knows_time()) return;
+  for (const auto& [from, after] :
+       {JumpBack{gone_back_from_, gone_back_after_}, context_.sittings.reached().jump}) {
+    if (!context_.state.settings().has_stranded(from, after, context_.time())) continue;
+    may_be_stranded_ = true;
+    pb::Entry entry;
+    pb::SetBack& set_back = *entry.mutable_amend()->mutable_set_back();
+    set_back.set_from(epoch_ns(from));
+    set_back.set_after(after);
+    set_back.set_to(epoch_ns(context_.time()));
+    if (!amendments_.has(entry.amend().key())) amendments_.propose(entry);
+  }
 }
 
 void StrandedTakes::bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations) {

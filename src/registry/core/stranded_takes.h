@@ -38,6 +38,8 @@ class StrandedTakes {
   const PendingStops& stops_;
   PlantTime last_time_;
   PlantTime gone_back_from_;
+  Revision gone_back_after_ = 0;
+  Revision logged_jump_ = 0;
   SteadyTime nodes_heard_by_;  // of what they did before the last jump
   bool may_be_stranded_ = true;
   std::optional<SteadyTime> stranded_since_;

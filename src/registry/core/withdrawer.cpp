@@ -53,16 +53,18 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
                                 context_.is_estranged(destination.node) ||
                                 (era != Era{} && era != context_.era());
       // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
-      left_to_node =
-          is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
-          (is_rejoining || !reports_.hearsay().is_complete(destination.node, context_.time() - due));
+      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
+                     (is_rejoining || !reports_.hearsay().is_complete(destination.node,
+                                                                      context_.time() - (due - kWriteAhead)));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
       awaited.insert(destination.node);
     }
-    if (whole && !stands && !left_to_node) stops_.note_undecided(salvo.key);
+    if (stands || left_to_node) continue;
+    if (whole) stops_.note_undecided(salvo.key);
+    hold_supported(id, *take);
   }
   // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
   for (const DestinationId id : closing) {
@@ -78,6 +80,16 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   amendments_.propose(entry);
+}
+
+// A salvo that passed a lock on the strength of this take is put back if that never cuts: see
+// take_supports.cpp.
+void Withdrawer::hold_supported(DestinationId id, const Take& undecided) {
+  for (const Take& take : context_.state.timeline(id).takes) {
+    if (!take.yields || &take < &undecided) continue;
+    const auto salvo = context_.state.history().record(take.key);
+    if (salvo && salvo->result.require_all) stops_.note_undecided(take.key);
+  }
 }
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.

@@ -12,6 +12,7 @@ constexpr std::size_t kMostSittings = 4096;
 
 bool Sittings::apply(const pb::Entry& entry, Revision revision) {
   if (!entry.has_catalog()) last_active_ = decode_time(entry.made());
+  reached_.note(last_active_, revision);
   if (!entry.opens_sitting()) return false;
   known_.push_back({revision, std::max<SittingId>(known_.back().id + 1, epoch_ns(last_active_))});
   if (known_.size() > kMostSittings) known_.pop_front();
@@ -41,6 +42,9 @@ std::string Sittings::piece() const {
     out.set_first(sitting.first);
     out.set_id(sitting.id);
   }
+  piece.set_time_reached(epoch_ns(reached_.latest));
+  piece.mutable_jump_back()->set_from(epoch_ns(reached_.jump.from));
+  piece.mutable_jump_back()->set_after(reached_.jump.after);
   return piece.SerializeAsString();
 }
 
@@ -49,6 +53,8 @@ void Sittings::restore(std::span<const std::string> pieces) {
   *this = {};
   pb::Piece piece;
   if (pieces.empty() || !piece.ParseFromString(pieces.back()) || piece.sittings().empty()) return;
+  reached_ = {decode_time(piece.time_reached()),
+              {decode_time(piece.jump_back().from()), piece.jump_back().after()}};
   known_.clear();
   for (const pb::Piece::Sitting& sitting : piece.sittings())
     known_.push_back({sitting.first(), sitting.id()});

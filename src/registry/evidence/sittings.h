@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "control/timeline.h"
+#include "registry/evidence/time_reached.h"
 #include "registry/log/log.h"
 #include "registry/state/stored.pb.h"
 
@@ -32,6 +33,8 @@ class Sittings {
   // When the last entry was made that only a leader with an open sitting makes.
   PlantTime last_active() const { return last_active_; }
 
+  const TimeReached& reached() const { return reached_; }
+
   std::string piece() const;  // of a snapshot
   void restore(std::span<const std::string> pieces);
 
@@ -43,6 +46,7 @@ class Sittings {
 
   std::deque<Sitting> known_{Sitting{}};
   PlantTime last_active_;
+  TimeReached reached_;
 };
 
 }  // namespace fabric::registry

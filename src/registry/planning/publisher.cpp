@@ -243,6 +243,7 @@ void Publisher::send_gathered() {
 void Publisher::catch_up(ProcessId node, const pb::Report& report) {
   const bool same_era = decode(report.era()) == context_.era();
   const Revision has = same_era ? std::max(report.revision(), report.taking_in()) : 0;
+  if (report.revision() > 0) ran_through_[node] = context_.state.revision();
   wants_whole_[node] = report.wants_whole();
   // Even an empty push makes a node drop what it has from another era.
   const bool holds_the_past = !same_era && report.revision() > 0;
@@ -252,6 +253,15 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
     if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);
   }
   send(node, has, lacking);
+}
+
+// Before the time went back, so a node that starts must do so on it. If the node has run since and still
+// waits with the take, only the leader had that time.
+bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
+  const Destination& spec = context_.plant.destinations[destination];
+  const auto& [from, after] = context_.sittings.reached().jump;
+  return !take.closing() && std::max(take.entry(), ran_through_[spec.node]) <= after &&
+         due_at(spec, decode_frame(take.place())) <= from;
 }
 
 void Publisher::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
@@ -279,6 +289,7 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
           context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
                                                    *context_.state.timeline(destination).find(sent.entry())))
         sent.set_aired(true);
+      if (since == 0 && came_due_unheard(destination, sent)) sent.set_aired(true);
     }
     timeline->SerializeToString(push.add_timelines());
   }

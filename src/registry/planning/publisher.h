@@ -19,6 +19,7 @@ class Publisher {
   void take_edition() {
     revisions_.resize(context_.plant.processes.size());
     gathered_.resize(context_.plant.processes.size());
+    ran_through_.resize(context_.plant.processes.size());
     wants_whole_.resize(context_.plant.processes.size());
   }
 
@@ -66,6 +67,7 @@ class Publisher {
   void add_heading(SalvoKey key, pb::Push& push);
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
+  bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
   Context& context_;
@@ -74,8 +76,9 @@ class Publisher {
   std::vector<ProcessId> waiting_;  // the nodes that have any
   pb::Heading last_heading_;
   SteadyTime send_by_ = SteadyTime::max();
-  std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
-  std::vector<bool> wants_whole_;    // by node: it could not fill out an abridged one
+  std::vector<Revision> revisions_;    // by node: of the last entry that changed one of its timelines
+  std::vector<Revision> ran_through_;  // by node: the log's when it was last heard to have routes
+  std::vector<bool> wants_whole_;      // by node: it could not fill out an abridged one
 
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 

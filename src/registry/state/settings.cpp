@@ -10,19 +10,22 @@ namespace {
 constexpr int kMaxValues = 3;
 
 // With those before them. An input holds whatever its time.
-int count_stranded(const pb::Setting& setting, PlantTime from, PlantTime now) {
+int count_stranded(const pb::Setting& setting, PlantTime from, Revision after, PlantTime now) {
   for (int count = is_input(setting) ? 0 : setting.values_size(); count > 0; --count) {
     const pb::Setting::Value& value = setting.values(count - 1);
     const PlantTime time{Nanos{value.time()}};
-    const bool was_due = time <= from || Nanos{value.time() - value.asked()} < timing::kFarAhead;
+    if (after != 0 && setting.revision() <= after && time <= from && time > now + timing::kLeastJump)
+      return count;
+    const bool was_due =
+        (after == 0 && time <= from) || Nanos{value.time() - value.asked()} < timing::kFarAhead;
     if (was_due && time > now + timing::kFarAhead) return count;
   }
   return 0;
 }
 
 // They go well into the past, so that they hold for media that is still on its way.
-bool set_back_values(pb::Setting& setting, PlantTime from, PlantTime now) {
-  const int count = count_stranded(setting, from, now);
+bool set_back_values(pb::Setting& setting, PlantTime from, Revision after, PlantTime now) {
+  const int count = count_stranded(setting, from, after, now);
   for (int i = 0; i < count; ++i) {
     pb::Setting::Value& value = *setting.mutable_values(i);
     value.set_version(version_of(value));
@@ -42,7 +45,8 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   setting.set_key(change.key());
   setting.set_revision(revision);
 
-  set_back_values(setting, {}, result.asked);
+  scheduled_.erase(scheduled_.begin(), scheduled_.lower_bound(result.asked - timing::kFarAhead));
+  set_back_values(setting, {}, 0, result.asked);
   std::int64_t version = 0;
   for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
 
@@ -85,20 +89,30 @@ bool Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) 
   return true;
 }
 
-bool Settings::has_stranded(PlantTime from, PlantTime now) const {
-  return std::ranges::any_of(all(),
-                             [&](const SettingPtr& each) { return count_stranded(*each, from, now) > 0; });
+bool Settings::has_stranded(PlantTime from, Revision after, PlantTime now) const {
+  return std::ranges::any_of(
+      all(), [&](const SettingPtr& each) { return count_stranded(*each, from, after, now) > 0; });
 }
 
-void Settings::set_back(PlantTime from, PlantTime now, Revision revision) {
+void Settings::set_back(PlantTime from, Revision after, PlantTime now, Revision revision) {
   for (const SettingPtr& old : all()) {
     pb::Setting setting = *old;
+    if (!set_back_values(setting, from, after, now)) continue;
     setting.set_revision(revision);
-    if (set_back_values(setting, from, now)) put(std::move(setting));
+    put(std::move(setting));
   }
 }
 
+bool Settings::has_come_due(PlantTime since, PlantTime now) const {
+  const auto next = scheduled_.upper_bound(since);
+  return next != scheduled_.end() && *next <= now;
+}
+
 void Settings::put(pb::Setting setting) {
+  for (const pb::Setting::Value& value : setting.values()) {
+    if (Nanos{value.time()} > Nanos{value.asked()} + timing::kLeastJump)
+      scheduled_.emplace(Nanos{value.time()});
+  }
   OfNode& node = nodes_[setting.node()];
   node.revision = std::max(node.revision, setting.revision());
   SettingPtr& place = node.by_key[setting.key()];

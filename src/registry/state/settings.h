@@ -1,6 +1,8 @@
 // Every node's settings. They go by name, so they outlast an edit of the plant file.
 #pragma once
 
+#include <set>
+
 #include "control/setting.h"
 #include "control/timeline.h"
 
@@ -19,8 +21,11 @@ class Settings {
   void put(pb::Setting setting);
 
   // Of values that were in force, or were about to be, and are far ahead since the time has gone back.
-  bool has_stranded(PlantTime from, PlantTime now) const;
-  void set_back(PlantTime from, PlantTime now, Revision revision);
+  // That came `after` an entry, if it is known which.
+  bool has_stranded(PlantTime from, Revision after, PlantTime now) const;
+  void set_back(PlantTime from, Revision after, PlantTime now, Revision revision);
+
+  bool has_come_due(PlantTime since, PlantTime now) const;  // any value that was scheduled
 
   const std::map<std::string, OfNode>& nodes() const { return nodes_; }
   const OfNode& of(const std::string& node) const;
@@ -31,6 +36,7 @@ class Settings {
 
  private:
   std::map<std::string, OfNode> nodes_;
+  std::set<PlantTime> scheduled_;  // their times, and some that are over
 };
 
 }  // namespace fabric::registry

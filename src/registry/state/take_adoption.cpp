@@ -47,6 +47,7 @@ class TakeChanges::Adoption {
       : changes_(changes),
         stopped_(stopped),
         node_(node),
+        new_frames_(entry.new_frames()),
         recovered_(entry.recovered()),
         spares_resends_(entry.spares_resends()),
         dates_locks_(entry.dates_locks()),
@@ -144,7 +145,7 @@ class TakeChanges::Adoption {
       if (held_.find_withdrawn(take.key) != nullptr && route != nullptr && is_pending(route->state)) {
         advance(Holder::log, route->state, TakeState::withdrawn);
         route->reason = kStoppedByLostEntry;
-        doubt_frame(*route);
+        recall_frame(take, *route);
         route->levels = foresee(own, take);
         stopped_[take.key].emplace(now_, id_);
       } else if (take.entry > recovered_) {
@@ -160,7 +161,7 @@ class TakeChanges::Adoption {
     changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
     if (route.state == TakeState::cancelled) {
       route.reason = "it was stopped by an entry that was lost in a forced recovery";
-      doubt_frame(route);
+      recall_frame(take, route);
       stopped_[take.key].emplace(now_, id_);
       return;
     }
@@ -170,11 +171,17 @@ class TakeChanges::Adoption {
       route.rescheduled = route.rescheduled || route.frame != take.place;
       return;
     }
-    doubt_frame(route);
+    recall_frame(take, route);
   }
 
-  // Only a take whose frame has come can have missed it. A node forgets the frame of one that has ended.
-  void doubt_frame(RouteResult& route) const {
+  // Only a take whose frame has come can have missed it. A node that restarts forgets its new frames.
+  void recall_frame(const Take& take, RouteResult& route) const {
+    for (const pb::NewFrame& each : new_frames_) {
+      if (each.key() != take.key || each.destination() != id_) continue;
+      route.frame = decode_frame(each.frame());
+      route.rescheduled = true;
+      return;
+    }
     if (changes_.schedule_.due(id_, route.frame) <= now_)
       route.reason += ", and it may have been given a later frame";
   }
@@ -211,6 +218,7 @@ class TakeChanges::Adoption {
   TakeChanges& changes_;
   Stopped& stopped_;
   const pb::Unadopted& node_;
+  const google::protobuf::RepeatedPtrField<pb::NewFrame>& new_frames_;
   const Revision recovered_;
   const bool spares_resends_;
   const bool dates_locks_;

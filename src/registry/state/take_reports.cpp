@@ -34,7 +34,7 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
     if (!its_own(take.destination())) continue;
     if (!is_well_formed(plant, take)) return;  // leaving it out would say that it cut
     in_order.push_back(&take);
-    said.passed = std::max({said.passed, decode_time(take.miss().due()),
+    said.passed = std::max({said.passed, decode_time(take.miss().due()), decode_time(take.due_again()),
                             due_at(plant.destinations[take.destination()], decode_frame(take.frame()))});
   }
   const auto which = [](const pb::TakeReport* take) { return std::pair(take->destination(), take->key()); };

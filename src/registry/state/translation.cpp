@@ -129,6 +129,7 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
     take.frame = convert(take.frame, from, to);
   }
   for (Withdrawal& each : out.withdrawn) {
+    if (each.new_frame != FrameNumber{}) each.new_frame = convert(each.new_frame, from, to);
     if (!each.flows.empty()) each.flows = translate(each.flows, from, to, kKeepFlow);
   }
   return out;

@@ -24,6 +24,21 @@ class DeadNode : public Life {
     EXPECT_EQ(playing("mon1"), sources);
   }
 
+  void await_cut(const std::string& source) {
+    const std::string both = source + " " + source;
+    ASSERT_EQ(submit(by("ada", {route("mon1", source)}))->outcome, Outcome::accepted);
+    for (int waited = 0; waited < 1000 && playing("mon1") != both; ++waited) run(1ms);
+    ASSERT_EQ(playing("mon1"), both);
+  }
+
+  void lock_after_a_power_cut() {
+    sim.kill(process("out1"), true);
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+    for (const ProcessId replica : plant.replicas) sim.start(replica);
+    run(3s);
+    submit(lock("bob", "mon1"));
+  }
+
   std::string miss_a_cue() {
     std::string cue = take("cam2", 1s);
     sim.kill(process("out1"), true);
@@ -61,17 +76,26 @@ TEST_F(DeadNode, ATakeThatCutBehindOneThatWasMissingStays) {
   expect_it_to_start_on("cam1 cam3");
 }
 
-// No disk has the cut, so it cannot be told from a take that missed.
-TEST_F(DeadNode, KnownIssueATakeThatCutJustBeforeAPowerCutStays) {
-  const KnownIssue issue("Actual: \"cam1 cam1\"");
-  ASSERT_EQ(submit(by("ada", {route("mon1", "cam2")}))->outcome, Outcome::accepted);
-  for (int waited = 0; waited < 1000 && playing("mon1") != "cam2 cam2"; ++waited) run(1ms);
-  ASSERT_EQ(playing("mon1"), "cam2 cam2");
-  sim.kill(process("out1"), true);
-  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
-  for (const ProcessId replica : plant.replicas) sim.start(replica);
-  run(3s);
-  submit(lock("bob", "mon1"));
+// Only the node's own disk has the cut.
+TEST_F(DeadNode, ATakeThatCutJustBeforeAPowerCutStays) {
+  await_cut("cam2");
+  lock_after_a_power_cut();
+  expect_it_to_start_on("cam2 cam2");
+}
+
+TEST_F(DeadNode, ButNotOneThatCameDueDuringIt) {
+  await_cut("cam3");
+  take("cam2", 1s);
+  lock_after_a_power_cut();
+  expect_it_to_start_on("cam3 cam3");
+}
+
+// The node's note has yet to be synced.
+TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
+  const KnownIssue issue("Actual: \"cam3 cam3\"");
+  await_cut("cam3");
+  await_cut("cam2");
+  lock_after_a_power_cut();
   expect_it_to_start_on("cam2 cam2");
 }
 

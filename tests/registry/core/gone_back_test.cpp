@@ -72,8 +72,7 @@ TEST_F(GoneBack, ABareUndoDoesNotTakeAnOlderSalvoForTheLast) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
-TEST_F(GoneBack, KnownIssueALockSplitsNoCueThatAnEstrangedNodeHolds) {
-  const KnownIssue issue("the cue is split");
+TEST_F(GoneBack, ALockSplitsNoCueThatAnEstrangedNodeHolds) {
   const std::vector routes{route("mon1", "cam2"), route("far1", "cam2")};
   ASSERT_EQ(submit({.id = "cue", .frame = frame_in(10s), .require_all = true, .routes = routes})->outcome,
             Outcome::accepted);

@@ -1,7 +1,6 @@
 // A saved salvo meets a lock. Whether it passes is decided once, and its take there then changes nothing.
 #include <random>
 
-#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -657,8 +656,7 @@ TEST_P(PassedByATake, ThatTheLockThenWithdrawsASalvoGoesAheadOnlyIfItRequiresAny
 
 INSTANTIATE_TEST_SUITE_P(SavedSalvo, PassedByATake, testing::Bool());
 
-TEST_F(SavedSalvo, KnownIssueIsSplitIfItCutsBeforeTheTakeThatItPassedByIsWithdrawn) {
-  const KnownIssue issue("the salvo is split");
+TEST_F(SavedSalvo, IsPutBackIfItCutsBeforeTheTakeThatItPassedByIsWithdrawn) {
   SalvoRequest salvo = fire("cam3");
   salvo.routes[1] = route("far1", "cam2");
   salvo.frame = frame_in(400ms);

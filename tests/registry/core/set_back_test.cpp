@@ -5,7 +5,6 @@
 #include <random>
 
 #include "control/control.pb.h"
-#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -252,8 +251,7 @@ TEST_F(SetBack, ANodeStartsOnATakeThatCutJustBeforeThePowerWent) {
   expect_a_take_to_cut();
 }
 
-TEST_F(SetBack, KnownIssueASettingThatWasScheduledFarAheadLapsesIfNoReplicaSeesTheJump) {
-  const KnownIssue issue("it is still to come");
+TEST_F(SetBack, ASettingThatWasScheduledFarAheadStaysThoughNoReplicaSeesTheJump) {
   submit({.id = "passed", .frame = frame_in(1h + 12s), .settings = {{"out1", "passed", "new"}}});
   run(13s);
   go_back_unseen();
@@ -261,13 +259,23 @@ TEST_F(SetBack, KnownIssueASettingThatWasScheduledFarAheadLapsesIfNoReplicaSeesT
   EXPECT_LT(time, frame_start(frame_in(0s), plant.house_rate)) << "it is still to come";
 }
 
+TEST_F(SetBack, ASettingThatIsScheduledAfterwardsKeepsItsTimeUnderTheNextLeader) {
+  set_back();
+  submit({.id = "ahead", .frame = frame_in(10min), .settings = {{"out1", "ahead", "new"}}});
+  run(1s);
+  const auto time = [&] { return agent(process("out1")).settings().at("ahead")->values(0).time(); };
+  const std::int64_t before = time();
+  sim.kill(leader(), false);
+  run(3s);
+  EXPECT_EQ(time(), before);
+}
+
 class UnseenSetBack : public SetBack {
  protected:
   UnseenSetBack() : SetBack(9s) {}
 };
 
-TEST_F(UnseenSetBack, KnownIssueACueThatWasAskedForLongBeforeBeatsALaterTake) {
-  const KnownIssue issue("cam2 cam2");
+TEST_F(UnseenSetBack, ACueThatWasAskedForLongBeforeBeatsNoLaterTake) {
   submit({.id = "cue", .frame = frame_in(9s + 12s), .routes = {route("mon1", "cam2")}});
   run(11500ms);
   go_back_unseen();
@@ -283,6 +291,13 @@ class SetBackBy : public SetBack, public testing::WithParamInterface<int> {
     ASSERT_EQ(submit({.id = id, .frame = frame_in(1s * GetParam() + in), .routes = {route("mon1", source)}})
                   ->outcome,
               Outcome::accepted);
+  }
+  void expect_a_start_on_the_cue() {
+    for (int waited = 0; waited < 1000 && playing("mon1").empty(); ++waited) run(10ms);
+    ASSERT_EQ(playing("mon1"), "cam2 cam2");
+    run(1s);
+    EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::resumed);
+    expect_a_take_to_cut();
   }
   // It stays in touch, but hears of no take.
   void withhold_pushes() {
@@ -391,6 +406,33 @@ TEST_P(SetBackBy, ACueThatCutWhileTheReplicasWereDownHoldsNoneUp) {
   go_back_unseen();
   expect_a_take_to_cut();
   EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::cut);
+}
+
+TEST_P(SetBackBy, ANodeStartsOnACueThatItCutJustBeforeThePowerWent) {
+  cue("cue", "cam2", 15s);
+  run(14s);
+  cut_unheard("cam2");
+  for (const char* name : kFast) sim.kill(process(name), true);
+  tap = {};
+  sim.start(process("border"));
+  run(2s);
+  for (const char* name : kFast) sim.start(process(name));
+  expect_a_start_on_the_cue();
+}
+
+TEST_P(SetBackBy, OrOnOneThatCameDueWhileItWasDownButNotOnALaterOne) {
+  cue("cue", "cam2", 15s);
+  cue("later", "cam4", 60s);
+  sim.kill(process("out1"), true);
+  run(15500ms);
+  const std::uint64_t steps = counter(process("in"), "clock_time_steps");
+  sim.start(process("border"));
+  for (int waited = 0; waited < 1000 && counter(process("in"), "clock_time_steps") == steps; ++waited)
+    run(10ms);
+  run(1s);
+  sim.start(process("out1"));
+  expect_a_start_on_the_cue();
+  EXPECT_EQ(lookup("later")->routes[0].state, TakeState::accepted);
 }
 
 // The judge keeps true time, so the seeded search cannot tell this story. The parameter is a seed.

@@ -313,16 +313,28 @@ TEST_F(LostReschedule, TheRecordHasTheFrameThatTheTakeCutOn) {
   EXPECT_EQ(salvo("cue").at_pointer("/routes/0/renamed"), true);
 }
 
-TEST_F(LostReschedule, TheRecordDoubtsItsFrameOnceTheNodeHasMovedOn) {
+TEST_F(LostReschedule, TheRecordHasThatFrameThoughTheNodeHasMovedOn) {
+  const json::value frame = miss_and_cut();
+  cut(first, "mon1", "cam3");
+  lock(first, "mon1");
+  lose_the_others();
+  confirm();
+  EXPECT_EQ(salvo("cue").at_pointer("/routes/0/frame"), frame);
+}
+
+TEST_F(LostReschedule, TheRecordDoubtsItsFrameIfTheNodeHasRestartedToo) {
   miss_and_cut();
   cut(first, "mon1", "cam3");
+  sim.kill(process("out1"), true);
+  sim.start(process("out1"));
+  run(5s);
   lock(first, "mon1");
   lose_the_others();
   confirm();
   EXPECT_THAT(serialize(salvo("cue")), HasSubstr("may have been given a later frame"));
 }
 
-TEST_F(LostReschedule, TheRecordDoubtsTheFrameOfATakeThatWasThenCancelled) {
+TEST_F(LostReschedule, TheRecordHasTheFrameOfATakeThatWasThenCancelled) {
   cue(3s, {route("mon1", "cam2")});
   lose_survivor();
   lose_source("cam2", 60s);
@@ -332,11 +344,12 @@ TEST_F(LostReschedule, TheRecordDoubtsTheFrameOfATakeThatWasThenCancelled) {
   for (int tries = 0; tries < 100 && !is_rescheduled(); ++tries) run(50ms);
   ASSERT_TRUE(is_rescheduled());
   ASSERT_EQ(await(send(first, "DELETE", "/api/v1/salvos/cue")).at_pointer("/routes/0/state"), "cancelled");
+  const json::value frame = await(send(first, "GET", "/api/v1/salvos/cue")).at_pointer("/routes/0/frame");
   run(1s);
   lose_the_others();
   confirm();
   EXPECT_EQ(state_of("cue", 0), "cancelled");
-  EXPECT_THAT(serialize(salvo("cue")), HasSubstr("may have been given a later frame"));
+  EXPECT_EQ(salvo("cue").at_pointer("/routes/0/frame"), frame);
 }
 
 TEST_F(Adopted, ALockThatAnEmptyRegistryTookStaysAndStopsALostCue) {

@@ -1,0 +1,14 @@
+// The file in which a node notes the takes that it has aired.
+#pragma once
+
+#include <filesystem>
+
+#include "base/io/io.h"
+#include "node/agent/aired_disk.h"
+
+namespace fabric::launch {
+
+// A failure is only logged: the registry has the same news a moment later, and the node must play.
+AiredDisk aired_disk(const std::filesystem::path& file, std::string found, Io& io);
+
+}  // namespace fabric::launch
