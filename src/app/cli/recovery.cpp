@@ -27,8 +27,8 @@ struct Surveyed {
   // A leader has every change that is under way, and runs the latest edition.
   auto rank() const {
     const auto number = [this](const char* key) { return log.at(key).to_number<std::uint64_t>(); };
-    return std::tuple(quorum, !log.as_object().contains("of_another_life"), number("epoch"),
-                      quorum ? 0 : number("last_term"), quorum ? 0 : number("last"),
+    return std::tuple(quorum, !log.as_object().contains("of_another_life"), number("last") != 0,
+                      number("epoch"), quorum ? 0 : number("last_term"), quorum ? 0 : number("last"),
                       !log.as_object().contains("disk"), quorum && log.at("leader") == log.at("name"),
                       number("last_term"), number("last"));
   }

@@ -131,7 +131,8 @@ const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node) {
 
 pb::Unadopted::Log end_of_log(const Context& context, const State& state) {
   pb::Unadopted::Log end;
-  encode(Era{state.lineage(), context.log->epoch()}, *end.mutable_era());
+  // An empty log is behind every node, whatever epoch it has heard of.
+  encode(Era{state.lineage(), state.revision() == 0 ? 0 : context.log->epoch()}, *end.mutable_era());
   end.set_term(context.log->status().last_term);
   end.set_revision(state.revision());
   return end;

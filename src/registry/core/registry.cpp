@@ -14,6 +14,13 @@ namespace {
 constexpr Nanos kStatusPatience = 600ms;  // outlasts an election
 constexpr Nanos kRedated = 1ms;
 
+// So that the answer outlasts the loss of this replica. If time runs out, it says that the replica is alone.
+void await_copies(Registry& registry, LocalTime now, LocalTime until, const std::function<void(bool)>& done) {
+  if (!registry.log().status().alone || now >= until) return done(true);
+  registry.after(now, NodeReports::kProbeRepeat,
+                 [&registry, until, done](LocalTime later) { await_copies(registry, later, until, done); });
+}
+
 }  // namespace
 
 Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
@@ -147,7 +154,11 @@ void Registry::start_epoch(LocalTime now, const Restored* restored, std::functio
   // An epoch that is written at the last moment is announced before the answer leaves.
   constexpr Nanos kTimeToAnnounce = 500ms;
   const log::Epoch epoch = registry::start_epoch(replica_->context, restored, beginning);
-  await_epoch(now, now + log::kTimeToWriteEpoch + kTimeToAnnounce, epoch, std::move(done));
+  const LocalTime until = now + log::kTimeToWriteEpoch + kTimeToAnnounce;
+  await_epoch(now, until, epoch, [this, until, beginning, done = std::move(done)](bool begun) {
+    begun&& beginning == log::Beginning::with_quorum ? await_copies(*this, replica_->context.now, until, done)
+                                                     : done(begun);
+  });
 }
 
 // The whole state goes to disk, which on a busy host outlasts one read's patience.

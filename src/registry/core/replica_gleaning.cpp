@@ -117,7 +117,8 @@ bool Replica::is_of_another_life() const {
 
 Gleanings::LogEnd Replica::log_end() const {
   const log::Status own = context.log->status();
-  return is_of_another_life() ? Gleanings::LogEnd{} : Gleanings::LogEnd{own.epoch, own.last_term, own.last};
+  return is_of_another_life() || own.last == 0 ? Gleanings::LogEnd{}
+                                               : Gleanings::LogEnd{own.epoch, own.last_term, own.last};
 }
 
 std::optional<ProcessId> Replica::fuller_replica() const {

@@ -147,9 +147,10 @@ void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
     if (theirs < ours || !std::exchange(may_vote_, false)) return;
     step_down();
     vote_to_send_ = from.id;
+    local_.stop_deferring();
     return;
   }
-  const bool mid_election = !local_.ballot_synced() || role_ == Role::candidate;
+  const bool mid_election = (!local_.ballot_synced() && !local_.is_deferring()) || role_ == Role::candidate;
   if (loyal) from.canvass = {canvass, now_};
   if (loyal || mid_election) return;
   if (theirs < ours) {

@@ -21,6 +21,31 @@ void Raft::join_epoch(Ballot ballot) {
   for (auto& [id, other] : peers_) other.unproven = true;
 }
 
+// It may be on one disk alone, and that may be lost before it is copied. Then this log is the best there is.
+void Raft::await_epoch(Ballot ballot) {
+  forget_early();
+  if (!local_.is_deferring()) commit_before_epoch_ = commit_;
+  local_.defer_writes();
+  highest_epoch_ = std::max(highest_epoch_, ballot.epoch);
+  join_epoch(ballot);
+}
+
+// It stays unproven, as if it had restarted, so the old epoch does not carry on by its help.
+void Raft::give_up_awaited_epoch() {
+  const LocalTime due = std::max(epoch_offered_, following_.awaits_until.value_or(epoch_offered_));
+  if (!local_.is_deferring() || now_ < due + timing_.absent) return;
+  local_.go_back_instead();
+  resume_old_epoch();
+  recall_new_epoch();
+  nonce_ += 2;
+}
+
+void Raft::note_joined(Peer& other) {
+  other.has_joined = true;
+  const auto has_joined = [&](Replica id) { return id == self_ || peer(id).has_joined; };
+  if (new_epoch_ && (!new_epoch_->quorum_of || new_epoch_->quorum_of->most(has_joined))) establish_epoch();
+}
+
 // An epoch that has yet to be used adds nothing to the history that it would replace.
 LogEnd Raft::history_end() const {
   return new_epoch_ ? new_epoch_->replaced : LogEnd{local_.ballot().epoch, local_.last_term(), local_.last()};
@@ -61,7 +86,7 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   restore_due_ = true;
   for (auto& [id, other] : peers_) {
     other.unproven = true;
-    other.gave_standing = false;
+    other.gave_standing = other.has_joined = false;
     other.greet_at = now_;
     other.consent.reset();
     other.holds_until.reset();
@@ -76,7 +101,7 @@ void Raft::recall_new_epoch() {
   if (const auto& replaced = local_.seats_at(local_.last())->replaced) new_epoch_ = {.replaced = *replaced};
 }
 
-// The epoch's write has failed, and the local log has gone back to the history that its disk still holds.
+// The local log has gone back to the history that its disk still holds.
 void Raft::resume_old_epoch() {
   new_epoch_.reset();
   enter_term(local_.ballot());
@@ -97,8 +122,6 @@ void Raft::hear_standing(Peer& from, const pb::Message& message) {
     from.consent = {now_, !message.unproven()};
     return;
   }
-  // A replica that has heard of the epoch has set its own log aside, and is waiting for this one.
-  if (new_epoch_->retracted && !message.standing().has_quorum()) return;
   join_epoch({replaced.epoch, replaced.term});
   may_vote_ = false;
   quorum_stamp_ = 0;
@@ -134,7 +157,7 @@ LocalTime Raft::poll_new_epoch() {
   std::optional<LocalTime>& announced = new_epoch_->announced;
   if (new_epoch_->quorum_of && now_ >= new_epoch_->announce_by) {
     new_epoch_->quorum_of.reset();
-    new_epoch_->retracted = std::exchange(announced, std::nullopt).has_value();
+    announced.reset();
   }
   if (!announced) {
     if (!may_announce(*new_epoch_)) return LocalTime::max();

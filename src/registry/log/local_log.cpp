@@ -143,7 +143,8 @@ LocalTime LocalLog::flush(LocalTime now, bool only_copy) {
     run(now);
   }
   trim();
-  if (job_) return LocalTime::max();
+  if (!is_deferring()) stop_deferring();
+  if (job_ || defers_) return LocalTime::max();
   // Entries and pieces take turns, so an entry waits for one piece at most and neither starves.
   const bool piece_wanted = build_ && build_->made && !build_->complete() && !replaced_;
   if (piece_wanted && (pieces_turn_ || !changed())) {
@@ -184,6 +185,7 @@ LocalLog::Written LocalLog::finish(LocalTime now) {
     ++failed_writes_;
     retry_at_ = now + kRetryFailedWrite;
     if (!way_back_) return Written::as_asked_or_retried;
+    epoch_error_ = error_;
     go_back(std::move(*way_back_));
     return Written::went_back;
   }
@@ -208,10 +210,23 @@ bool LocalLog::keep_way_back() {
   return true;
 }
 
+void LocalLog::defer_writes() {
+  keep_way_back();
+  defers_ = true;
+}
+
+void LocalLog::stop_deferring() {
+  if (std::exchange(defers_, false)) way_back_.reset();
+}
+
+void LocalLog::go_back_instead() {
+  if (way_back_) go_back(std::move(*way_back_));
+}
+
 // From memory, since a disk that cannot be written may not be readable either.
 void LocalLog::go_back(WayBack to) {
   way_back_.reset();
-  epoch_error_ = error_;
+  defers_ = false;
   ballot_ = to.ballot;
   start_from(*to.snapshot);
   for (Entry& entry : to.entries) hold(std::move(entry));

@@ -16,7 +16,7 @@ class LocalLog {
 
   const Ballot& ballot() const { return ballot_; }
   bool ballot_synced() const { return synced_ballot_ == ballot_; }
-  bool epoch_synced() const { return synced_ballot_.epoch == ballot_.epoch; }
+  bool epoch_synced() const { return is_deferring() || synced_ballot_.epoch == ballot_.epoch; }
   void set_ballot(Ballot ballot) { ballot_ = ballot; }
 
   // Entries after `base` are held, and terms are known from `base` on.
@@ -53,6 +53,13 @@ class LocalLog {
   // Before the ballot of a new epoch is set. If a write fails before that is on the disk, the log goes back
   // to what it is now. False if it already has a way back, which it keeps.
   bool keep_way_back();
+
+  // Before it starts empty in another's epoch. The disk keeps the old history until there is something of the
+  // new one to write, or the ballot is needed there.
+  void defer_writes();
+  bool is_deferring() const { return defers_ && last() == 0; }
+  void stop_deferring();
+  void go_back_instead();
 
   Nanos writing_for(LocalTime now) const { return job_ ? now - job_started_ : 0ns; }
   const std::string& error() const { return error_; }
@@ -129,6 +136,7 @@ class LocalLog {
   std::shared_ptr<Build> build_;
   bool pieces_turn_ = false;
   std::optional<WayBack> way_back_;
+  bool defers_ = false;
 
   std::shared_ptr<Job> job_;
   LocalTime job_started_;

@@ -154,7 +154,7 @@ class Log {
   virtual bool leading() const = 0;
   virtual std::optional<Replica> leader() const = 0;
   virtual Epoch epoch() const = 0;             // (epoch, index) orders all entries ever applied
-  virtual bool may_give_up_epoch() const = 0;  // which it has begun, and not yet used
+  virtual bool may_give_up_epoch() const = 0;  // which it has begun or joined, and not yet used
   virtual Index applied() const = 0;
   virtual Term applied_term() const = 0;
   virtual Index synced() const = 0;

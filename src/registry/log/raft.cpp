@@ -103,19 +103,20 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
   from.renamed_from = message.renamed_from();
   if (message.has_standing() && message.to_nonce() == nonce_) hear_standing(from, message);
   from.unannounced = message.unannounced() && message.epoch() != local_.ballot().epoch;
-  if (from.unannounced) {
+  if (from.unannounced || (message.empty() && message.epoch() > local_.ballot().epoch)) {
     from.holds_until = message.hold() ? held_until : std::nullopt;
     highest_epoch_ = std::max(highest_epoch_, message.epoch());
     return false;
   }
   if (message.epoch() > local_.ballot().epoch) {
-    join_epoch({message.epoch(), message.term()});
+    await_epoch({message.epoch(), message.term()});
     // This need not wait for the disk: a replica that restarts is unproven, and no help to the old epoch.
     send(from, message_to(from));
   }
   const bool same_epoch = message.epoch() == local_.ballot().epoch;
-  if (new_epoch_ && !same_epoch) return false;
-  if (new_epoch_) establish_epoch();  // that replica has joined it
+  if (same_epoch && !message.empty() && !message.unannounced()) epoch_offered_ = now_;
+  if (new_epoch_ && (!same_epoch || !new_epoch_->announced)) return false;
+  note_joined(from);
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
   if (from.led && from.heard) pulse_.note_silence(now_, now_ - *from.heard);
   from.heard = now_;
@@ -190,6 +191,7 @@ pb::Message Raft::message_to(Peer& to) {
   message.set_forced((alone_ || prevails) && roster_.voters.size() > 1);
   message.set_unannounced(new_epoch_ && !new_epoch_->announced);
   message.set_hold(holding_others_ || (new_epoch_ && new_epoch_->quorum_of && message.unannounced()));
+  message.set_empty(local_.last() == 0);
   message.set_renamed_from(renamed_from());
   if (to.unannounced) {
     encode(history_end(), *message.mutable_standing()->mutable_end());
@@ -272,6 +274,7 @@ LocalTime Raft::poll(LocalTime now) {
   if (!std::exchange(started_, true) && !leader_) {
     deadline_ = now_ + (single ? 0ns : timing_.retry + jitter(timing_.retry));
   }
+  give_up_awaited_epoch();
   waiters_.expire(now, now_);
   thorough_.expire(now, now_);
   if (!unproven_) local_.mend();

@@ -39,7 +39,7 @@ class Raft final : public Log {
   bool leading() const override { return told_leading_ == local_.ballot() && may_lead(); }
   std::optional<Replica> leader() const override { return leader_; }
   Epoch epoch() const override { return applied_epoch_; }
-  bool may_give_up_epoch() const override { return new_epoch_.has_value(); }
+  bool may_give_up_epoch() const override { return new_epoch_ || local_.is_deferring(); }
   Index applied() const override { return applied_; }
   Term applied_term() const override { return applied_term_; }
   Index synced() const override { return local_.synced(); }
@@ -94,7 +94,6 @@ class Raft final : public Log {
     std::optional<Seats> quorum_of;  // until then, unless it is forced
     std::optional<LocalTime> written;
     std::optional<LocalTime> announced;
-    bool retracted = false;  // nobody answered the announcement, though some may have heard it
   };
 
   // Another replica, since the start that `nonce` names.
@@ -111,6 +110,7 @@ class Raft final : public Log {
     bool stranger = false;
     bool unannounced = false;    // its epoch is, so it is told our standing
     bool gave_standing = false;  // since our own epoch was written
+    bool has_joined = false;     // that epoch
     std::optional<Consent> consent;
     std::string renamed_from;
     std::optional<LocalTime> holds_until;  // it is starting an epoch
@@ -143,6 +143,9 @@ class Raft final : public Log {
   // epochs.cpp
   void start_empty();
   void join_epoch(Ballot ballot);
+  void await_epoch(Ballot ballot);
+  void give_up_awaited_epoch();
+  void note_joined(Peer& other);
   LogEnd history_end() const;
   bool is_held() const;
   void recall_new_epoch();
@@ -233,6 +236,7 @@ class Raft final : public Log {
   bool holding_others_ = false;
   std::optional<NewEpoch> new_epoch_;
   Index commit_before_epoch_ = 0;
+  LocalTime epoch_offered_;  // when a replica that holds its entries was last heard
   Waiters waiters_;
   Waiters thorough_;  // reads alone, so that they hold up no others
   std::map<Replica, Peer> peers_;

@@ -154,6 +154,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return self->write_plan(*plan, after, outcome).finish(status);
       });
     };
+    if (registry_.log().may_give_up_epoch() && plan->before.last == 0) {
+      return plan->reply(
+          web::Ready{http::error_response(503, "it is waiting for another replica's epoch; ask again")});
+    }
     if (registry_.is_gleaning() ||
         registry_.wake(now).plant.edition.number() != names_->plant().edition.number()) {
       return plan->reply(

@@ -362,22 +362,49 @@ TEST_P(FailedEpoch, WithAQuorumUndoesNothingWheneverItsReplicaIsCutOff) {
   EXPECT_GT(begun, 6);
 }
 
-TEST_P(FailedEpoch, NorIfTwoOfFiveAreCutOffWhileItIsWritten) {
-  Cluster five(1, {.roster = {0, 1, 2, 3, 4}});
-  const Replica lone = (five.await_leader() + (GetParam() ? 0 : 1)) % 5;
-  const Replica mate = (lone + 1) % 5;
-  ASSERT_TRUE(five.settle());
-  five.start_epoch(lone, {{"one\n"}}, Beginning::with_quorum);
-  five.lose = [&](Replica from, Replica to, const std::string&) {
-    return (from == lone || from == mate) != (to == lone || to == mate);
-  };
-  five.run(2 * kTimeToWriteEpoch);
-  ASSERT_FALSE(five.log(lone).serving());
-  five.commit(five.leader().value_or(lone), 3);
-  five.lose = nullptr;
-  five.run(2s);
-  ASSERT_TRUE(five.settle());
-  EXPECT_THAT(five.violations(lone), IsEmpty());
+TEST_P(FailedEpoch, NorIfTwoOfFiveAreCutOff) {
+  int carried_on = 0;
+  for (int step = 0; step < 80; ++step) {
+    Cluster five(step, {.roster = {0, 1, 2, 3, 4}});
+    const Replica lone = (five.await_leader() + (GetParam() ? 0 : 1)) % 5;
+    const Replica mate = (lone + 1) % 5;
+    five.start_epoch(lone, {{"one\n"}}, Beginning::with_quorum);
+    five.run(250us * step);
+    five.lose = [&](Replica from, Replica to, const std::string&) {
+      return (from == lone || from == mate) != (to == lone || to == mate);
+    };
+    five.run(2 * kTimeToWriteEpoch);
+    for (Replica id = 0; id < 5; ++id) {
+      if (!five.log(id).leading() || five.log(id).epoch() != 0) continue;
+      five.commit(id, 3);
+      ++carried_on;
+    }
+    five.lose = nullptr;
+    five.run(2s);
+    ASSERT_TRUE(five.settle()) << step;
+    ASSERT_THAT(five.violations(lone), IsEmpty()) << step;
+  }
+  EXPECT_GT(carried_on, 6);
+}
+
+TEST_P(FailedEpoch, LeavesOneWholeHistoryWheneverItsDiskIsLost) {
+  std::set<std::size_t> outcomes;
+  for (int step = 0; step < 160; ++step) {
+    Cluster trial(step);
+    const Replica leader = trial.await_leader();
+    const Replica lost = GetParam() ? leader : (leader + 1) % 3;
+    trial.commit(leader, 3);
+    trial.start_epoch(lost, {{"one\n"}}, step % 2 == 0 ? Beginning::with_quorum : Beginning::forced);
+    trial.run(250us * step);
+    trial.stop(lost);
+    trial.disk(lost).erase();
+    trial.run(step % 4 < 2 ? 0s : 3s);
+    trial.start(lost);
+    trial.run(1s);
+    ASSERT_TRUE(trial.settle()) << step;
+    outcomes.insert(trial.state(lost).size());
+  }
+  EXPECT_THAT(outcomes, ElementsAre(1, 3));
 }
 
 // Either the others have heard of it, and wait, or what they go on to confirm stands.

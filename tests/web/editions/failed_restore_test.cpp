@@ -103,5 +103,28 @@ TEST_F(FailedRestore, ALateOneBeginsOnceEveryNodeSaysThatTheOtherReplicasAreGone
   EXPECT_EQ(verdict(await(take(alone, "mon1", "cam3"))), "\"accepted\"");
 }
 
+TEST_F(FailedRestore, OneThatWasAcceptedOutlastsTheLossOfItsReplica) {
+  ASSERT_EQ(verdict(await(take(follower(), "mon1", "cam2"))), "\"accepted\"");
+  run(1s);
+  const json::value backup = get("/api/v1/admin/backup");
+  ASSERT_EQ(verdict(await(take(follower(), "mon1", "cam3"))), "\"accepted\"");
+  run(1s);
+  const ProcessId lost = leader();
+  std::vector<ProcessId> others = plant.replicas;
+  std::erase(others, lost);
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 2s,
+              .targets = others,
+              .amount = 700ms});
+  ASSERT_EQ(verdict(await(send(lost, "POST", "/api/v1/admin/restore?confirm=0", backup))), "\"accepted\"");
+  sim.kill(lost, true);
+  sim.disk(lost).erase();
+  sim.start(lost);
+  run(8s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(verdict(await(take(lost, "mon1", "cam4"))), "\"accepted\"");
+}
+
 }  // namespace
 }  // namespace fabric::test
