@@ -25,8 +25,10 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   const PlantTime time = sample_time(first);
   const Cohort cohort = input_.cohort(time);
   const std::optional<PlantTime> placed = input_.placed(time);
+  const std::optional<PlantTime> before = std::exchange(placed_, placed);
+  const bool only_crept = before && placed && abs(*placed - *before) < 2s / double{kSampleRate};
   // What has not been moved since is renumbered with the rest of its stream, unless that has stopped.
-  if (std::exchange(placed_, placed) == placed && !cohorts_.empty() &&
+  if ((before == placed || only_crept) && !cohorts_.empty() &&
       (cohort.family != 0 || cohorts_.rbegin()->second == cohort)) {
     cohorts_.rbegin()->second = cohort;
   } else {

@@ -70,7 +70,12 @@ bool StepBridge::counts_like(const pb::InputHandOver& old) const {
 
 void StepBridge::inherit(const pb::InputHandOver& old) {
   const pb::InputHandOver::Numbering& numbering = old.numbering();
+  // If the old process has followed a creep since it last said, this one must keep up with it.
+  Creep creep = creep_;
+  const bool has_crept = creep.heading() == 0 && first_timestamp_ == numbering.first_timestamp();
+  creep.settle(has_crept ? numbering.phase_ticks() - phase_ticks_ : creep.heading());
   *this = StepBridge(*flow_);
+  creep_ = creep;
   first_timestamp_ = numbering.first_timestamp();
   last_ticks_ = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();
@@ -113,7 +118,7 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
     running_ = true;
     started_ = last_arrival_ = now;
     surveyed_to_ = old.last_ticks();
-    placement_.set_phase(time_of(steps_.phase_ticks()));
+    take_phase();
     placement_.put(PlantTime{Nanos{old.origin()}});
   }
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};

@@ -132,6 +132,7 @@ bool ForeignStream::keeps_plant_time(Piece& piece, bool own) {
 
 void ForeignStream::forget_content() {
   buffer_->clear();
+  off_phase_.clear();
   surveyed_to_ = 0;
   reported_ = {};
   read_by_ = {};
@@ -156,7 +157,7 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
   steps_.begin(piece);
   started_ = disturbed_ = piece.time;
   doubted_until_ = std::min(doubted_until_, piece.time + flow_.lag + kTroubleLasts);  // if time went back
-  placement_.set_phase(time_of(steps_.phase_ticks()));
+  take_phase();
   locked_origin_ = stamped_origin();
   placement_.put(flow_.locked_within ? locked_origin_ - phase() : piece.time);
   running_ = store(piece, leg);
@@ -169,14 +170,34 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
 
 ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
   if (steps_.follows_odd_size(piece)) buffer_->drop_from(piece.place.ticks);
+  const std::int64_t phase_before = steps_.phase_ticks();
   const bool stepped = steps_.follow(piece);
   if (stepped) {
     if (const auto from = steps_.take_misfiled()) buffer_->drop_from(*from - steps_.phase_ticks());
-    placement_.set_phase(time_of(steps_.phase_ticks()));
+    take_phase();
     note_step(piece.time);
   }
+  note_phase(piece, !stepped && steps_.phase_ticks() != phase_before);
   store(piece, leg);
   return stepped ? Event::stepped : Event::none;
+}
+
+void ForeignStream::take_phase() {
+  placement_.set_phase(time_of(steps_.phase_ticks()));
+  creeps_.clear();
+}
+
+void ForeignStream::note_phase(const Piece& piece, bool crept) {
+  constexpr std::size_t kMostPictures = 1024;  // more than a buffer holds
+  if (!crept && !piece.off_phase) return;
+  const std::int64_t index = frame_index(flow_.format, piece.place.ticks - steps_.phase_ticks());
+  if (crept) creeps_[index] = time_of(steps_.phase_ticks());
+  if (piece.off_phase) off_phase_.insert(index);
+  // If only their timestamps prove to have stepped, the pictures that showed it were in step after all.
+  if (const std::optional<Step>& step = last_step(); step && step->at == piece.time && step->measured)
+    off_phase_.erase(off_phase_.upper_bound(index - kSureOfPhase), off_phase_.end());
+  if (creeps_.size() > kMostPictures) creeps_.erase(creeps_.begin());
+  if (off_phase_.size() > kMostPictures) off_phase_.erase(off_phase_.begin());
 }
 
 void ForeignStream::note_step(PlantTime now) {

@@ -68,7 +68,8 @@ bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t
   const bool was_active = stream.active(arrived);
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none ||
+  const bool crept = stream.creep(arrived);
+  const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
                       stream.active(arrived) != was_active;
   if (is_due) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kWindow) return is_due;
@@ -115,6 +116,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   const Flow& flow = stream.flow();
   const bool newcomer = !std::exchange(member.placed, true);
   if (flow.locked_within && flow.format.essence != Essence::audio) return;
+  if (have_stepped_together(stream, leader)) leader.confirm_step();
   const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.origin();
   // A place that only arrival gave it is not worth staying muted for.
   const bool is_lost =
@@ -132,10 +134,10 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
         abs(target - stream.origin()) < frame_period(flow.format.rate))
       return;
   }
+  if (abs(target - stream.origin()) <= 2us || stream.nudge_to(now, target)) return;
   // What the buffers hold from before a step was in step where it lay.
   const bool stepped = now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
-  if (abs(target - stream.origin()) > 2us && stream.move_to(now, target, stepped ? flow.input_buffer : 0ns))
-    ++counts_.slips;
+  if (stream.move_to(now, target, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
 }
 
 bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {

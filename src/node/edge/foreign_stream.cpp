@@ -106,6 +106,34 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   return playing;
 }
 
+// To mark a frame for each sample would leave little of a free-running camera's sound.
+bool ForeignStream::nudge_to(PlantTime now, PlantTime origin) {
+  const std::int64_t samples = std::abs(sample_at(origin + waits()) - sample_at(this->origin() + waits()));
+  if (framed() || unplayed(now) || samples > 1) return false;
+  counts_.nudges += samples;
+  placement_.nudge(now, origin);
+  read_by_ = {};
+  return true;
+}
+
+bool ForeignStream::creep(PlantTime now) {
+  if (creeps_.empty() || index_of(frame_at(now - flow_.lag, flow_.format.rate) + 1) < creeps_.begin()->first)
+    return false;
+  placement_.set_phase(creeps_.extract(creeps_.begin()).mapped());
+  return true;
+}
+
+// No stream is in step with a picture that was captured off the phase by which the others are placed.
+Cohort ForeignStream::cohort(PlantTime captured) const {
+  const std::optional<std::int64_t> index =
+      off_phase_.empty() ? std::nullopt : index_of(frame_at(captured, flow_.format.rate));
+  const Cohort usual = placement_.cohort_at(captured);
+  if (!index || !off_phase_.contains(*index)) return usual;
+  // What only arrival put beside it plays on, unless a spare's rank may have been keeping the two apart.
+  constexpr std::size_t kNoStream = (1U << Cohort::kRankBits) - 1;
+  return usual.family == 0 || usual.is_unsorted() ? Cohort::in_own_source(kNoStream) : Cohort::last_resort();
+}
+
 void ForeignStream::wait_as_long_as(const Flow& leader) {
   const Nanos hold = framed() || flow_.locked_within ? 0ns : leader.input_buffer - flow_.input_buffer;
   if (hold == placement_.hold()) return;

@@ -1,6 +1,9 @@
 // One plain RTP stream coming in, and its place on the node's timeline.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "base/media/input.h"
 #include "node/edge/buffers.h"
 #include "node/edge/legs.h"
@@ -43,7 +46,7 @@ class ForeignStream final : public Input {
   bool lends_pictures() const override { return true; }
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
-  Cohort cohort(PlantTime captured) const override { return placement_.cohort_at(captured); }
+  Cohort cohort(PlantTime captured) const override;
   std::optional<PlantTime> placed(PlantTime captured) const override { return placement_.start_at(captured); }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
@@ -67,6 +70,12 @@ class ForeignStream final : public Input {
 
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
+
+  // Takes up a creep of the phase as the picture that showed it comes to play. Returns whether it has.
+  bool creep(PlantTime now);
+
+  // Moves sound with no gap, if that is by no more than a sample. Returns whether it has.
+  bool nudge_to(PlantTime now, PlantTime origin);
 
   void wait_as_long_as(const Flow& leader);  // for sound: as that flow's input buffer
 
@@ -96,6 +105,7 @@ class ForeignStream final : public Input {
   PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
   bool on_trial() const { return steps_.on_trial(); }
+  void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
   const Legs& legs() const { return legs_; }
@@ -116,6 +126,8 @@ class ForeignStream final : public Input {
   bool store(const Piece& piece, std::size_t leg);
   bool is_admitted(PlantTime now, const Identity& sender);
   void forget_content();
+  void take_phase();
+  void note_phase(const Piece& piece, bool crept);
   void note_step(PlantTime now);
   void take_report();
 
@@ -137,6 +149,10 @@ class ForeignStream final : public Input {
   std::unique_ptr<Buffer> buffer_;
   Placement placement_;
   PlantTime read_by_;
+
+  // Of pictures, by their index in the buffer.
+  std::map<std::int64_t, Nanos> creeps_;  // the phase from each on
+  std::set<std::int64_t> off_phase_;
 
   std::uint32_t generation_ = 0;
   bool running_ = false;

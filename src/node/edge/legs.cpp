@@ -1,7 +1,6 @@
 #include "node/edge/legs.h"
 
 #include <algorithm>
-#include <cassert>
 
 namespace fabric::edge {
 
@@ -153,7 +152,6 @@ void Legs::swap_lead() {
 
 Twins::Offset Legs::offset_of(std::size_t leg) const {
   if (leg == leader_) return offset_;
-  assert(twins_.proven());  // nothing but the leader and its twin is ever passed on
   const Twins::Offset to_leader = twins_.to_other(leg);
   return {offset_.numbers + to_leader.numbers, offset_.ticks + to_leader.ticks};
 }

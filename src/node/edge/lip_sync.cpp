@@ -43,12 +43,18 @@ bool wait_alike(const Flow& flow, const Flow& other) {
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
 }
 
+bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other) {
+  const std::optional<Step>& own = stream.last_step();
+  const std::optional<Step>& others = other.last_step();
+  return own && others && abs(own->at - others->at) <= kTogether;
+}
+
 // One step of a sender's clock reaches both streams. If arrival hid it from one, which took it for a pause or
 // a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone.
 Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& leader) {
   const std::optional<Step>& own = stream.last_step();
   const std::optional<Step>& leaders = leader.last_step();
-  if (!own || !leaders || (own->measured && leaders->measured) || abs(own->at - leaders->at) > kTogether ||
+  if (!own || !leaders || (own->measured && leaders->measured) || !have_stepped_together(stream, leader) ||
       std::min(own->at, leaders->at) <= shared_at_)
     return 0ns;
   const auto doubt = [](const Step& step) {

@@ -15,6 +15,9 @@ bool can_hold(const Flow& flow, Nanos later);  // or earlier, if negative
 // Whether their input buffers are the same but for being rounded to frames.
 bool wait_alike(const Flow& flow, const Flow& other);
 
+// Whether their last steps came so close that they may be one step of their sender's clock.
+bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other);
+
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {

@@ -26,7 +26,7 @@ class PictureBuffer final : public Buffer {
     // Two pictures of a sender that is too fast may be nearest to one frame, and must not be mixed.
     const bool second = wire::RowHeader(&packet.payload[wire::kSequenceBytes]).second_field;
     std::optional<std::int64_t>& stamped = picture.ticks[second ? 1 : 0];
-    if (stamped.value_or(ticks) != ticks) return Stored::repeated;
+    if (std::abs(stamped.value_or(ticks) - ticks) > kMostCrept) return Stored::repeated;
     stamped = ticks;
 
     if (!wire::fits_picture(format_, packet.payload)) {
@@ -71,6 +71,9 @@ class PictureBuffer final : public Buffer {
  private:
   using Memory = std::shared_ptr<Table<std::uint8_t>>;
 
+  // Ticks count from the stream's phase, which may creep by two a frame before a slower leg fills a gap.
+  static constexpr std::int64_t kMostCrept = 64;
+
   struct Picture {
     std::optional<std::int64_t> index;
     Memory bytes;
@@ -83,7 +86,7 @@ class PictureBuffer final : public Buffer {
   bool are_of_one_frame(const Picture& picture) const {
     constexpr std::int64_t kRounding = kVideoClockRate / 1000 + 1;
     const std::int64_t apart = picture.ticks[1].value_or(0) - picture.ticks[0].value_or(0);
-    return apart >= 0 && apart <= frame_ticks(FrameNumber{1}, format_.rate).value / 2 + kRounding;
+    return apart >= -kMostCrept && apart <= frame_ticks(FrameNumber{1}, format_.rate).value / 2 + kRounding;
   }
 
   // Memory that is still lent is put by until it comes back.

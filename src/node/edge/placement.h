@@ -30,6 +30,7 @@ class Placement {
   void put(PlantTime origin) {
     start_ = start_for(origin);
     splice_.reset();
+    nudged_.reset();
   }
 
   // The gap is a frame, and `longer`. So there is none if that is minus a frame.
@@ -38,16 +39,27 @@ class Placement {
     if (before == start_) return;
     const PlantTime pulled = now - lag_;  // capture has got no further
     if (!splice_ || pulled - frame_period(rate_) > splice_->until)
-      splice_ = {.before = before, .from = frame_start(frame_at(pulled, rate_) + 1, rate_)};
+      splice_ = {.before = nudged_ && pulled < nudged_->until ? nudged_->before : before,
+                 .from = frame_start(frame_at(pulled, rate_) + 1, rate_)};
     splice_->until = std::max(splice_->until, frame_start(frame_at(pulled + longer, rate_) + 2, rate_));
+  }
+
+  // For sound, by a sample at most. That is repeated or dropped, between two frames, with no gap.
+  void nudge(PlantTime now, PlantTime origin) {
+    const PlantTime before = std::exchange(start_, start_for(origin));
+    const PlantTime next = frame_start(frame_at(now - lag_, rate_) + 1, rate_);
+    if (settled(now - lag_)) nudged_ = {before, next, next};
   }
 
   // Where the content that plays at `time` began, before the input buffer. Nothing in a gap.
   std::optional<PlantTime> start_at(PlantTime time) const {
-    if (!splice_ || time >= splice_->until) return start_;
-    return time < splice_->from ? std::optional(splice_->before) : std::nullopt;
+    if (splice_ && time < splice_->until)
+      return time < splice_->from ? std::optional(splice_->before) : std::nullopt;
+    return nudged_ && time < nudged_->until ? nudged_->before : start_;
   }
-  bool settled(PlantTime time) const { return !splice_ || time >= splice_->until; }
+  bool settled(PlantTime time) const {
+    return (!splice_ || time >= splice_->until) && (!nudged_ || time >= nudged_->until);
+  }
 
   Cohort cohort() const { return cohort_; }
   Cohort cohort_at(PlantTime time) const { return time < cohort_from_ ? former_cohort_ : cohort_; }
@@ -82,6 +94,7 @@ class Placement {
   Nanos phase_{0};
   Nanos hold_{0};
   std::optional<Splice> splice_;
+  std::optional<Splice> nudged_;
 
   Cohort cohort_;
   Cohort former_cohort_;

@@ -1,7 +1,6 @@
 #include "node/edge/step_bridge.h"
 
 #include <algorithm>
-#include <cassert>
 #include <cmath>
 #include <utility>
 
@@ -11,7 +10,9 @@
 namespace fabric::edge {
 namespace {
 
-constexpr int kSureOfPhase = 3;  // frames
+// A tiny step is judged again once a whole window has passed, and until drift could have hidden it.
+constexpr Nanos kReviewedFrom = 1s;
+constexpr Nanos kReviewedUntil = 3s;
 
 // Where a packet's rows lie in their picture. They are sent in order, one field after the other.
 struct Rows {
@@ -222,8 +223,8 @@ bool StepBridge::bridge(const Piece& piece) {
   last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
   Piece first = piece;
   locate(first);
-  assert(framed() || !is_next || wobbled ||
-         first.place.ticks == sequence_.reached());  // a measured step moves nothing
+  // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.
+  if (!framed() && is_next && !wobbled && first.place.ticks != sequence_.reached()) return false;
   withheld_ = first.place.ticks;
   sequence_.add(first.place);
   return true;
@@ -289,37 +290,75 @@ bool StepBridge::follow(Piece& piece) {
   return overlaps || leaps || rephased;
 }
 
+// A locked picture that creeps past half a frame belongs to the next, which is a new phase.
+void StepBridge::follow_creep(Piece& piece) {
+  const std::int64_t phase = phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_));
+  if (phase == phase_ticks_ || (locked() && off_grid(phase) != phase)) return;
+  phase_ticks_ = phase;
+  locate(piece);
+}
+
+// Returns whether the pictures now come as their own timestamps say, so that the step was a new phase.
+bool StepBridge::put_back(PlantTime now) {
+  if (overruled_ && abs(now - overruled_->at) > kReviewedUntil) overruled_.reset();
+  if (!overruled_ || now - overruled_->at < kReviewedFrom) return false;
+  const std::int64_t ticks = overruled_->ticks;
+  const Nanos later = usual_origin() - overruled_->usual_origin;
+  if (abs(later) < abs(later - time_of(ticks))) return false;
+  usual_origin_ = overruled_->usual_origin;
+  overruled_.reset();
+  take_off(-ticks);
+  phase_ticks_ += ticks;
+  window_ = {};
+  drifted_ = {.ticks = drifted_.ticks + ticks};
+  last_step_ = {now, time_of(ticks)};
+  return true;
+}
+
 // Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
 // before, only the timestamps have stepped. Otherwise they are captured at another phase.
-bool StepBridge::follow_phase(const Piece& piece) {
+bool StepBridge::follow_phase(Piece& piece) {
   const std::int64_t ticks = piece.place.ticks;
   if (piece.second_field || ticks <= drifted_.ticks) return false;
+  const bool is_picture = flow_->format.essence == Essence::video;
+  if (is_picture) follow_creep(piece);
+  const bool exact = is_picture && creep_.is_exact();
   const std::int64_t change = off_grid(ticks - phase_ticks_);
-  const bool on_grid = std::abs(change) <= 2 + (locked() ? 0 : ticks_in(*flow_, kRounding));
-  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
+  const bool tiny = std::abs(change) <= kExactTicks + ticks_in(*flow_, kRounding);
+  const bool on_grid = locked() || exact ? std::abs(change) <= kExactTicks : tiny;
+  piece.off_phase = exact && !on_grid;
+  if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks)
     drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual_origin()};
   drifted_.ticks = ticks;
+  if (exact) drifted_.phase = off_grid(ticks);  // the new phase may creep too
   drifted_.earliness = std::max(drifted_.earliness, drifted_.usual_origin - piece.punctual_origin);
-  if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
+  if (on_grid) return put_back(piece.time);
+  if (++drifted_.frames < kSureOfPhase) return false;
 
   const Nanos size = time_of(change);
   // The best of three arrivals is no finer than a path's jitter.
-  if (locked() && abs(size) < kRounding && drifted_.frames * frame() < kSmallJumpsTrial) return false;
+  if (tiny && drifted_.frames * frame() < kSmallJumpsTrial) return false;
   // A change that undoes the last is judged as that was, or errors that jitter causes would add up.
   const auto undoes = [&](std::int64_t earlier) {
-    return abs(size) <= kSmallJump && std::abs(earlier + change) <= 2;
+    return abs(size) <= kSmallJump && std::abs(earlier + change) <= kExactTicks;
   };
   const bool stepped =
       undoes(bridged_) || (!undoes(phase_ticks_) && abs(drifted_.earliness - size) < abs(drifted_.earliness));
+  const std::int64_t unwrapped = phase_ticks_ + change;
+  overruled_.reset();
   if (stepped) {
+    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, change};
     take_off(change);
     window_ = {};  // those frames seemed to come early or late by that much
     usual_origin_ = drifted_.usual_origin;
   } else {
-    phase_ticks_ = locked() ? off_grid(ticks) : phase_ticks_ + change;
+    phase_ticks_ = locked() ? off_grid(ticks) : unwrapped;
   }
   drifted_ = {.ticks = ticks};
-  withheld_ = ticks - (stepped ? change : 0);
+  creep_.settle(stepped ? 0 : change);
+  // After a tiny change each picture keeps its frame, so none need be black.
+  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks))
+    withheld_ = ticks - (stepped ? change : 0);
   last_step_ = {piece.time, size, stepped ? size : 0ns, stepped};
   return true;
 }

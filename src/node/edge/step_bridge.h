@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "node/edge/arrival.h"
+#include "node/edge/creep.h"
 #include "node/edge/sequence.h"
 #include "node/edge/times.h"
 
@@ -23,6 +24,7 @@ struct Piece : Arrival {
   PlantTime punctual_origin;  // the origin that would have it come just at its time, on the faster leg
   Nanos earliness{0};         // against the stream's usual
   bool doubtful = false;      // as a locked sender's
+  bool off_phase = false;     // it begins a picture that was not captured at its stream's phase
 };
 
 struct Step {
@@ -61,6 +63,7 @@ class StepBridge {
   bool bridge(const Piece& piece);
   bool follow(Piece& piece);
   bool follows_odd_size(const Piece& piece) const;
+  void confirm_step() { overruled_.reset(); }  // its sound has made the last one too
 
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
@@ -120,13 +123,22 @@ class StepBridge {
     std::int64_t from = 0;
   };
 
+  // A path can change by as much as a tiny step, so arrival must go on bearing out one that was taken off.
+  struct Overruled {
+    PlantTime at;
+    PlantTime usual_origin;  // before it
+    std::int64_t ticks = 0;
+  };
+
   bool runs_on(const Piece& piece) const;
   bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
   void try_pause(const Piece& piece);
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
-  bool follow_phase(const Piece& piece);
+  bool follow_phase(Piece& piece);
+  void follow_creep(Piece& piece);
+  bool put_back(PlantTime now);
   void take_off(std::int64_t step);
   bool framed() const { return flow_->format.essence != Essence::audio; }
   bool locked() const { return flow_->locked_within.has_value(); }
@@ -149,6 +161,8 @@ class StepBridge {
   std::optional<std::int64_t> misfiled_;
   std::optional<Trial> trial_;  // of the last step
   Drifted drifted_;
+  Creep creep_;
+  std::optional<Overruled> overruled_;
 
   Window window_;
   PlantTime arrival_origin_;

@@ -84,9 +84,21 @@ void Survey::time_data(const wire::RtpPacket& packet) {
   began_ = timestamp;
 }
 
+// Rounding hides a rate that is one in a thousand out only until that adds up to its unevenness. Periods that
+// stay even for longer are not rounded: the sender has changed, and is timed afresh.
+void Survey::forget_old_periods(std::int64_t period) {
+  const int count = even_.add(period, 1);
+  const std::int64_t unevenness = std::max(unevenness_, steady_unevenness_);
+  if (unevenness <= kExactTicks || count < kSureOfRate || count * period / 1000 <= 2 * unevenness) return;
+  rates_ = {};
+  steady_ = {};
+  steady_unevenness_ = 0;
+}
+
 // By the mean of like periods, since each may be rounded.
 void Survey::time_picture(std::uint32_t timestamp) {
   const std::int64_t period = wrapped_lead(timestamp, began_);
+  forget_old_periods(period);
   if (std::abs(period - rates_.value) > kRoundedTicks || steady_.count == kLongestSteady) steady_ = {};
   steady_ = {steady_.count + 1, steady_.ticks + period};
   if (rates_.length == kLongestTiming) rates_ = {};

@@ -55,6 +55,7 @@ class Survey {
   void time_sound(PlantTime now, std::uint32_t timestamp);
   void time_data(const wire::RtpPacket& packet);
   void time_picture(std::uint32_t timestamp);
+  void forget_old_periods(std::int64_t period);
   void tell_from_sibling(Timed timed);
   void measure_rows(Bytes payload);
   void end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles);
@@ -68,6 +69,7 @@ class Survey {
   bool same_size_ = false;  // as the one before
   Streak shapes_;
   Streak rates_;
+  Streak even_;                  // periods that are the same but for a tick
   std::int64_t wrong_rate_ = 0;  // once it is sure: a picture's period in ticks, or sound's rate in Hz
   double mean_rate_ = 0;
   PlantTime timed_since_;

@@ -67,6 +67,19 @@ void hand_over_at_once(Studio& old, Studio& successor, Nanos begins) {
   FAIL() << "the successor was never ready";
 }
 
+TEST(HandOver, KeepsLipSyncWhileThePhaseCreeps) {
+  for (const int ppm : {-100, 20, 100}) {
+    SCOPED_TRACE(ppm);
+    Studio old;
+    Studio successor;
+    send_creeping(old, ppm, 9s, 9s);
+    hand_over_at_once(old, successor, 4s);
+    const std::vector<Played> frames = successor.play(8s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
 TEST(HandOver, KeepsLipSyncAfterPicturesHaveMovedToAnotherPhase) {
   Studio old;
   Studio successor;

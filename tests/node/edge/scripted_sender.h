@@ -191,6 +191,15 @@ class Studio : public EdgeBench {
 inline void send_picture(Studio& studio, const Stretch& stretch) { studio.video(stretch); }
 inline void send_sound(Studio& studio, const Stretch& stretch) { studio.audio(stretch); }
 
+// Pictures whose phase moves by so many parts in a million from 2 s until `settles`. All is truly stamped.
+inline void send_creeping(Studio& studio, int ppm, Nanos settles, Nanos until) {
+  for (Nanos at = 0s; at < until; at += 10ms) {
+    const Nanos crept = (std::clamp<Nanos>(at, 2s, settles) - 2s) * ppm / 1'000'000;
+    studio.video({.from = at, .until = at + 10ms, .phase = crept});
+  }
+  studio.audio({.until = until});
+}
+
 inline constexpr EdgeSocket kSecond = 100;  // added to a stream's port
 
 inline void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond,

@@ -1,5 +1,4 @@
 // A step of a sender's timestamps or phase that comes together with something else.
-#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -323,8 +322,7 @@ TEST(Pause, OfHalfAPacketIsNoStep) {
   }
 }
 
-TEST(Phase, KnownIssueOfALockedPictureThatMovesByLessThanTheJitterIsFollowed) {
-  const test::KnownIssue issue("sync_error()");
+TEST(Phase, OfALockedPictureThatMovesByLessThanTheJitterIsFollowed) {
   Studio studio(kLocked);
   studio.video({.until = 2s, .delay = 1ms});
   studio.video({.from = 2s, .until = 2800ms, .delay = 800us, .phase = 200us});
