@@ -164,6 +164,18 @@ TEST(Locked, SoundGoesBackToItsOwnTimeOnceItLeavesAPictureOffTheGrid) {
   EXPECT_EQ(venue.error(3, 1), 0);
 }
 
+TEST(Locked, SpareOffTheGridPlaysBesideNoOtherSoundAsItsStallEnds) {
+  for (Nanos stall = 1700ms; stall < 1740ms; stall += 1ms) {
+    Venue venue({true, true, true, true});
+    for (const FlowId flow : {0, 1, 3, 4}) {
+      venue.send(flow, {.until = 3s, .phase = flow == 0 ? 30ms : 0ms});
+      venue.edges.inputs().pair(flow, flow < 3 ? 0 : 3, false);
+    }
+    for (const FlowId flow : {0, 1}) venue.stall(flow, 1s, stall, true);
+    venue.expect_no_pair_wrong(2900ms);
+  }
+}
+
 TEST(LipSync, OutlastsARestartOfOneStreamWhileTheOtherIsLost) {
   for (const FlowId lost : {0, 1}) {
     Venue venue;
