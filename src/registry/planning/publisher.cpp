@@ -94,7 +94,9 @@ std::optional<Hinted> Publisher::hint(SalvoKey key, const SalvoRequest& request,
     context_.channel.send(node, message);
     sure = sure && is_in_touch(node);
   });
-  if (several && context_.log->leading() && !plan.seconding) tell_followers(message, request, plan);
+  // From its election on: it hints what it holds a round trip before it can plan, and then counts on those.
+  if (several && context_.log->leader() == context_.self && !plan.seconding)
+    tell_followers(message, request, plan);
   return sure ? std::optional(hinted) : std::nullopt;
 }
 
@@ -153,9 +155,9 @@ bool Publisher::hints_were_late(const pb::Entry& entry) {
   if (way == Nanos::max()) way = 0ns;
   if (context_.time() - way * (context_.log->leading() ? 2 : 1) <= deadline) return false;
   const SalvoKey key = digest(entry.salvo().result().id());
-  const auto notice =
-      std::ranges::find(hinted_.rbegin(), hinted_.rend(), key, &decltype(hinted_)::value_type::first);
-  return notice == hinted_.rend() || notice->second > deadline;
+  // A new leader hints again once it can plan, and that repeat takes nothing from the hints before it.
+  return std::ranges::none_of(
+      hinted_, [&](const auto& notice) { return notice.first == key && notice.second <= deadline; });
 }
 
 void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {

@@ -144,6 +144,26 @@ TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {
   EXPECT_EQ(missed(), 0);
 }
 
+// Its replica hints it when it is elected, and again a round trip later, when it can plan.
+TEST_F(Lead, ASalvoThatWaitedForItsReplicaToBeElectedCutsOnItsFrame) {
+  int elected = 0;
+  for (int round = 0; round < 60; ++round) {
+    const ProcessId lost = leader();
+    const ProcessId via = follower();
+    const char* source = round % 2 == 0 ? "cam2" : "cam3";
+    sim.set_paused(lost, true);
+    const Answer answer =
+        submit(via, {.id = std::to_string(round), .routes = {route("mon1", source), route("far1", source)}});
+    ASSERT_EQ(answer->outcome, Outcome::accepted);
+    elected += registry(via).log().leading() ? 1 : 0;
+    run(200ms);
+    sim.set_paused(lost, false);
+    run(5001ms);  // so that its stall is in no margin
+  }
+  EXPECT_GE(elected, 20);
+  EXPECT_EQ(missed(), 0);
+}
+
 TEST_F(Lead, LearnsFromTakesWhatReportsDoNotShow) {
   hold_up("out1", 35ms, pb::Control::kPush);
   for (int i = 0; i < 2; ++i) take({"mon1"});
