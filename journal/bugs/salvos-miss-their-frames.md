@@ -1,10 +1,12 @@
 # Salvos miss their frames (open)
 
-Found by models that tested locks and uneven networks, and had written none of it. No fix has been tried on this code.
+Found by a model that tested uneven networks, and by the one that fixed [two](new-leaders-hints-count-as-late.md) [other](salvos-miss-on-lossy-links.md) causes.
+Each such salvo is rescheduled, and its record gives the frame on which it cut. The figures are simulated.
 
-| How it shows | Cause, by reading | Test |
+| How it shows | Cause | Test |
 |---|---|---|
-| With the leader killed, 17 of 105 salvos of 500 routes missed on real processes, and 4 of 25 with it frozen. | The frame leaves no time for an election, which an entry can need after it is named. | `drills.KnownIssue.leader-lost-under-a-big-salvo` |
-| Simulated, 22 of 97 miss on one lossy plane. | The frame is named from a forecast, with no time to ask again for a lost packet. | `drills.KnownIssue.salvos-on-a-lossy-plane` |
+| With five replicas, 5 of 40 big salvos missed when the leader froze within 8 ms of them, and none of 40 when it was killed. | A follower and the leader are no majority, so only the leader knows of the commit. The entry then waits for an election. | `drills.KnownIssue.leader-of-five-freezes` |
+| Cold takes miss for 1 to 1.5 s after a venue's links grow by 100 ms. | The frame is named from the delays that were last measured. | `drills.KnownIssue.salvo-as-a-link-grows` |
+| With some node stalling for 20 to 200 ms every second, 4 of 50 big salvos failed. | A margin covers only stalls that have become a habit, and two frames at most. | `drills.KnownIssue.salvo-as-a-source-stalls` |
 
-The first is rare in simulation: 1 of 16, and none of some 60 more that were aimed 1.5 to 4.5 ms after the sending. [The work that was set aside](../set-aside-work.md) armed a salvo before naming its frame, which is left to carry over.
+Followers that told each other what they hold would mend the first. Naming the frame only once the nodes have the media would mend the second, and stalls that begin before that. [Neither was built](../time-to-mend.md).

@@ -164,13 +164,13 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   if (again) held.ask_again_at = now + std::max(kShortestRetry, pause) - kShortestRetry / 4;
   PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
   first = line.feed.next_missing(first);
-  held.asked_to = SABOTAGED("no-repair") ? lost_to : request_missing(index, first, lost_to);
+  held.asked_to = SABOTAGED("no-repair") ? lost_to : request_missing(index, now, first, lost_to);
   asked_at_ = now;
   return held.quiet_until = now + kShortestRetry;
 }
 
 // Returns how far it has asked.
-PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber end) {
+PacketNumber Feeds::request_missing(std::size_t index, PlantTime now, PacketNumber next, PacketNumber end) {
   const Feed& feed = lines_[index].feed;
   const Held& held = held_[index];
   using enum RepairBudget::Kind;
@@ -183,6 +183,8 @@ PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, Packet
     const bool lost_not_late = next <= feed.newest();
     const bool is_loss =
         lost_not_late && held.cadence.send_time(next) - held.cadence.send_time(first + 1) < kLongestLoss;
+    // Backfill that is still on its way leaves a gap too.
+    if (is_loss && held.cadence.send_time(first) > held.joined_at + held.round_trip) losses_.note(now);
     if (!(is_loss ? asks_losses : asks_outages)) continue;
     PacketRange range = range_of(first, next);
     range.repair = true;

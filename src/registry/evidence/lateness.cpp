@@ -54,6 +54,7 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
   std::shift_right(node.delays.begin(), node.delays.end(), 1);
   node.delays.front() = std::max(believable(report.round_trip()) - round_trip - kAnswering, 0ns);
   node.write_ahead = std::max(believable(report.write_ahead()), 0ns);
+  node.loses_packets = report.loses_packets();
   for (const pb::Arrival& arrival : report.arrivals()) {
     const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);
     note(now, from, Step::entry, routes, decode_time(arrival.entry_at()), believable(arrival.entry_late()));

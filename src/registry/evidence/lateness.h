@@ -35,6 +35,9 @@ class Lateness {
   Slowness of_node(SteadyTime now, ProcessId node) const;
   Nanos stalled(SteadyTime now, ProcessId node) const;  // as in Slowness
   std::span<const Nanos> stalls(SteadyTime now, ProcessId process) const;
+  bool loses_packets(ProcessId node) const {
+    return node < processes_.size() && processes_[node].loses_packets;
+  }
 
  private:
   static constexpr std::array<std::size_t, 5> kSizes{1, 15, 127, 1'000, 10'000};  // the most routes in each
@@ -66,6 +69,7 @@ class Lateness {
     Nanos stalled{0};
     std::array<Nanos, 3> delays{};  // in its last reports
     Nanos write_ahead = kWriteAhead;
+    bool loses_packets = false;
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
 
