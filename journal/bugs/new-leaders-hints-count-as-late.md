@@ -20,5 +20,8 @@ These are all the runs on real processes, with three replicas 6 ms of round trip
 | before | 8 of 25 | | 0 of 25 |
 | the word alone | 8 of 25 | 6 of 25 | 1 of 50 |
 | fixed | 0 of 25 | 0 of 25 | 0 of 50 |
+| fixed, two plants at once, and a load of over 60 on 32 cores | 0 of 75 | 1 of 75 | 3 of 150 |
 
-**Tests.** `registry.Lead.ASalvoThatWaitedForItsReplicaToBeElected` and `drills.leader-lost-under-a-big-salvo`.
+In those last four, the entry left its replica 90 to 490 ms behind time. They were not traced. The one under a frozen leader was in a run that also missed twice with no fault.
+
+**Tests.** `registry.NewLeader` and `drills.leader-lost-under-a-big-salvo`.

@@ -60,6 +60,10 @@ foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
 endforeach()
 
+foreach(seed 3 5)
+  add_test(NAME drills.leader-lost-under-a-big-salvo-${seed} COMMAND fabric-lab drill ${here}/leader-lost-under-a-big-salvo.toml --seed ${seed} --simulate)
+endforeach()
+
 foreach(seed 887 890)
   add_test(NAME drills.site-steps-${seed} COMMAND fabric-lab drill ${here}/drawn/site-steps.toml --seed ${seed} --simulate)
 endforeach()

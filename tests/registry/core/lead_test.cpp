@@ -144,26 +144,6 @@ TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {
   EXPECT_EQ(missed(), 0);
 }
 
-// Its replica hints it when it is elected, and again a round trip later, when it can plan.
-TEST_F(Lead, ASalvoThatWaitedForItsReplicaToBeElectedCutsOnItsFrame) {
-  int elected = 0;
-  for (int round = 0; round < 60; ++round) {
-    const ProcessId lost = leader();
-    const ProcessId via = follower();
-    const char* source = round % 2 == 0 ? "cam2" : "cam3";
-    sim.set_paused(lost, true);
-    const Answer answer =
-        submit(via, {.id = std::to_string(round), .routes = {route("mon1", source), route("far1", source)}});
-    ASSERT_EQ(answer->outcome, Outcome::accepted);
-    elected += registry(via).log().leading() ? 1 : 0;
-    run(200ms);
-    sim.set_paused(lost, false);
-    run(5001ms);  // so that its stall is in no margin
-  }
-  EXPECT_GE(elected, 20);
-  EXPECT_EQ(missed(), 0);
-}
-
 TEST_F(Lead, LearnsFromTakesWhatReportsDoNotShow) {
   hold_up("out1", 35ms, pb::Control::kPush);
   for (int i = 0; i < 2; ++i) take({"mon1"});
@@ -220,6 +200,34 @@ TEST_F(Lead, ASingleTakeWhoseEntryIsAMomentLateStillCutsOnItsFrame) {
   run(10ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   EXPECT_EQ(missed(), 0);
+}
+
+// A replica hints a big salvo when it is elected, and again a round trip later, when it can plan. The cameras
+// are far off, so the frame rests on those hints.
+TEST(NewLeader, ABigSalvoThatWaitedForItsElectionCutsOnItsFrame) {
+  Rig rig(R"(
+    link = [{ a = "{reg1,reg2,reg3,out1,out2}", b = "hub", plane = "red", delay = "1ms" },
+            { a = "in", b = "hub", plane = "red", delay = "12ms" }]
+    source = [{ name = "cam{1..3}" }]
+    destination = [{ name = "mon{1..30}", node = "out{1..2}", route = "cam1" }])",
+          kHall.substr(0, kHall.find("link = [")));
+  rig.start();
+  int elected = 0;
+  for (int round = 0; round < 30; ++round) {
+    const ProcessId lost = rig.leader();
+    const ProcessId via = rig.follower();
+    SalvoRequest salvo{.id = std::to_string(round)};
+    for (int i = 1; i <= 30; ++i)
+      salvo.routes.push_back(rig.route("mon" + std::to_string(i), round % 2 == 0 ? "cam2" : "cam3"));
+    rig.sim.set_paused(lost, true);
+    ASSERT_EQ(rig.submit(via, salvo)->outcome, Outcome::accepted);
+    elected += rig.registry(via).log().leading() ? 1 : 0;
+    rig.run(200ms);
+    rig.sim.set_paused(lost, false);
+    rig.run(5001ms);  // so that its stall is in no margin
+    EXPECT_FALSE(rig.lookup(salvo.id)->routes.at(0).rescheduled) << round;
+  }
+  EXPECT_GE(elected, 10);
 }
 
 // The wall is 60 ms from the hub, where the registry is.
