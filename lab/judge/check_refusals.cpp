@@ -14,6 +14,7 @@ constexpr Nanos kRegaining = 3s;  // contact, a quorum, a path or a source, afte
 constexpr Nanos kRequestLife = 2500ms;
 constexpr std::ptrdiff_t kOverloadedAt = 64;
 constexpr std::size_t kMostWaiting = 256;
+constexpr std::size_t kFloodRoutes = 1000;
 
 // How many requests were under way at some time in a window.
 class Crowd {
@@ -67,6 +68,7 @@ class Grounds {
         {"held up for too long", &Grounds::was_held_up, true, &Grounds::took_long},
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
         {"cannot keep up", &Grounds::is_losing_frames},
+        {"so many takes from one user", &Grounds::is_of_a_flood},
         {"overloaded", &Grounds::is_overloaded},
         {"too many", &Grounds::is_overloaded},
         {"takes waiting", &Grounds::has_many_takes},
@@ -151,6 +153,15 @@ class Grounds {
   bool log_went_back() const { return faults_.may_have_lost_log({TrueTime::min(), window_.until}); }
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }
   bool names_no_destination() const { return !refused_.destination || plant_changes(); }
+
+  bool is_of_a_flood() const {
+    std::size_t routes = 0;
+    for (const Salvo& each : ledger_.salvos) {
+      if (each.due > window_.from - 2s - kRequestLife && each.due <= window_.until && &each != &salvo_)
+        routes += each.takes.size();
+    }
+    return routes > kFloodRoutes;
+  }
 
   bool names_no_flow() const {
     return plant_changes() ||

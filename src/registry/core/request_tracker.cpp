@@ -16,6 +16,7 @@ constexpr std::size_t kQuickToSurvey = 32;
 constexpr std::size_t kQuickToPlan = 24;  // routes
 constexpr std::size_t kMaxWhoBytes = 256;
 constexpr Nanos kRetry = 10ms;
+constexpr Nanos kSoon = 2s;
 constexpr Nanos kRepeatPerByte = 800ns;  // so that copies of a large request do not pile up on a slow link
 constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
 
@@ -158,11 +159,36 @@ void RequestTracker::wait_for_entry(SalvoRequest request, bool cancel, SalvoCall
     ++context_.counts.requests_shed;
     return give_up(key, waiting, "the registry is overloaded, so the request was not passed on");
   }
+  if (!cancel && is_of_a_flood(*waiting.forwarded.request)) {
+    ++context_.counts.requests_shed;
+    return give_up(
+        key, waiting,
+        "the plant has no CPU time for so many takes from one user, so the request was not passed on");
+  }
   calls_[waiting.turn] = waiting.forwarded.call;
   Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
   const auto leader = known_leader();
   if (leader && (leader == all_sent_to_ || waiting_.size() == 1)) return forward(kept, *leader);
   next_survey_ = {};  // earlier requests go first
+}
+
+// A running order may be loaded at any speed, since its cues make no work yet.
+bool RequestTracker::is_of_a_flood(const SalvoRequest& request) {
+  const auto* fire = std::get_if<ask::Fire>(&request.intent);
+  const pb::Saved* saved = fire != nullptr ? context_.state.library()->find(fire->name) : nullptr;
+  if (saved == nullptr && verb_of(request.intent) != Verb::take) return false;
+  if (request.frame && *request.frame > frame_at(context_.time() + kSoon, context_.plant.house_rate))
+    return false;
+  const auto carries_media = [&](ProcessId id) {
+    return id < context_.plant.processes.size() && context_.plant.processes[id].role != Role::registry;
+  };
+  return floods_.refuses(
+      context_.steady(),
+      {.who = request.who,
+       .key = digest(request.id),
+       .routes = saved != nullptr ? saved->count() : std::ssize(request.routes),
+       .is_strained = std::ranges::any_of(context_.transit.paths().crowded(), carries_media),
+       .others_wait = !waiting_.empty()});
 }
 
 bool RequestTracker::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWaiting; }
@@ -250,6 +276,10 @@ void RequestTracker::give_up(SalvoKey key, const Waiting& waiting, const char* c
 
 void RequestTracker::on_applied(const pb::Entry& entry) {
   if (entry.has_amend() || entry.has_settle()) return answer_stopped();
+  if (const pb::Result& salvo = entry.salvo().result();
+      entry.salvo().immediate() && abs(context_.time() - decode_time(salvo.asked())) < kSoon &&
+      !waiting_.contains(digest(salvo.id())))
+    floods_.count(context_.steady(), salvo.who(), salvo.destinations_size());
   if (waiting_.empty() || !context_.log->serving() || !(entry.has_salvo() || entry.has_cancel())) return;
   const SalvoKey key = entry.has_salvo() ? digest(entry.salvo().result().id()) : entry.cancel().key();
   std::vector<Waiting> answered;

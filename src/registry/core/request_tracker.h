@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/contacts.h"
+#include "registry/core/floods.h"
 #include "registry/core/leader.h"
 #include "registry/core/overload.h"
 #include "registry/core/sendings.h"
@@ -80,6 +81,7 @@ class RequestTracker {
   void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
   bool may_change(SalvoKey key) const;
   bool is_full() const;
+  bool is_of_a_flood(const SalvoRequest& request);
   bool is_cut_off() const;
   bool lacks_quorum() const;
   std::optional<log::Replica> known_leader() const;
@@ -113,6 +115,7 @@ class RequestTracker {
   Sendings sendings_{context_, publisher_};
   bool closed_ = false;
   Overload overload_;
+  Floods floods_;
   SteadyTime next_survey_;
   std::uint64_t turns_ = 0;
   std::map<std::uint64_t, std::uint64_t> calls_;  // of those that wait, by turn

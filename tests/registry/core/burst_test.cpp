@@ -40,5 +40,22 @@ TEST_F(Burst, IsTakenInOrderAndAllOfItIsSettled) {
   }
 }
 
+TEST_F(Burst, KeepsItsOrderThroughAChangeOfLeader) {
+  const ProcessId via = follower();
+  sim.kill(leader(), true);
+  std::vector<int> answered;
+  on(via, [&](LocalTime now) {
+    for (int i = 1; i <= 60; ++i) {
+      registry(via).submit(now, {.id = std::to_string(i), .routes = {route(fmt::format("mon{}", i), "cam2")}},
+                           [&answered, i](const Answer& answer) {
+                             if (answer->outcome == Outcome::accepted) answered.push_back(i);
+                           });
+    }
+  });
+  run(2s);
+  EXPECT_EQ(answered.size(), 60U);
+  EXPECT_TRUE(std::ranges::is_sorted(answered)) << testing::PrintToString(answered);
+}
+
 }  // namespace
 }  // namespace fabric::test
