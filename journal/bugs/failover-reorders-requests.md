@@ -8,4 +8,4 @@ Found by a model that checked a record of clients' requests, and had written non
 
 **Fix.** They go back at the front.
 
-**Test.** `registry.Burst.KeepsItsOrderThroughAChangeOfLeader`.
+**Test.** `registry.BurstAtAFailover.KeepsItsOrder`.

@@ -26,6 +26,7 @@ void Leader::try_line_again() {
 }
 
 void Leader::work_off_queue() {
+  if (active() && !deferred_.empty()) end_hold();
   while (!queue_.empty() && work_ < kRoutesInATurn) {
     const ForwardedRequest forwarded = std::move(queue_.front());
     queue_.pop_front();

@@ -40,21 +40,35 @@ TEST_F(Burst, IsTakenInOrderAndAllOfItIsSettled) {
   }
 }
 
-TEST_F(Burst, KeepsItsOrderThroughAChangeOfLeader) {
-  const ProcessId via = follower();
-  sim.kill(leader(), true);
-  std::vector<int> answered;
-  on(via, [&](LocalTime now) {
-    for (int i = 1; i <= 60; ++i) {
-      registry(via).submit(now, {.id = std::to_string(i), .routes = {route(fmt::format("mon{}", i), "cam2")}},
-                           [&answered, i](const Answer& answer) {
-                             if (answer->outcome == Outcome::accepted) answered.push_back(i);
-                           });
+TEST(BurstAtAFailover, KeepsItsOrder) {
+  for (int takes = 25; takes <= 60; takes += 7) {
+    Rig rig;
+    rig.start();
+    rig.submit({.id = "first", .routes = {rig.route("mon2", "cam3")}});
+    rig.run(1s);
+    rig.sim.inject(
+        {.kind = FaultKind::disk_slow, .start = rig.sim.now(), .targets = rig.plant.replicas, .amount = 5ms});
+    const ProcessId lost = rig.leader();
+    rig.sim.kill(lost, true);
+    std::map<ProcessId, std::vector<int>> answered;
+    for (const ProcessId via : rig.plant.replicas) {
+      if (via == lost) continue;
+      rig.on(via, [&rig, &own = answered[via], via, takes](LocalTime now) {
+        for (int i = 0; i < takes; ++i) {
+          rig.registry(via).submit(
+              now, {.id = fmt::format("{}-{}", via, i), .routes = {rig.route("mon1", "cam2")}},
+              [&own, i](const Answer& answer) {
+                if (answer->outcome == Outcome::accepted) own.push_back(i);
+              });
+        }
+      });
     }
-  });
-  run(2s);
-  EXPECT_EQ(answered.size(), 60U);
-  EXPECT_TRUE(std::ranges::is_sorted(answered)) << testing::PrintToString(answered);
+    rig.run(2s);
+    for (const auto& [via, own] : answered) {
+      EXPECT_EQ(std::ssize(own), takes);
+      EXPECT_TRUE(std::ranges::is_sorted(own)) << testing::PrintToString(own);
+    }
+  }
 }
 
 }  // namespace
