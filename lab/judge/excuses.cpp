@@ -303,7 +303,29 @@ bool Excuses::root_may_have_moved(TrueTime due) const {
   });
 }
 
+// No fault has lately touched its links, or a process on them, and it brings the whole route in time.
+bool Excuses::is_sound(Plane plane, TrueTime due) const {
+  const Plant& plant = hearing_.plant;
+  const auto has_link = [&](LinkId id) { return plant.links[id].planes.has(plane); };
+  const auto has_process = [&](ProcessId id) {
+    return std::ranges::any_of(plant.processes[id].ports,
+                               [&](const Port& port) { return has_link(port.link); });
+  };
+  const auto touches = [&](const FaultNote& fault) {
+    return fault.kind != Kind::essence && fault.kind != Kind::disk &&
+           overlaps(fault, lately(due, kLongestRecovery)) &&
+           (std::ranges::any_of(fault.links, has_link) || std::ranges::any_of(fault.processes, has_process));
+  };
+  const auto fails = [&](FlowId flow) { return flow < plant.flows.size() && plane_fails(flow, plane, due); };
+  return destination_.planes.has(plane) && std::ranges::none_of(faults_.all(), touches) &&
+         std::ranges::none_of(route_, fails);
+}
+
 bool Excuses::cover_clock_mark(TrueTime due) const {
+  // The sound plane is then alone, and its noise can mute a frame. So can stalls, in a run that has them.
+  if (hearing_.options.strict && run_.end - run_.frame > 1 &&
+      std::ranges::any_of(kPlanes, [&](Plane plane) { return is_sound(plane, due); }))
+    return false;
   const auto limit = hearing_.options.clock_mute_within;
   const bool any_router = root_may_have_moved(due);
   // Doubt stands until a measurement clears it, and none can be made over a broken link.

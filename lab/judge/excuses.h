@@ -40,6 +40,7 @@ class Excuses {
   bool stepped_while_cut_off(const FaultNote& step, ProcessId node, TrueTime due) const;
   std::ptrdiff_t clock_parts_hit(const FaultNote& fault, bool any_router) const;
   bool root_may_have_moved(TrueTime due) const;
+  bool is_sound(Plane plane, TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;
   bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;

@@ -427,7 +427,20 @@ TEST(Excuses, AStepExcusesNoClockMuteOnRoutesThatDoNotUseThatClock) {
     Stage stage;
     step_clock(stage, process, 30us);
     stage.play(30, on("mon3", 10, 20, mute_for_clock));
-    EXPECT_EQ(kinds(stage.finish()).empty(), process != "red2") << process;
+    EXPECT_EQ(kinds(stage.finish()).empty(), process == "in2") << process;
+  }
+}
+
+TEST(Excuses, NoFaultExcusesALastingClockMuteWhileOnePlaneIsSound) {
+  for (const bool both : {false, true}) {
+    Stage stage;
+    const auto& ports = stage.plant().processes[stage.plant().process_ids.at("in2")].ports;
+    stage.judge().note({.kind = Kind::delay,
+                        .from = stage.due(5),
+                        .links = {ports[0].link, ports[both ? 1 : 0].link},
+                        .amount = 100us});
+    stage.play(30, on("mon3", 10, 12, mute_for_clock));
+    EXPECT_EQ(kinds(stage.finish()).empty(), both);
   }
 }
 
