@@ -46,4 +46,10 @@ Of its 12,000 frames, 9,000 have two clocks, and 6,000 of those cross the jitter
 | 20 us on both | 156 | 5,994 | 250 | 5,994 |
 
 A calm Larkspur still mutes nothing (`Larkspur.*` in `clock_test`).
-On real processes, one plane with a stated clump of 10 ms had 145 of 7,600 frames marked, where it had had 32. That was not traced.
+On real processes, one plane with a stated clump of 10 ms had 145 of 7,600 frames marked, where it had had 32: see [its page](bugs/clumps-mute-one-plane.md).
+
+## Why a longer look does not lift the mute in jitter
+
+The least of many delays does find the offset to a microsecond or two, and the bound uses it. But a frame needs proof that no clock had stepped while it was captured, and a step of 8 ms meets about one message each way.
+Behind 20 us of jitter, a step of 21 us can leave one of them 1 us early and the other 21 us late, which stamp noise also does. Later messages say nothing of a step that has come back.
+Between 10 and about 15 us, a stricter test for early messages might still prove it. That was not tried.

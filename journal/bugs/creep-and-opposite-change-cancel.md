@@ -22,6 +22,9 @@ An unseen fall of two grown ways is no longer guessed, and a move in a long cut 
 
 The first row's "before" is with the course switched off. One of the 1,200 had a single frame muted, seconds after its last fault.
 
+**What failed.** At first any sign of a step of 3 us ended the course. In 5 us of jitter that happened all the time, and 7 of 60 runs still misaligned. Such a sign now only adds to the error, up to 8 us.
+A line was also not replaced for 3 s after a step, and 4 of 60 runs misaligned in that time.
+
 **What is left.** A creep that is as slow as wander [has a twin](../unmeasurable.md#two-histories). And a change during a restart, a step or jitter is still taken to be in the way that later undoes it.
 
 **Tests.** `Symmetry.ACreepAndAnOpposite`, `DrawnCreeps`, `AnUnseenFall`, `AQueueThatMovesToTheOtherWayInALongCut` and `LimitACreep`.

@@ -10,6 +10,9 @@ constexpr int kLeastExchanges = 6;
 // A link keeps its least delays for about this long.
 constexpr Nanos kRest = 3s;
 
+constexpr double kStill = to_double(kAgreement);
+constexpr double kSmallStep = 8000;
+
 }  // namespace
 
 void Course::start_from(const Reading& reading) {
@@ -17,6 +20,7 @@ void Course::start_from(const Reading& reading) {
   rest_ = {reading.line.at};
   looks_ = {rest_};
   exchanges_ = 0;
+  small_steps_ = 0;
   may_have_stepped_ = false;
 }
 
@@ -32,28 +36,40 @@ void Course::add(const Crossing& in, const Crossing& out) {
   compare(next_);
 }
 
-void Course::compare(const Look& look) {
+// Jitter often passes for a small step, so those only add to the error.
+void Course::look_for_step(const Look& look) {
+  double most = 0;
   for (const Look& earlier : looks_) {
     const double in = look.in - earlier.in;
     const double out = look.out - earlier.out;
-    if (std::min({std::abs(in), std::abs(out), std::abs(out - in) / 2}) > to_double(kAgreement))
-      may_have_stepped_ = true;
+    const double step = std::abs(out - in) / 2;
+    const double in_both = std::min({std::abs(in), std::abs(out), step});
+    if (in_both > kStill) most = std::max(most, in_both);
   }
+  small_steps_ += most;
+  may_have_stepped_ = may_have_stepped_ || most > kSmallStep;
+}
+
+void Course::compare(const Look& look) {
+  look_for_step(look);
   looks_.push_back(look);
   // The way out is heard of a round trip late, and a way that grows shows a look after one that shrinks.
   while (looks_.size() > 3 &&
          to_double(abs(look.at - looks_[2].at)) > start_->trip.value + look.in + look.out)
     looks_.pop_front();
-  if (std::abs(look.in + look.out - rest_.in - rest_.out) > kDelayDeadband) rest_ = look;
+  const Look least = std::ranges::min(looks_, {}, [](const Look& each) { return each.in + each.out; });
+  if (std::abs(least.in + least.out - rest_.in - rest_.out) > kStill) rest_ = least;
   // Ways that part while the round trip stays are a change of rate.
-  if (std::abs(look.out - rest_.out) > error_at(look) - error_at(rest_) + to_double(kAgreement))
-    may_have_stepped_ = true;
+  const double parted = std::min(std::abs(least.in - rest_.in), std::abs(least.out - rest_.out));
+  if (parted > error_at(look) - start_->line.error_at(rest_.at, wander_) + kStill) may_have_stepped_ = true;
 }
 
 bool Course::is_at_rest(const Reading& reading) const {
   if (!start_) return true;
   const double stray = reading.trip.value - start_->trip.value - rest_.in - rest_.out;
-  return abs(reading.line.at - rest_.at) > kRest && std::abs(stray) < 2 * kDelayDeadband;
+  // Nothing is lost by replacing a line that a step has spoilt, or a rough one of a path that has not moved.
+  const bool rough = rest_.at == start_->line.at && reading.line.rate_error < 0.75 * start_->line.rate_error;
+  return std::abs(stray) < kStill && (abs(reading.line.at - rest_.at) > kRest || may_have_stepped_ || rough);
 }
 
 std::optional<Course::Growth> Course::growth() const {

@@ -41,8 +41,11 @@ class Course {
     double out = 0;
   };
 
+  void look_for_step(const Look& look);
   void compare(const Look& look);
-  double error_at(const Look& look) const { return start_->line.error_at(look.at, wander_) + kDelayDeadband; }
+  double error_at(const Look& look) const {
+    return start_->line.error_at(look.at, wander_) + kDelayDeadband + small_steps_;
+  }
 
   double wander_;
   std::optional<Reading> start_;
@@ -50,6 +53,7 @@ class Course {
   int exchanges_ = 0;       // in that
   std::deque<Look> looks_;  // those that one step could show in
   Look rest_;               // the first with the present round trip
+  double small_steps_ = 0;  // that there may have been, in all
   bool may_have_stepped_ = false;
 };
 

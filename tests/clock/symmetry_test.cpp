@@ -8,8 +8,9 @@ namespace {
 // The link of two_sites(). No frame may play misaligned, whatever it is put through.
 class OneLink : public Network {
  public:
-  explicit OneLink(std::uint64_t seed = 0) : Network(two_sites("5ms", seed), seed) {
-    allowance = 40ms;
+  explicit OneLink(std::uint64_t seed = 0, Nanos delay = 5ms)
+      : Network(two_sites(std::to_string(delay / 1ms) + "ms", seed), seed) {
+    allowance = delay + 35ms;
     observer = id("desk");
     settle(*this, 4s);
   }
@@ -196,8 +197,7 @@ TEST(Symmetry, LimitACreepSlowerThanWanderIsTakenToBeInTheWayThatThenFalls) {
 }
 
 // One way grows, either loses as much, and both go back. Each change is sudden, creeps, or comes in a cut.
-void plays_just_while_even(std::uint64_t seed) {
-  OneLink link(seed);
+void plays_just_while_even(OneLink& link, std::uint64_t seed) {
   Dice dice(seed, 3);
   const int parts = 60;
   const Nanos part = dice.chance(0.6) ? dice.between(800ns, 2us) : dice.between(2us, 30us);
@@ -225,7 +225,41 @@ void plays_just_while_even(std::uint64_t seed) {
 TEST(Symmetry, DrawnCreepsPlayJustWhileTheyAreSymmetric) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
-    plays_just_while_even(seed);
+    OneLink link(seed);
+    plays_just_while_even(link, seed);
+  }
+}
+
+TEST(Symmetry, DrawnCreepsAreMeasuredInSlightJitterAndSoonAfterAStep) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    OneLink jittery(seed);
+    jittery.jitter(5us, 60s);
+    plays_just_while_even(jittery, seed);
+    OneLink stepped(seed);
+    stepped.step(100us);
+    stepped.pass(2s);
+    plays_just_while_even(stepped, seed);
+  }
+}
+
+// Neither may be entered as a change of path.
+TEST(Symmetry, AStepOrAChangeOfRateInAQueueLeavesNoMute) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    OneLink link(seed);
+    Dice dice(seed, 4);
+    const Nanos queue = dice.between(50us, 1ms);
+    const double ppm = (seed % 2 == 0 ? 1 : -1) * std::pow(100, dice.fraction()) / 5;
+    link.change(queue, 0us, dice.between(500ms, 4s));
+    if (seed % 3 == 0) {
+      link.step(dice.between(-60us, 60us));
+    } else {
+      link["away"].oscillator.change_rate(link.now(), ppm);
+    }
+    link.pass(dice.between(500ms, 4s));
+    if (seed % 3 == 1) link["away"].oscillator.change_rate(link.now(), -ppm);
+    link.change(-queue, 0us, 6s);
+    EXPECT_GT(link.run(1s).proven, 0U) << seed;
   }
 }
 
