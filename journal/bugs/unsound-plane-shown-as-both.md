@@ -13,5 +13,6 @@ Found by a model that tested the clocks on real processes and had written none o
 
 **What failed.** We first doubted a plane until its next loss of any length was overdue. One whose routers had failed three times then took over 5 s to count again, which `drills.router-loss` forbids.
 So losses of over 25 ms still count for 3 s only, as do those over 30 s apart. We also counted spells of loss as one, and a link that was congested every few seconds then stayed `single` long after.
+So did one with frequent short cuts, while one long wait between them was enough. Both waits must now be over 3 s, so a plane with irregular losses is still `both` between some.
 
 **Open.** `why --at` does not know of a plane's bounds in the past.

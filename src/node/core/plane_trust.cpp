@@ -36,7 +36,9 @@ void PlaneTrust::Losses::note(PlantTime now, bool stray) {
   if (stray) strays = std::min(strays + 1, kHabit);
   if (since >= kMemory && strays < kHabit) return;
   lossy_at = now;
-  doubt = strays < kHabit ? kDoubt : std::max({kDoubt, 2 * before, 2 * since});
+  // One long lull among frequent losses does not make them rare.
+  const bool rare = strays == kHabit && std::min(before, since) > kDoubt;
+  doubt = rare ? 2 * std::max(before, since) : kDoubt;
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
