@@ -57,14 +57,14 @@ class LongShow(unittest.TestCase):
         self.assertGreater(len(packets), 15_000)
         self.assertEqual({after[0] - sum(before) for before, after in pairwise(packets)}, {0})
 
-    @known_issue("no such process")
-    def test_known_issue_a_unit_starts_a_process_with_an_accented_name(self) -> None:
+    def test_a_unit_starts_a_process_with_an_accented_name(self) -> None:
         """systemd gives %i escaped."""
         self.assertIn("--name %i", (ROOT / "packaging/process.service.in").read_text())
         (self.folder / "plant.toml").write_text(re.sub(r"\bout\b", "régie", PLANT_FILE.read_text()))
-        command = ["timeout", "20", FABRIC, "node", "plant.toml", "--name", r"r\xc3\xa9gie", "--dir", "run"]
-        done = subprocess.run(command, cwd=self.folder, text=True, capture_output=True)
-        self.assertNotIn(r"r\xc3\xa9gie", done.stderr, "no such process")
+        for name, cause in ((r"r\xc3\xa9gie", "régie is a node"), (r"r\xc3\xa9gi", '"régi"')):
+            command = [FABRIC, "router", "plant.toml", "--name", name, "--dir", "run"]
+            done = subprocess.run(command, cwd=self.folder, text=True, capture_output=True)
+            self.assertIn(cause, done.stderr)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #include "app/launch/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <regex>
 
 #include "app/launch/credentials_command.h"
 #include "app/launch/succession.h"
@@ -9,6 +10,14 @@
 
 namespace fabric::launch {
 namespace {
+
+// systemd writes an accent in a unit's name as \xc3\xa9. Its own %I would also turn each dash into a slash.
+std::string unescaped_instance(std::string name) {
+  const std::regex escape(R"(\\x([0-9a-f]{2}))");
+  for (std::smatch found; std::regex_search(name, found, escape);)
+    name.replace(found[0].first, found[0].second, 1, static_cast<char>(std::stoi(found[1], nullptr, 16)));
+  return name;
+}
 
 void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("plant", options.plant_file, "The plant file")->required();
@@ -37,7 +46,9 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.footer("Example:\n  fabric " + command.get_name() +
                  " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
-  command.add_option("--name", options->name, "Its name in the plant file")->required();
+  command.add_option("--name", options->name, "Its name in the plant file")
+      ->required()
+      ->transform(unescaped_instance);
   command.add_flag("--as-kept", options->plant.as_kept,
                    "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
