@@ -59,6 +59,8 @@ class AsRun(unittest.TestCase):
         wait_until(lambda: self.plant.get("/api/v1/plant")["frame"] > named + 10, "the cue has passed")
         self.start(node)
         wait_until(lambda: "resumed" in self.plant.fabric("history", "cue").stdout, "the node starts on it")
+        # The history goes by the node's report, and a look-up by the log, which has that a moment later.
+        wait_until(lambda: "restarted" in self.plant.fabric("lookup", "cue").stdout, "the log has that")
         frame = self.plant.get("/api/v1/history/cue")["routes"][0]["levels"][0]["frame"]
         for command in ("history", "lookup"):
             self.assertIn(f"from source frame {frame}", self.plant.fabric(command, "cue").stdout)
