@@ -6,3 +6,4 @@ Found by a model that reviewed the code, and had written none of it. Had either 
 `Legs::offset_of` asserted what each of its callers checks, and has an answer without it, so that assertion is gone.
 
 **Test.** `HostilePackets.OfSoundOnTwoLegsEndNoNodeAndItPlaysAgain` draws steps of up to half the timestamps' range, among short, lost and reordered packets.
+It reached neither assertion before the change, so no stream is known that does.

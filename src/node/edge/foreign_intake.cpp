@@ -177,7 +177,7 @@ ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
     take_phase();
     note_step(piece.time);
   }
-  note_phase(piece, !stepped && steps_.phase_ticks() != phase_before);
+  note_phase(piece, stepped ? 0 : steps_.phase_ticks() - phase_before);
   store(piece, leg);
   return stepped ? Event::stepped : Event::none;
 }
@@ -187,11 +187,12 @@ void ForeignStream::take_phase() {
   creeps_.clear();
 }
 
-void ForeignStream::note_phase(const Piece& piece, bool crept) {
+void ForeignStream::note_phase(const Piece& piece, std::int64_t crept) {
   constexpr std::size_t kMostPictures = 1024;  // more than a buffer holds
-  if (!crept && !piece.off_phase) return;
+  if (crept == 0 && !piece.off_phase) return;
+  crept_ += time_of(crept);
   const std::int64_t index = frame_index(flow_.format, piece.place.ticks - steps_.phase_ticks());
-  if (crept) creeps_[index] = time_of(steps_.phase_ticks());
+  if (crept != 0) creeps_[index] = time_of(steps_.phase_ticks());
   if (piece.off_phase) off_phase_.insert(index);
   // If only their timestamps prove to have stepped, the pictures that showed it were in step after all.
   if (const std::optional<Step>& step = last_step(); step && step->at == piece.time && step->measured)

@@ -135,8 +135,10 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
       return;
   }
   if (abs(target - stream.origin()) <= 2us || stream.nudge_to(now, target)) return;
-  // What the buffers hold from before a step was in step where it lay.
-  const bool stepped = now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
+  // What the buffers hold from before a step was in step where it lay, unless that only undoes a creep.
+  const bool undoes_creep =
+      now - leader.disturbed() >= kWindow && abs(target - stream.origin()) < kTwoSamples;
+  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
   if (stream.move_to(now, target, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
 }
 

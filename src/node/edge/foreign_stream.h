@@ -73,6 +73,7 @@ class ForeignStream final : public Input {
 
   // Takes up a creep of the phase as the picture that showed it comes to play. Returns whether it has.
   bool creep(PlantTime now);
+  Nanos crept() const { return crept_; }  // in all, by the pictures that have arrived
 
   // Moves sound with no gap, if that is by no more than a sample. Returns whether it has.
   bool nudge_to(PlantTime now, PlantTime origin);
@@ -127,7 +128,7 @@ class ForeignStream final : public Input {
   bool is_admitted(PlantTime now, const Identity& sender);
   void forget_content();
   void take_phase();
-  void note_phase(const Piece& piece, bool crept);
+  void note_phase(const Piece& piece, std::int64_t crept);
   void note_step(PlantTime now);
   void take_report();
 
@@ -153,6 +154,7 @@ class ForeignStream final : public Input {
   // Of pictures, by their index in the buffer.
   std::map<std::int64_t, Nanos> creeps_;  // the phase from each on
   std::set<std::int64_t> off_phase_;
+  Nanos crept_{0};
 
   std::uint32_t generation_ = 0;
   bool running_ = false;

@@ -66,10 +66,25 @@ Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& lead
   return abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
 }
 
+// A camera's crystal may time both streams while another clock stamps them. What shows in the picture as a
+// creep then shows in the sound as tiny steps, which must be believed as the creep was, or the two would
+// part.
+Nanos LipSync::share_creep(const ForeignStream& stream, const ForeignStream& leader) {
+  const std::optional<Step>& step = stream.last_step();
+  if (!step || std::exchange(stepped_at_, step->at) == step->at) return 0ns;
+  const Nanos crept = leader.crept() - std::exchange(crept_by_then_, leader.crept());
+  const bool alike =
+      abs(step->taken_off) < kTwoSamples && abs(crept - step->taken_off) < abs(step->taken_off) * 3 / 4;
+  if (!alike || step->at <= shared_at_) return 0ns;
+  shared_at_ = step->at;
+  return step->taken_off;
+}
+
 // A locked picture that is captured off the grid plays on it, and its sound goes with it.
 PlantTime LipSync::place_locked(const ForeignStream& sound, const ForeignStream& leader) {
   if (std::max(sound.started(), leader.started()) > shared_at_) shared_ = 0ns;
-  if (!sound.on_trial() && !leader.on_trial()) shared_ += share_step(sound, leader);
+  if (!sound.on_trial() && !leader.on_trial())
+    shared_ += share_step(sound, leader) + share_creep(sound, leader);
   return sound.stamped_origin() - sound.bridged() - leader.phase() + shared_;
 }
 
@@ -130,6 +145,7 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     basis_ = afresh ? best.basis : std::min(best.basis, before.basis_);
     leader_phase_ = leader.phase();
     shared_at_ = now;
+    crept_by_then_ = leader.crept();
     // A dispute ends with the stream that stepped, whose new start is believed like any other.
     const bool settled = before.disputed_ && stream.bridged() == 0ns && leader.bridged() == 0ns;
     if (before.leader_ == &leader && !settled) {
@@ -176,7 +192,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
   const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
   here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
-  here += share_step(stream, leader);
+  here += share_step(stream, leader) + share_creep(stream, leader);
 
   const auto adopt = [&] {
     basis_ = best.basis;

@@ -77,6 +77,7 @@ class LipSync {
   };
 
   Nanos share_step(const ForeignStream& stream, const ForeignStream& leader);  // returns the move that is due
+  Nanos share_creep(const ForeignStream& stream, const ForeignStream& leader);  // likewise
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
@@ -88,8 +89,10 @@ class LipSync {
   const ForeignStream* leader_ = nullptr;
   Basis basis_ = Basis::arrival;
   Nanos leader_phase_{0};
-  PlantTime shared_at_;  // no step until then is shared again
-  Nanos shared_{0};      // such moves of a locked stream together
+  PlantTime shared_at_;     // no step until then is shared again
+  Nanos shared_{0};         // such moves of a locked stream together
+  PlantTime stepped_at_;    // the stream's last step
+  Nanos crept_by_then_{0};  // its leader
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
   Nanos usual_{0};   // how much later than its leader it came, when it was placed

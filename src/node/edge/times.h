@@ -18,6 +18,9 @@ inline constexpr Nanos kRounding = 1ms;
 inline constexpr std::int64_t kExactTicks = 2;
 inline constexpr int kSureOfPhase = 3;  // frames
 
+// The least step of sound, rounded up.
+inline constexpr Nanos kTwoSamples = 43us;
+
 // Arrival tells a smaller jump from a pause only over many packets, and never beyond doubt.
 inline constexpr Nanos kSmallJump = 2ms;
 inline constexpr Nanos kSmallJumpsTrial = 500ms;

@@ -68,6 +68,39 @@ TEST(Creep, CostsNoPictureThatASlowerLegFills) {
   EXPECT_NEAR(studio.count("edge_samples_nudged"), 19, 1);
 }
 
+// The camera's crystal times its sound too, and PTP stamps both, so its content needs no move at all.
+std::vector<Played> play_free_running(const char* source, int one_in) {
+  Studio studio(source);
+  studio.both({.until = 60s});
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+    const std::int64_t rate = sent.first == Studio::kVideo ? kVideoClockRate : kSampleRate;
+    const std::uint32_t stamp = wire::get32(&sent.second[4]);
+    const auto first = static_cast<std::uint32_t>(scale_floor(epoch_ns(kBegin), rate, kNanosPerSecond));
+    wire::put32(&sent.second[4], stamp + wrapped_lead(stamp, first) / one_in);
+    studio.arrivals.insert({at + (at - kBegin) / one_in, std::move(sent)});
+  }
+  return studio.play(59s);
+}
+
+TEST(Creep, OfPictureAndSoundTogetherDoesNotPartThem) {
+  for (const char* source : {"", kLocked}) {
+    for (const int one_in : {-50'000, -20'000, 20'000, 50'000}) {
+      SCOPED_TRACE(testing::Message() << source << ' ' << one_in);
+      const std::vector<Played> frames = play_free_running(source, one_in);
+      int worst = 0;
+      for (const Played& frame : frames)
+        worst = std::max(worst, frame.clean() ? std::abs(frame.sync_error()) : 0);
+      EXPECT_LE(worst, 3);
+      EXPECT_LT(marked(frames), std::ssize(frames) / 8);
+    }
+  }
+}
+
+TEST(Creep, KnownIssueOfPictureAndSoundTogetherLeavesThemWithinASample) {
+  const test::KnownIssue issue("sync_error()");
+  expect_nothing_wrong(play_free_running("", 20'000));
+}
+
 TEST(Creep, LeavesDelayedSoundPlaying) {
   Studio studio;
   send_creeping(studio, 100, 6s, 6s);
