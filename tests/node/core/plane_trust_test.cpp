@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/hand_over_state.pb.h"
+#include "tests/known_issue.h"
 
 namespace fabric {
 namespace {
@@ -193,6 +194,16 @@ TEST_F(PlaneTrustTest, APlaneIsDoubtedBetweenRareLossesUntilTheNextIsOverdue) {
   EXPECT_FALSE(trusted(old_));
   pass(old_, 2s);
   EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareBursts) {
+  const test::KnownIssue issue("between its bursts");
+  pass(old_, 2s);
+  for (int burst = 0; burst < 10; ++burst) {
+    pass(old_, 50ms, Fate::lost);
+    pass(old_, 6s);
+  }
+  EXPECT_FALSE(trusted(old_)) << "between its bursts";
 }
 
 }  // namespace
