@@ -260,12 +260,20 @@ TEST_F(KeptLog, AReplicaWhoseDiskStallsVouchesForNothingThatItHasNotApplied) {
                  .end = world_.now() + 2s,
                  .targets = {id_of(slow)},
                  .amount = 60s});
-  for (const char* id : {"first", "second", "third"}) {
-    take(id, "cam2");
-    push_out_of_history(id);
-  }
-  wait(30s);
-  EXPECT_THAT(all(slow), ElementsAre("first cut cam2", "second cut cam2", "third cut cam2"));
+  // The leader sends no more once 4 MiB are unacknowledged.
+  const std::vector<std::string> routes(10'000, fmt::format(R"({{"destination": "{:0100}"}})", 0));
+  for (int salvo = 0; salvo < 6; ++salvo)
+    request("reg1", "POST", "/api/v1/salvos",
+            fmt::format(R"({{"id": "s{}", "routes": [{}]}})", salvo, fmt::join(routes, ",")));
+  take("unsent", "cam2");
+  wait(6s);
+  kill(slow);
+  push_out_of_history("unsent");
+  take("later", "cam2");
+  push_out_of_history("later");
+  start(slow);
+  wait(15s);
+  EXPECT_THAT(all(slow), ElementsAre("unsent cut cam2", "later cut cam2"));
 }
 
 TEST_F(KeptLog, ACueThatWasCancelledWhileAReplicaWasAwayIsCopiedToIt) {
@@ -301,16 +309,17 @@ TEST_F(KeptLog, AReplayThatCannotWaitForTheDiskDisownsNothing) {
   take("old", "cam2");
   wait(5s);
   const std::string period = fmt::format("since={}&until={}", began_, now());
-  const std::vector<std::string_view> routes(10'000, R"({"destination": "x"})");
-  for (int salvo = 0; salvo < 51; ++salvo)
-    request("reg1", "POST", "/api/v1/salvos",
-            fmt::format(R"({{"id": "s{}", "routes": [{}]}})", salvo, fmt::join(routes, ",")));
   wait(5s);
   for (const char* replica : kReplicas) {
     kill(replica);
     disk(replica).set_full(true);
     start(replica);
   }
+  wait(5s);
+  const std::vector<std::string_view> routes(10'000, R"({"destination": "x"})");
+  for (int salvo = 0; salvo < 51; ++salvo)
+    request("reg1", "POST", "/api/v1/salvos",
+            fmt::format(R"({{"id": "s{}", "routes": [{}]}})", salvo, fmt::join(routes, ",")));
   wait(10s);
   for (const char* replica : kReplicas) disk(replica).set_full(false);
   wait(10s);
