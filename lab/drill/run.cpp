@@ -10,6 +10,7 @@
 #include "app/launch/placement.h"
 #include "host/faults/json_fields.h"
 #include "host/runtime/pin.h"
+#include "lab/drill/as_run_audit.h"
 #include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
@@ -29,6 +30,7 @@ constexpr double kFullShare =
     0.57;  // of the CPUs for media: the least at which the manual lets a plane stay shed
 constexpr Nanos kLoadSample = 500ms;
 constexpr std::size_t kViolationsShown = 10;
+constexpr std::uint64_t kSeedsPerWipe = 4;  // since it adds some seconds to a drill
 
 // 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.
 constexpr TrueTime kBothWrap{Nanos{scale_floor(2'514LL << 32, kNanosPerSecond, 6'000)}};
@@ -222,6 +224,10 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
     harness->flush();
     judge.finish(harness->now());  // it must let go of the rings before the harness does
     throw;
+  }
+  if (!real) {
+    for (const Violation& violation : audit_as_run(whole, *harness, judge, drill.seed % kSeedsPerWipe == 0))
+      add_violation(report, violation);
   }
   conclude(drill, leeway, report);
   // A real run cannot be repeated, so what it leaves is all that its charges can ever be traced by.

@@ -16,7 +16,11 @@ constexpr Nanos kTimeToStop = 2s;
 class SimulatedPlant final : public Harness {
  public:
   SimulatedPlant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge)
-      : world_(plant, seed, start, start_role) {
+      : world_(plant, seed, start,
+               [this](const Plant& own, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
+                 options.as_run.storage = as_run_disk(id);
+                 return start_role(own, id, io, at, options);
+               }) {
     world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
     world_.on_output = [this, &judge](ProcessId node) { judge.scan(world_.now(), node); };
     world_.on_added_ring = [&judge](DestinationId id, Bytes ring) { judge.attach_added(id, ring); };
@@ -41,7 +45,14 @@ class SimulatedPlant final : public Harness {
     world_.at(now() + kRequestTimeout, [once] { once(std::nullopt); });
   }
 
-  void inject(const Fault& fault) override { world_.inject(fault); }
+  void inject(const Fault& fault) override {
+    world_.inject(fault);
+    if (fault.kind != FaultKind::disk_full) return;
+    for (const ProcessId id : fault.targets) {
+      at(std::max(now(), fault.start), [this, id] { as_run_disk(id)->set_full(true); });
+      at(std::max(now(), fault.end), [this, id] { as_run_disk(id)->set_full(false); });
+    }
+  }
   void begin(const Weather& weather) override { world_.begin(weather); }
   void keep_editions() override { world_.keep_editions(); }
   void charge_for_work() override { world_.charge_for_work(); }
@@ -66,6 +77,10 @@ class SimulatedPlant final : public Harness {
     if (change == DiskChange::old) disk = saved_[replica];
     if (change == DiskChange::empty) disk.erase();
     if (change == DiskChange::corrupt) disk.corrupt();
+    as_run::MemoryStorage& as_run = *as_run_disk(replica);
+    if (change == DiskChange::save) saved_as_run_[replica] = as_run;
+    if (change == DiskChange::old) as_run = saved_as_run_[replica];
+    if (change == DiskChange::empty) as_run = {};
   }
 
   void take_edition(const Plant& edition) override {
@@ -83,6 +98,12 @@ class SimulatedPlant final : public Harness {
   }
 
  private:
+  const std::shared_ptr<as_run::MemoryStorage>& as_run_disk(ProcessId id) {
+    return as_run_disks_.try_emplace(id, std::make_shared<as_run::MemoryStorage>()).first->second;
+  }
+
+  std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> as_run_disks_;
+  std::map<ProcessId, as_run::MemoryStorage> saved_as_run_;
   Simulation world_;
   const Plant* edition_ = &world_.plant();
   std::map<ProcessId, log::MemoryStorage> saved_;

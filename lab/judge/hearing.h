@@ -56,6 +56,8 @@ void time_takes(Hearing& hearing);
 void check_refusals(Hearing& hearing);
 void check_withdrawals(Hearing& hearing);
 void check_as_run(Hearing& hearing);
+struct LogAsRead;
+void check_as_run_log(Hearing& hearing, const LogAsRead& log);
 void check_status(Hearing& hearing);
 void check_warnings(Hearing& hearing);
 

@@ -345,6 +345,13 @@ Verdict Judge::finish(TrueTime now) {
   return std::move(verdict);
 }
 
+std::vector<Violation> Judge::audit(const LogAsRead& log, TrueTime until) {
+  State& state = *state_;
+  Hearing hearing{state.plant, state.options, state.tapes, state.ledger, state.faults, state.measured, until};
+  check_as_run_log(hearing, log);
+  return std::move(hearing.verdict.violations);
+}
+
 boost::json::object Judge::testify() {
   State& state = *state_;
   state.stop_reading();

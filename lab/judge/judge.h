@@ -12,6 +12,8 @@
 
 namespace fabric::lab {
 
+struct LogAsRead;
+
 // A run goes: attach the rings; watch or scan until all_playing; begin; traffic and faults; end; a few
 // quiet seconds with lookups and a last list of destinations; finish. Any thread may make any call.
 class Judge {
@@ -63,6 +65,10 @@ class Judge {
   std::vector<std::string> last_accepted();
 
   Verdict finish(TrueTime now);
+
+  // After `finish`: what is false in a replica's as-run log, or lacking of the frames that were due by
+  // `until`.
+  std::vector<Violation> audit(const LogAsRead& log, TrueTime until);
 
   // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.
   boost::json::object testify();
