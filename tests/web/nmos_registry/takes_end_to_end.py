@@ -117,6 +117,177 @@ class Waiting(Takes):
         time.sleep(2)
         self.assertEqual(self.box.patches(self.speaker), [])
 
+    def test_a_take_fails_if_its_receiver_stays_away(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(6))
+        self.leave()
+        self.failure_of(salvo)
+        self.assertEqual(self.box.patches(self.speaker), [])
+        wait_until(lambda: "waiting" not in self.row().get("alarm", "waiting"), "only its alarm is left")
+        self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
+        self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
+
+    def test_a_refusal_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.refusals = [400]
+        salvo = self.take("mic", frame=self.frame_in(4), require="all")
+        self.failure_of(salvo)
+        self.pass_frame_of(salvo)
+        self.assertEqual(self.row("mon1")["wanted"]["video"], "cam1")
+        self.assertIn('"speaker" was refused', self.routes_of(salvo)[1]["reason"])
+
+    def test_a_refusal_stops_no_other_salvo(self) -> None:
+        self.box.refusals = [400]
+        salvo = self.take("mic", frame=self.frame_in(4))
+        self.failure_of(salvo)
+        wait_until(lambda: self.row("mon1")["wanted"]["video"] == "cam2", "the rest cuts")
+
+    def refused_beside(self, box: devices.Box) -> tuple[Json, Json]:
+        """Returns a salvo that the speaker has refused, and its other receiver, which is on that box."""
+        device = self.add("device", devices.device(self.node, box.url))
+        other = self.add("receiver", devices.receiver("other", device))
+        self.box.refusals = [503] * 5 + [400]  # so the other has its take by then
+        routes = [{"destination": name, "source": "mic"} for name in ("speaker", "other")]
+        body = {"id": "all", "frame": self.frame_in(3), "require": "all", "routes": routes}
+        salvo = self.plant.post(body)[1]
+        wait_until(lambda: self.routes_of(salvo)[1]["state"] == "failed", "the other take ends")
+        return salvo, other
+
+    def test_a_refusal_takes_the_salvo_back_from_other_devices(self) -> None:
+        box = self.serve("127.0.0.1")
+        salvo, other = self.refused_beside(box)
+        self.assertEqual(box.patches(other)[-1], {"activation": {"mode": None}})
+        self.assertRegex(self.routes_of(salvo)[1]["reason"], "another was refused$")
+        self.assertNotIn("alarm", self.row("other"))
+
+    def assert_that_a_lasting_refusal_stops_a_salvo(self) -> None:
+        """A round is made again if the leader changed (see NewLeader), and once if the host stalled."""
+        pauses: list[float] = []
+
+        def is_stopped() -> bool:
+            term = self.plant.get("/api/v1/admin/log")["term"]
+            salvo = self.take("mic", frame=self.frame_in(3), require="all")
+            if self.is_stopped(salvo):
+                return True
+            if self.plant.get("/api/v1/admin/log")["term"] == term:
+                due = due_of(salvo)
+                calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
+                pauses.append(max(later - each for each, later in pairwise(calls)))
+                self.assertTrue(len(pauses) == 1 and pauses[0] > 0.06, f"it was not stopped: {pauses}")
+            return False
+
+        wait_until(is_stopped, "one leader meets all the refusals")
+
+    def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.refusals = [500] * 10_000
+        self.assert_that_a_lasting_refusal_stops_a_salvo()
+
+    def test_a_500_that_is_too_slow_to_repeat_stops_a_salvo_that_requires_all(self) -> None:
+        """The first comes over 0.5 s before the cut, and a second would come too late to stop it."""
+        self.box.refusals = [500] * 10_000
+        self.box.delay_of_patch = 0.455
+
+        def is_stopped_by_the_first() -> bool:
+            term = self.plant.get("/api/v1/admin/log")["term"]
+            salvo = self.take("mic", frame=self.frame_in(3), require="all")
+            stopped = self.is_stopped(salvo)
+            answers = [due_of(salvo) - each for each in self.box.times if each > due_of(salvo) - 1.1]
+            in_time = len(answers) > 1 and answers[1] > 0.5  # the first is for the SDP
+            is_fair = in_time and self.plant.get("/api/v1/admin/log")["term"] == term
+            self.assertTrue(stopped or not is_fair, "the salvo cut in part")
+            return stopped
+
+        wait_until(is_stopped_by_the_first, "one leader meets the refusal in time")
+
+    def test_a_lasting_503_for_the_sdp_stops_a_salvo_that_requires_all(self) -> None:
+        self.box.status_of_get = 503
+        self.assert_that_a_lasting_refusal_stops_a_salvo()
+
+    def take_and_stopped_salvo(self) -> tuple[Json, Json]:
+        """Both name the speaker, and one frame."""
+        box = self.serve("127.0.0.1")
+        device = self.add("device", devices.device(self.node, box.url))
+        self.add("receiver", devices.receiver("other", device))
+        box.refusals = [400]
+        first = self.take("mic", frame=self.frame_in(4))
+        routes = [{"destination": "other", "source": "mic"}, {"destination": "speaker", "source": None}]
+        body = {"id": str(uuid.uuid4()), "frame": first["frame"], "require": "all", "routes": routes}
+        return first, self.plant.post(body)[1]
+
+    def test_a_stopped_salvo_leaves_an_earlier_take_on_its_frame(self) -> None:
+        first, stopped = self.take_and_stopped_salvo()
+        self.handed_over(first)
+        wait_until(lambda: self.routes_of(stopped)[1]["state"] == "failed", "the stopped take ends")
+        self.assertEqual([each.get("sender_id") for each in self.box.patches(self.speaker)], [self.mic["id"]])
+
+    def test_a_stopped_salvo_between_two_takes_on_its_frame_leaves_only_the_later(self) -> None:
+        first, _ = self.take_and_stopped_salvo()
+        second = self.add("sender", devices.sender("second", self.device, self.flow, f"{self.box.url}/sdp"))
+        self.handed_over(self.take("second", frame=first["frame"]))
+        given = {each["sender_id"] for each in self.box.patches(self.speaker) if "sender_id" in each}
+        self.assertEqual(given, {second["id"]})
+
+    def test_a_stopped_salvo_is_not_handed_over_by_a_call_that_was_under_way(self) -> None:
+        box, slow = self.serve("127.0.0.1"), self.serve("127.0.0.1")
+        device = self.add("device", devices.device(self.node, box.url))
+        other = self.add("receiver", devices.receiver("other", device))
+        self.add("sender", devices.sender("slow", self.device, self.flow, f"{slow.url}/sdp"))
+        slow.may_answer.clear()
+        self.addCleanup(slow.may_answer.set)
+        self.box.refusals = [400]
+        routes = [{"destination": "speaker", "source": "mic"}, {"destination": "other", "source": "slow"}]
+        body = {"id": "all", "frame": self.frame_in(3), "require": "all", "routes": routes}
+        salvo = self.plant.post(body)[1]
+        self.pass_frame_of(salvo)
+        slow.may_answer.set()
+        wait_until(lambda: self.routes_of(salvo)[1]["state"] == "failed", "the other take ends")
+        self.assertEqual([each for each in box.patches(other) if each["activation"]["mode"]], [])
+
+    def test_a_device_that_will_not_give_its_take_back_raises_an_alarm(self) -> None:
+        box = self.serve("127.0.0.1")
+        box.refusals = [202] + [500] * 1000
+        self.refused_beside(box)
+        wait_until(lambda: "may have cut" in self.row("other").get("alarm", ""), "it has an alarm")
+
+    def test_a_take_is_listed_as_waiting(self) -> None:
+        route = {"destination": "speaker", "source": "mic"}
+        self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})
+        waiting = self.plant.get("/api/v1/history?waiting=true")
+        self.assertEqual([(each["id"], each["results"]) for each in waiting], [("cue", {"waiting": 1})])
+
+    def test_a_take_fetches_the_sdp_from_where_its_sender_has_it_by_then(self) -> None:
+        moving = devices.sender("moving", self.device, self.flow, f"{self.box.url}/secret")
+        self.add("sender", moving)
+        salvo = self.take("moving", frame=self.frame_in(6))
+        self.add("sender", {**moving, "manifest_href": f"{self.box.url}/sdp"})
+        self.handed_over(salvo)
+        self.assertNotIn(("/secret", None), self.box.requests)
+
+    def test_a_take_fails_if_its_sender_stays_away(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(6))
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/senders/{self.mic['id']}")[0], 204)
+        self.assertIn('"mic" is no longer registered', self.failure_of(salvo))
+        self.assertEqual(self.box.patches(self.speaker), [])
+
+    def test_a_take_that_waits_for_a_receiver_that_has_gone_has_not_failed(self) -> None:
+        self.take("mic", frame=self.frame_in(HOUR))
+        self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")
+        wait_until(lambda: "alarm" in self.row("speaker"), "it shows as gone")
+        self.assertRegex(self.plant.get("/metrics"), r"fabric_status_failed_third_parties\{.*\} 0")
+
+    def test_a_restore_cancels_a_take_and_names_the_lock_that_it_lifts(self) -> None:
+        backup = self.plant.dir / "backup.json"
+        wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
+        self.add("receiver", devices.receiver("other", self.device))
+        self.assertEqual(self.lock("other")[0], 201)
+        route = {"destination": "speaker", "source": "mic"}
+        salvo = self.plant.post({"id": "cue", "frame": self.frame_in(HOUR), "routes": [route]})[1]
+
+        preview = self.plant.call("POST", "/api/v1/admin/restore", backup.read_text())[1]
+        self.assertIn("the lock on other: locked by ada: on air", preview["may_lose"])
+        restore = f"/api/v1/admin/restore?confirm={self.plant.get('/api/v1/admin/log')['epoch']}"
+        self.assertEqual(self.plant.call("POST", restore, backup.read_text())[0], 201)
+        wait_until(lambda: self.plant.call("GET", "/api/v1/salvos/cue")[0] == 200, "it has a quorum again")
+        self.assertEqual(self.state_of(salvo), "cancelled")
+
     def test_a_restore_does_not_split_a_cue_that_the_device_already_holds(self) -> None:
         backup = self.plant.dir / "backup.json"
         wait_until(lambda: self.plant.fabric("backup", str(backup)).returncode == 0, "it has a quorum")
