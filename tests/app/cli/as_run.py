@@ -1,11 +1,13 @@
 """The as-run log on real processes and disks, as the command line gives it."""
 import csv
+import json
 import os
 import select
 import shutil
 import signal
 import subprocess
 import unittest
+import urllib.request
 from pathlib import Path
 
 from running_plant import RunningPlant, wait_until
@@ -64,6 +66,22 @@ class AsRun(unittest.TestCase):
         frame = self.plant.get("/api/v1/history/cue")["routes"][0]["levels"][0]["frame"]
         for command in ("history", "lookup"):
             self.assertIn(f"from source frame {frame}", self.plant.fabric(command, "cue").stdout)
+
+    def test_a_file_of_0_7_0_gives_the_lines_that_it_gave_then(self) -> None:
+        stored = Path(__file__).with_name("as-run-of-0.7.0")
+        then = json.loads((stored / "lines.json").read_text())
+        replica = self.plant.processes["reg3"]
+        self.kill("reg3")
+        Path(replica["data_dir"], "as-run.sqlite-wal").unlink(missing_ok=True)
+        shutil.copy(stored / "as-run.sqlite", replica["data_dir"])
+        self.start("reg3")
+        wait_until(lambda: "started" in self.results("reg3"), "reg3 answers")
+        period = f"since={then[-1]['time']}&until={int(then[0]['time'].split(':')[0]) + 1}:0"
+        with urllib.request.urlopen(f"{replica['url']}/api/v1/as-run?all=true&{period}") as answer:
+            lines = [line for line in json.load(answer) if line["action"] != "log"]
+        for line in lines + then:
+            del line["local_time"]  # this plant is in another zone
+        self.assertEqual(lines, then)
 
     def test_an_export_says_that_it_reaches_past_the_horizon(self) -> None:
         run = self.plant.fabric("as-run", "--since", "2h", "--csv")

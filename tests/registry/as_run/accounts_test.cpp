@@ -1,6 +1,4 @@
 // Under random faults, what the as-run log says of outages is compared with the frames in the outputs' rings.
-#include <ranges>
-
 #include "base/media/ring_layout.h"
 #include "tests/registry/as_run/kept_log.h"
 
@@ -163,10 +161,9 @@ class TroubledLog : public KeptLog, public testing::WithParamInterface<int> {
       if (last == "clear" || last == "started") {
         ASSERT_TRUE(is_clean(frame)) << frame << " has no line";
       } else {
-        ASSERT_FALSE(std::ranges::all_of(
-            std::views::iota(frame, frame + kJoined + 1),
-            [&](std::int64_t each) { return is_clean(each) && !admitted.contains(each); }))
-            << frame << " played";
+        std::int64_t end = frame;
+        while (is_clean(end) && !admitted.contains(end)) ++end;
+        ASSERT_LE(end - frame, kJoined) << frame << " played";
       }
     }
   }
