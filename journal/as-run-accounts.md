@@ -36,6 +36,9 @@ Items of 0.7.0 name no node, and are shown as they were.
 
 `TroubledLog` found both, in 900 seeds. Before any of this work it failed on 28 of 30.
 
+A real plant under load showed a third: a restarted node reported between getting its routes and writing a frame, and was `heard` just before `started`. It now says that the start is still to come.
+Two tries to make the simulator hit that moment failed, so only the replica's half has a test.
+
 ## Costs and limits
 
 - A stretch takes about 40 bytes of the ledger. A node keeps its latest 500, and those of over an hour. Before those 500, every stored item is shown unless a long stretch refutes it, so replicas may differ there.

@@ -81,9 +81,13 @@ pb::Report Agent::survey(LocalTime now) {
   PlantTime told = time;
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
-    // After a stall, it cannot tell what was skipped until it writes the next frame.
-    if (const Line& line = lines_[slot]; line.mark != Mark::no_routes_yet)
+    if (const Line& line = lines_[slot]; line.mark != Mark::no_routes_yet) {
+      // After a stall, it cannot tell what was skipped until it writes the next frame.
       told = std::min(told, due_at(plant_->destinations[crosspoints_[slot].id()], line.last_frame + 1));
+    } else if (line.route != nullptr) {
+      // A start with no frame is still to come, though the observation already has its route.
+      report.add_starts()->set_destination(crosspoints_[slot].id());
+    }
     Reported& reported = reported_[slot];
     if (std::exchange(reported.last_frame, lines_[slot].last_frame) != lines_[slot].last_frame)
       reported.advanced = played_at_;

@@ -88,10 +88,12 @@ void Outages::note_account(ProcessId node, const pb::Report& report) {
 
 void Outages::note_return(ProcessId node, const pb::Report& report) {
   std::set<DestinationId> started;
-  for (const pb::Blemish& start : report.starts()) started.insert(start.destination());
+  std::set<DestinationId> yet_to_start;
+  for (const pb::Blemish& start : report.starts())
+    (start.first_frame() == 0 ? yet_to_start : started).insert(start.destination());
   for (const DestinationId id : plant_.processes[node].destinations) {
     const Observation& seen = *evidence_.observation(id);
-    if (!is_routed(seen.active) || seen.mark == Mark::no_routes_yet) continue;
+    if (!is_routed(seen.active) || yet_to_start.contains(id)) continue;
     Item& item = add(Item::HEARD, id, decode_time(report.told_through()), std::string(describe(seen.mark)));
     item.set_with_start(started.contains(id));
     add_routed(item, id, source_names(plant_, id, seen.active));

@@ -1,4 +1,6 @@
 // The as-run log of a whole plant, through restarts, lost disks and outages.
+#include "control/codec.h"
+#include "registry/as_run/outages.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -149,6 +151,28 @@ TEST_F(KeptLog, HasARestartThatIsTooQuickForSilenceToShow) {
   wait(6s);
   EXPECT_EQ(all().front(), "unheard");
   EXPECT_THAT(all(), Contains("started cam1"));
+}
+
+// A node's first report may fall between its routes and its first frame.
+TEST(Outages, AnOutputIsNotHeardBeforeItHasStarted) {
+  const Plant& plant = three_replicas();
+  const ProcessId node = plant.process_ids.at("out");
+  for (const bool yet_to_start : {false, true}) {
+    registry::Evidence evidence(plant, 1, LocalTime{1h});
+    pb::Report report;
+    report.mutable_sent()->set_run(2);
+    evidence.clock().issue(*report.mutable_echo());
+    report.set_told_through(epoch_ns(PlantTime{1'700'000'000s}));
+    append_flows(*report.add_observations()->mutable_active(), Flows{plant.sources[0].flows[0]});
+    if (yet_to_start) report.add_starts();
+    pb::Grant grant;
+    ASSERT_TRUE(evidence.hear(node, report, grant));
+    const registry::State state;
+    as_run::Items items;
+    as_run::Accounts heard;
+    as_run::Outages(plant, evidence, state, items, heard).on_report(node, report);
+    EXPECT_EQ(items.empty(), yet_to_start);
+  }
 }
 
 TEST_F(KeptLog, SaysWhenANodeWasCutOffAndWhatItThenPlayed) {
