@@ -65,6 +65,8 @@ void note_standing(const Context& context, SalvoResult& edit) {
     } else if (standing == Standing::unadopted && edit.verb == Verb::lock) {
       route.reason = "any take there that a forced recovery has lost is cancelled";
       edit.stopped.push_back({.route = place});
+    } else if (standing == Standing::unadopted) {
+      route.reason = "if a forced recovery has lost another user's lock there, only an override lifts it";
     }
   }
 }
@@ -113,6 +115,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   salvo.set_call(forwarded.call);
   salvo.set_force(request.force);
   salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
+  salvo.set_notes_relocks(!context_.state.unadopted().empty());
   salvo.set_keeps_cues(salvo.clears_settings());
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(

@@ -211,6 +211,23 @@ void replace_settings(const Context& context, State& state, const Restored& rest
   state.set_settings(std::move(settings), now);
 }
 
+void note_lock(const Plant& plant, const State& state, DestinationId id, FrameNumber frame, Salvaged& held) {
+  const Timeline& timeline = state.timeline(id);
+  held.locks[id] = timeline.lock;
+  Flows bound_for = timeline.base;
+  bool is_switched = false;
+  for (const Take& take : timeline.takes) {
+    if (!take.closing && !take.yields && (take.immediate || is_wanted_at(take, frame)))
+      overlay(bound_for, take.flows);
+    is_switched = is_switched || bound_for != timeline.base;
+  }
+  if (!std::ranges::equal(bound_for, held.routes[id])) {
+    held.in_doubt.insert(id);
+  } else if (is_switched || state.may_be_ahead(plant.processes[plant.destinations[id].node].name)) {
+    held.unconfirmed.insert(id);
+  }
+}
+
 // A restore cancels a take that has missed, where a recovery gives it a new frame.
 Salvaged wanted_routes(const Context& context, const State& state, bool restoring) {
   Salvaged held{.settings = state.settings().all()};
@@ -221,9 +238,10 @@ Salvaged wanted_routes(const Context& context, const State& state, bool restorin
     };
     auto& takes = timeline.takes;
     takes.erase(std::remove_if(takes.begin(), takes.end(), has_missed), takes.end());
-    const Flows flows = wanted_at(timeline, first_due(context.plant.destinations[id], context.time()) - 1);
+    const FrameNumber frame = first_due(context.plant.destinations[id], context.time()) - 1;
+    const Flows flows = wanted_at(timeline, frame);
     held.routes.emplace_back(flows.begin(), flows.end());
-    if (timeline.lock) held.locks[id] = timeline.lock;
+    if (timeline.lock) note_lock(context.plant, state, id, frame, held);
   }
   return held;
 }

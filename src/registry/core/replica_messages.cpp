@@ -9,6 +9,15 @@
 namespace fabric::registry {
 namespace {
 
+// A router obeys the highest rank. Old disks give revisions out again, but in a later sitting, whose id is a
+// time in nanoseconds and so outweighs any revision. A drain keeps the sitting in which it was last judged
+// safe: it may have ended in lost entries, and its router be the only way.
+std::uint64_t rank_of_drain(const Context& context, ProcessId router) {
+  const Drains& drains = *context.state.drains();
+  if (context.is_drained(router)) return context.sittings.of(drains.last_drain) + drains.last_drain;
+  return context.sittings.of(context.state.revision()) + drains.revision;
+}
+
 // A node has the names of its own destinations only, and may cancel a salvo that has others.
 SalvoResult with_foreign_names(const Plant& plant, ProcessId node, SalvoResult result) {
   for (RouteResult& route : result.routes) {
@@ -117,7 +126,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (context.plant.processes[from].role == Role::router) {
     answer.mutable_grant()->set_drained(context.is_drained(from));
     answer.mutable_grant()->set_epoch(context.log->epoch());
-    answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
+    answer.mutable_grant()->set_drains_revision(rank_of_drain(context, from));
   }
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());

@@ -18,6 +18,10 @@ struct Salvaged {
   Locks locks;
   std::vector<SettingPtr> settings;
 
+  // Locked destinations that are not known to play those routes.
+  std::set<DestinationId> unconfirmed;  // a take there has passed the lock, or the lock may be out of date
+  std::set<DestinationId> in_doubt;     // a take there may or may not cut, and the lock must stand either way
+
   // What only the nodes still hold.
   std::vector<DestinationId> adopted_locks;
   std::vector<SalvoResult> adopted_salvos;  // that are scheduled

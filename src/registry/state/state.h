@@ -28,6 +28,7 @@ constexpr bool is_live_format(std::uint32_t format) {
 struct Drains {
   Revision revision = 0;  // of the last entry that changed them
   std::set<std::string> names;
+  Revision last_drain = 0;  // of the last that added a name; it counts only while there are any
 };
 
 using UnadoptedNodes = std::map<std::string, pb::Unadopted>;  // by name
@@ -102,6 +103,8 @@ class State {
   void put_off_inputs(PlantTime restored, Nanos delay);
   void keep_for_unadopted(const pb::CancelEntry& cancel);
   pb::Unadopted* unadopted_of(DestinationId destination);
+  void note_relock(DestinationId destination, const pb::Lock& by, const pb::SalvoEntry& entry);
+  void judge_relocks(pb::Unadopted& node, const pb::Timeline& held);
   void note_lost_takes(const pb::Record& heading);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);

@@ -152,7 +152,7 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
 
 // A drain that was judged on the plant before is void.
 void State::forget_drains() {
-  Drains drains{revision_, drains_->names};
+  Drains drains{revision_, drains_->names, drains_->last_drain};
   std::erase_if(drains.names, [&](const std::string& name) {
     return std::ranges::count(catalog().processes(), name) == 0;
   });

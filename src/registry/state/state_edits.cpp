@@ -80,14 +80,14 @@ std::string State::apply_drain(const ask::Drain& drain) {
   if (!drain.judged.objection.empty()) return drain.judged.objection;
   if (drain.judged.revision < drains_->revision)
     return "another process was drained or undrained, or the plant changed, at the same moment; ask again";
-  Drains drains{revision_, drains_->names};
+  Drains drains{revision_, drains_->names, revision_};
   drains.names.insert(drain.process);
   drains_ = std::make_shared<const Drains>(std::move(drains));
   return {};
 }
 
 std::string State::apply_undrain(const ask::Undrain& undrain) {
-  Drains drains{revision_, drains_->names};
+  Drains drains{revision_, drains_->names, drains_->last_drain};
   drains.names.erase(undrain.process);
   drains_ = std::make_shared<const Drains>(std::move(drains));
   return {};
@@ -119,6 +119,7 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
     if (!pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route)) continue;
+    if (entry.notes_relocks()) note_relock(route.destination, *lock, entry);
     schedule_.edit(route.destination, [&](Timeline& timeline) {
       timeline.lock = result.verb == Verb::lock ? lock : nullptr;
       timeline.revision = revision_;

@@ -3,6 +3,7 @@
 #include "control/digest.h"
 #include "control/input_stream.h"
 #include "registry/state/heading.h"
+#include "registry/state/relocks.h"
 #include "registry/state/state.h"
 
 namespace fabric::registry {
@@ -79,9 +80,11 @@ LostTakes State::locked_out() const {
   LostTakes found;
   for (const auto& [name, node] : unadopted_) {
     for (const pb::Unadopted::LostTake& take : node.takes()) {
-      if (std::ranges::binary_search(node.relocked(), take.destination()) &&
-          timeline(take.destination()).lock)
-        found.push_back(take);
+      const auto salvo = history_.record(take.key());
+      if (!salvo || !std::ranges::binary_search(node.relocked(), take.destination())) continue;
+      const pb::Lock* lock = first_lock_after(node, take.destination(), salvo->result.asked);
+      if (lock == nullptr) lock = timeline(take.destination()).lock.get();
+      if (lock != nullptr) *found.emplace_back(take).mutable_lock() = *lock;
     }
   }
   return found;
@@ -165,6 +168,9 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
       if (!own || own->revision() <= entry.judged_at()) settings.put(std::move(setting));
     }
     set_settings(std::move(settings), made);
+  }
+  for (const pb::Timeline& held : entry.timelines()) {
+    if (held.has_lock()) judge_relocks(node, held);
   }
   Changed changed = takes().adopt(entry, node, locked_out(), made);
   if (node.restore().overrides()) note_unseen_overrides(node, changed);

@@ -168,6 +168,8 @@ log::SnapshotPieces State::snapshot() {
   writer.head.set_lineage(lineage_);
   if (naming_.file() != 0) *writer.head.mutable_naming() = naming_;
   writer.head.set_drains_revision(drains_->revision);
+  if (!drains_->names.empty() && drains_->last_drain != drains_->revision)
+    writer.head.set_last_drain(drains_->last_drain);
   for (const std::string& name : drains_->names) writer.head.add_drained(name);
   for (const auto& [name, node] : unadopted_) *writer.head.add_unadopted() = node;
   return writer;
@@ -188,7 +190,9 @@ void State::restore(std::span<const std::string> pieces) {
       state.naming_ = piece.naming();
       for (const pb::Unadopted& node : piece.unadopted()) state.unadopted_[node.node()] = node;
       state.drains_ = std::make_shared<const Drains>(
-          Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
+          Drains{piece.drains_revision(),
+                 {piece.drained().begin(), piece.drained().end()},
+                 piece.has_last_drain() ? piece.last_drain() : piece.drains_revision()});
     }
     catalog += piece.catalog();
     for (Timeline& timeline : read_timelines(piece)) state.schedule_.append(std::move(timeline));

@@ -6,6 +6,7 @@
 #include "control/digest.h"
 #include "registry/state/as_run.h"
 #include "registry/state/locks.h"
+#include "registry/state/relocks.h"
 #include "registry/state/take_changes.h"
 
 namespace fabric::registry {
@@ -76,7 +77,14 @@ class TakeChanges::Adoption {
 
  private:
   PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
-  PlantTime locked_at() const { return dates_locks_ ? decode_time(own_.lock->since()) : now_; }
+  PlantTime locked_at(const pb::Lock& lock) const { return dates_locks_ ? decode_time(lock.since()) : now_; }
+
+  // The lock since the recovery, if any, that would have met this salvo's take.
+  const pb::Lock* lock_on(const Record& salvo) const {
+    if (!relocked_) return nullptr;
+    const pb::Lock* first = first_lock_after(node_, id_, salvo.result.asked);
+    return first != nullptr ? first : own_.lock.get();
+  }
 
   // The node's come first, as it expects. If it holds no trace of a take whose frame has passed, lost entries
   // have ended that, and nobody can say how.
@@ -126,9 +134,14 @@ class TakeChanges::Adoption {
   bool yields(const Take& held, const Record& salvo) const {
     if (held.yields && (own_.lock || due(held) <= now_)) return true;
     if (const Take* own = take_of(own_, held.key)) return own->yields;
-    if (!own_.lock || salvo.result.verb != Verb::fire || held.immediate || due(held) <= locked_at())
-      return false;
-    const FrameNumber last_due = changes_.schedule_.first_due(id_, locked_at()) - (dates_locks_ ? 1 : 0);
+    return own_.lock && passes(*lock_on(salvo), held, salvo);
+  }
+
+  // As a saved salvo's take does that names what plays.
+  bool passes(const pb::Lock& lock, const Take& held, const Record& salvo) const {
+    if (held.yields) return true;
+    if (salvo.result.verb != Verb::fire || held.immediate || due(held) <= locked_at(lock)) return false;
+    const FrameNumber last_due = changes_.schedule_.first_due(id_, locked_at(lock)) - (dates_locks_ ? 1 : 0);
     return changes_nothing(wanted_at(held_, last_due), held.flows);
   }
 
@@ -189,13 +202,16 @@ class TakeChanges::Adoption {
   // Cancels and locks since the recovery could not meet the takes that only the node held.
   void stop_if_called_off(const Take& take) {
     const Take& held = *take_of(held_, take.key);
-    const std::string& cancel = changes_.drafts_.record(held.key)->cancelled_by;
+    const Record& salvo = *changes_.drafts_.record(held.key);
+    const std::string& cancel = salvo.cancelled_by;
+    const pb::Lock* lock = lock_on(salvo);
     if (!cancel.empty()) {
       changes_.stop_take(id_, held.key, cancel, false);
-    } else if (relocked_ && own_.lock && !held.repair && !take.yields && take_of(own_, held.key) == nullptr) {
-      changes_.stop_take(id_, held.key, describe(*own_.lock),
-                         held.immediate || due(held) <= decode_time(own_.lock->since()));
-      stopped_[held.key].emplace(locked_at(), id_);
+    } else if (lock != nullptr && !held.repair && take_of(own_, held.key) == nullptr &&
+               !passes(*lock, held, salvo)) {
+      changes_.stop_take(id_, held.key, describe(*lock),
+                         held.immediate || due(held) <= decode_time(lock->since()));
+      stopped_[held.key].emplace(locked_at(*lock), id_);
     } else if (held.closing) {
       changes_.stop_take(id_, held.key, kStoppedByLostEntry, true);
     }
@@ -249,9 +265,8 @@ Changed TakeChanges::adopt(const pb::AdoptEntry& entry, const pb::Unadopted& nod
   // These locks came before any node had told of the salvos.
   for (const pb::Unadopted::LostTake& lost : locked_out) {
     if (!stand_in_for(lost)) continue;
-    const auto lock = schedule_[lost.destination()].lock;
-    stop_take(lost.destination(), lost.key(), describe(*lock), false);
-    stopped[lost.key()].emplace(decode_time(lock->since()), lost.destination());
+    stop_take(lost.destination(), lost.key(), describe(lost.lock()), false);
+    stopped[lost.key()].emplace(decode_time(lost.lock().since()), lost.destination());
   }
   // What stops one take of an all-or-nothing salvo before its frame stops them all, at every node.
   for (const auto& [key, takes] : stopped) {
@@ -290,8 +305,7 @@ bool TakeChanges::stand_in_for(const pb::Unadopted::LostTake& lost) {
       !is_blank(record->result.routes[lost.route()]))
     return false;
   const DestinationId id = lost.destination();
-  if (drafts_.take(lost.key(), id) != nullptr ||
-      record->result.time <= decode_time(schedule_[id].lock->since()))
+  if (drafts_.take(lost.key(), id) != nullptr || record->result.time <= decode_time(lost.lock().since()))
     return false;
   const FrameNumber frame = schedule_.first_due(id, record->result.time);
   record->result.routes[drafts_.add_take(*record, id, lost.route())].frame = frame;

@@ -174,10 +174,12 @@ void Translation::translate(pb::Unadopted& node) const {
   };
   renumber(*node.mutable_relocked());
   if (node.has_restore()) renumber(*node.mutable_restore()->mutable_left());
-  for (pb::Unadopted::LostTake& take : *node.mutable_takes()) {
-    if (take.destination() < new_destinations_.size())
-      take.set_destination(new_destinations_[take.destination()]);
-  }
+  const auto renumber_one = [&](auto& each) {
+    if (each.destination() < new_destinations_.size())
+      each.set_destination(new_destinations_[each.destination()]);
+  };
+  std::ranges::for_each(*node.mutable_takes(), renumber_one);
+  std::ranges::for_each(*node.mutable_relocks(), renumber_one);
 }
 
 std::vector<DestinationId> Translation::removed_destinations() const {

@@ -30,12 +30,15 @@ class Restoring {
     if (backup.rest.settings) find_changing_spares(*backup.rest.settings);
   }
 
+  // One that should play the backup's route already, but may not, is restored like any other. To leave it
+  // would cancel the take that it waits for. A lock that only its node knows still stops that: see
+  // take_adoption.cpp.
   void respect_locks(bool override_locks) {
     for (const auto& [id, lock] : held_.locks) {
-      if (!override_locks) backup_.rest.left.insert(id);
+      if (!override_locks && !held_.unconfirmed.contains(id)) backup_.rest.left.insert(id);
       const auto route = restored_.find(id);
-      if (route == restored_.end() ||
-          (route->second == held_.routes[id] && !first_of(changing_, route->second)))
+      if (route == restored_.end() || (route->second == held_.routes[id] && !held_.in_doubt.contains(id) &&
+                                       !first_of(changing_, route->second)))
         continue;
       if (override_locks) {
         backup_.rest.overridden[id] = lock;

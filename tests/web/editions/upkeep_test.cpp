@@ -95,6 +95,43 @@ TEST_F(Upkeep, AForcedRecoveryKeepsOnlyTheDrainsThatStillStand) {
   EXPECT_TRUE(status(survivor)->is_drained(process("wan")));
 }
 
+class UpkeepOnOldDisks : public Upkeep {
+ protected:
+  void undrain(const std::string& name) {
+    const json::object body{{"id", std::to_string(++ids_)}};
+    ASSERT_EQ(verdict(await(send(follower(), "POST", "/api/v1/nodes/" + name + "/undrain", body))),
+              "\"accepted\"");
+    run(3s);
+  }
+
+  void lose(const std::function<void()>& changes) {
+    std::map<ProcessId, log::MemoryStorage> copies;
+    for (const ProcessId id : plant.replicas) copies.emplace(id, sim.disk(id));
+    changes();
+    for (const ProcessId id : plant.replicas) {
+      sim.kill(id, true);
+      sim.disk(id) = copies.at(id);
+    }
+    start(6s);
+  }
+};
+
+TEST_F(UpkeepOnOldDisks, ARouterWhoseDrainIsLostCarriesMediaAgain) {
+  lose([&] { ASSERT_EQ(drain("core"), "\"accepted\""); });
+  ASSERT_FALSE(status(follower())->is_drained(process("core")));
+  sim.kill(process("x"), true);
+  run(5s);
+  EXPECT_EQ(get("/api/v1/destinations/mon1").at("status"), "live");
+}
+
+TEST_F(UpkeepOnOldDisks, ARouterDoesNotGoBackToADrainThatHasEnded) {
+  ASSERT_EQ(drain("core"), "\"accepted\"");
+  lose([&] { undrain("core"); });
+  sim.kill(process("x"), true);
+  for (int i = 0; i < 3; ++i) undrain("wan");
+  EXPECT_EQ(get("/api/v1/destinations/mon1").at("status"), "live");
+}
+
 TEST_F(Upkeep, KnownIssueASaveOfTheCurrentRoutesOvertakesATakeThatHasNoAnswerYet) {
   const KnownIssue issue("it has the source from before the take");
   const Reply taken = take(follower(), "mon1", "guest");
