@@ -9,6 +9,7 @@
 #include "host/store/database.h"
 #include "registry/evidence/status.h"
 #include "registry/log/storage.h"
+#include "tests/known_issue.h"
 
 namespace fabric::as_run {
 namespace {
@@ -157,6 +158,15 @@ TEST_F(StoredLog, DamagedTermsAndSightingsHideNoLines) {
     store::Database(folder_ / "as-run.sqlite").run(damage);
     EXPECT_THAT(stored(*options_.storage, {0, 2 * kStart, true, {destination_term("a")}}), ElementsAre(5));
   }
+}
+
+// As release 0.7.0 wrote them.
+TEST_F(StoredLog, KnownIssueDamagedTermsWithoutASealHideLines) {
+  const test::KnownIssue issue("stored(");
+  write({{5, "a"}}, seconds(0, 10));
+  reopen();
+  store::Database(folder_ / "as-run.sqlite").run("UPDATE blocks SET terms = zeroblob(4)");
+  EXPECT_THAT(stored(*options_.storage, {0, 2 * kStart, true, {destination_term("a")}}), ElementsAre(5));
 }
 
 TEST_F(StoredLog, NoFlippedBitOfASecondHidesLinesUnnoticed) {
