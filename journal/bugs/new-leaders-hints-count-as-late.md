@@ -13,7 +13,7 @@ It sent one when it hinted again, and that looked a round trip late. So every pu
 
 **Guessed wrongly.** That the entry waited for the election. Of three replicas it does not; [of five it can](salvos-miss-their-frames.md). And that the missing word was the whole cause: that half of the fix changed nothing.
 
-These are all the runs on real processes, with three replicas 6 ms of round trip apart, on four CPUs of a busy host. Each had 25 salvos of 500 routes with the leader struck 2 to 7 ms later, and 25 without.
+These runs were on real processes, with three replicas 6 ms of round trip apart, on four CPUs of a busy host. Each had 25 salvos of 500 routes with the leader struck 2 to 7 ms later, and 25 without.
 
 | Build | Missed, leader killed | Missed, leader frozen | Missed, left alone |
 |---|---|---|---|
@@ -23,5 +23,8 @@ These are all the runs on real processes, with three replicas 6 ms of round trip
 | fixed, two plants at once, and a load of over 60 on 32 cores | 0 of 75 | 1 of 75 | 3 of 150 |
 
 In those last four, the entry left its replica 90 to 490 ms behind time. They were not traced. The one under a frozen leader was in a run that also missed twice with no fault.
+
+At Larkspur's load the same host was too busy to show anything: every run lost 0.4% to 3.5% of its frames, and 4% to 11% of its singles failed.
+Of six big salvos a run, `leader-killed` failed one before the fix and one after. `leader-frozen` failed none before, and none in two runs after. They need a calm host.
 
 **Tests.** `registry.NewLeader` and `drills.leader-lost-under-a-big-salvo`.

@@ -14,6 +14,7 @@ Found by a model that tested uneven networks, and had written none of it.
 | that, with 5% loss on every long link | 3 of 50; 0 of 50 | 90; 123 | 20.4; 26.8 |
 | one plane with 1% loss | 9 of 48; 1 of about 1,100, on 23 seeds | 103; 313 to 319 | |
 
-**Cost.** That time, at nodes that lose packets. A node whose flows have shown no loss yet is given none, so its first take over a lossy link can still miss.
+**Cost.** That time, at nodes that lose packets. Stalls may count as loss too: with some node stalling every second, the median big salvo took 84 ms against 62, on one seed, and about as many failed.
+A node whose flows have shown no loss yet is given none, so its first take over a lossy link can still miss.
 
 **Tests.** `drills.salvos-on-a-lossy-plane` and `node.RecurringLoss`.
