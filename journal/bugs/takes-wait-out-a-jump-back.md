@@ -39,4 +39,8 @@ The log's word alone brings no cue forward, since a leader that is cut off may h
 
 Reading the code showed one more. A replica that had seen a jump, and took the lead later, put into force any setting that had since been scheduled for before the old time. A jump now applies only to what was stored before it.
 
-**Tests.** The last two of `SetBackBy`, `UnseenSetBack`, and `SetBack.ASetting*`.
+**Tests.** The last of `SetBackBy`, `LongSetBack`, `UnseenSetBack`, and `SetBack.ASetting*`.
+
+**What that broke.** A third model rebooted the registry's hall with a date an hour fast, put it right, and then restarted a studio's node with the replicas. A cue aired 30 minutes early: the log's dates said that it had come due.
+They cannot show a jump forward. A node now starts on such a cue only if that was itself asked for at a time that is still to come: `SetBack.ACueThatOnlyTheRegistrysWrongDate*`.
+Storing that the node had run since was rejected, since a node that was down throughout would still air it early. A jump that is shorter than the cue's wait is open again: `ShortSetBack.KnownIssue`.

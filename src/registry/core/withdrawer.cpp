@@ -28,6 +28,7 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
   const bool overdue = context_.steady() - awaited_since > timing::kContact;
   const bool in_time = is_still_stoppable(salvo, closing);
+  const bool can_wait = !whole || salvo.result.routes.size() == 1 || can_wait_whole(salvo);
   pb::Entry entry;
   for (const DestinationId id : closing) {
     const Destination& destination = context_.plant.destinations[id];
@@ -52,8 +53,8 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       const bool is_rejoining = context_.awaits_adoption(destination.node) ||
                                 context_.is_estranged(destination.node) ||
                                 (era != Era{} && era != context_.era());
-      // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
-      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
+      // A replica that has since ended may have shown it as cut.
+      left_to_node = is_due && inquired && can_wait &&
                      (is_rejoining || !reports_.hearsay().is_complete(destination.node,
                                                                       context_.time() - (due - kWriteAhead)));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
@@ -80,6 +81,19 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   amendments_.propose(entry);
+}
+
+// Whether a whole salvo can wait for a silent node, which may have aired it. It cannot once any part is still
+// to come, has missed, or has cut and may have to be put back.
+bool Withdrawer::can_wait_whole(const Record& salvo) const {
+  return std::ranges::all_of(salvo.result.routes, [&](const RouteResult& route) {
+    if (!is_pending(route.state)) return route.state != TakeState::relayed;
+    if (route.destination == kNoDestination) return false;
+    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
+    return take != nullptr &&
+           due_at(context_.plant.destinations[route.destination], take->frame) <= context_.time() &&
+           is_one_of(reports_.of(route.destination, *take).state, {TakeState::accepted, TakeState::resumed});
+  });
 }
 
 // A salvo that passed a lock on the strength of this take is put back if that never cuts: see

@@ -258,12 +258,23 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
 }
 
 // Before the time went back, so a node that starts must do so on it. If the node has run since and still
-// waits with the take, only the leader had that time.
+// waits with the take, only the leader had that time. The log's dates do not show a jump forward, so a take
+// that was not itself asked for under the wrong date may have come due by that jump alone.
 bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
   const Destination& spec = context_.plant.destinations[destination];
   const auto& [from, after] = context_.sittings.reached().jump;
-  return !take.closing() && std::max(take.entry(), ran_through_[spec.node]) <= after &&
-         due_at(spec, decode_frame(take.place())) <= from;
+  if (take.closing() || std::max(take.entry(), ran_through_[spec.node]) > after ||
+      due_at(spec, decode_frame(take.place())) > from || !context_.knows_time())
+    return false;
+  const auto salvo = context_.state.history().record(take.key());
+  return salvo && salvo->result.asked > context_.time() + timing::kLeastJump;
+}
+
+// It is withdrawn whole unless its locked part has cut, so a node starts on no part that has not.
+bool Publisher::hangs_on_closing_take(SalvoKey key) const {
+  if (!context_.state.closing().contains(key)) return false;
+  const auto salvo = context_.state.history().record(key);
+  return salvo && salvo->closes_whole && !has_partly_aired(salvo->result);
 }
 
 void Publisher::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
@@ -287,6 +298,7 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
     for (pb::Take& sent : *timeline->mutable_takes()) {
       if (sent.entry() > since && (salvos.empty() || salvos.back() != sent.key()))
         salvos.push_back(sent.key());
+      if (since == 0 && hangs_on_closing_take(sent.key())) sent.set_closing(true);
       if (sent.closing() &&
           context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
                                                    *context_.state.timeline(destination).find(sent.entry())))

@@ -68,6 +68,7 @@ class Publisher {
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
   bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
+  bool hangs_on_closing_take(SalvoKey key) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
   Context& context_;

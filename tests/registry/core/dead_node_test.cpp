@@ -15,13 +15,17 @@ class DeadNode : public Life {
     }
   }
 
-  void expect_it_to_start_on(const std::string& sources) {
-    sim.start(process("out1"));
+  void expect_only(const std::string& sources, const std::vector<std::string>& destinations) {
     for (int looks = 0; looks < 400; ++looks) {
       run(10ms);
-      ASSERT_THAT(playing("mon1"), testing::AnyOf("", sources));
+      for (const std::string& each : destinations) ASSERT_THAT(playing(each), testing::AnyOf("", sources));
     }
-    EXPECT_EQ(playing("mon1"), sources);
+    for (const std::string& each : destinations) EXPECT_EQ(playing(each), sources);
+  }
+
+  void expect_it_to_start_on(const std::string& sources) {
+    sim.start(process("out1"));
+    expect_only(sources, {"mon1"});
   }
 
   void await_cut(const std::string& source) {
@@ -97,6 +101,56 @@ TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
   await_cut("cam2");
   lock_after_a_power_cut();
   expect_it_to_start_on("cam2 cam2");
+}
+
+// The parameter is the cue's second destination.
+class WholeCueInPowerCut : public DeadNode, public testing::WithParamInterface<std::string> {
+ protected:
+  std::string lose_power(bool after_the_cut) {
+    SalvoRequest cue = by("ada", {route("mon1", "cam2"), route(GetParam(), "cam2")});
+    cue.frame = frame_in(1s);
+    cue.require_all = true;
+    EXPECT_EQ(submit(cue)->outcome, Outcome::accepted);
+    run(300ms);
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+    if (after_the_cut) run(2s);
+    for (const char* node : {"out1", "out2"}) sim.kill(process(node), true);
+    run(2s);
+    for (const ProcessId replica : plant.replicas) sim.start(replica);
+    run(3s);
+    return cue.id;
+  }
+
+  void expect_both_to_start_on(const std::string& sources) {
+    run(1s);
+    sim.start(process("out2"));
+    if (GetParam() == "far1") expect_only(sources, {"far1"});
+    sim.start(process("out1"));
+    expect_only(sources, {"mon1", GetParam()});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(With, WholeCueInPowerCut, testing::Values("mon2", "far1"),
+                         [](const auto& each) { return each.param; });
+
+TEST_P(WholeCueInPowerCut, StaysOnAirThroughALock) {
+  const std::string cue = lose_power(true);
+  ASSERT_EQ(submit(lock("bob", "mon1"))->outcome, Outcome::accepted);
+  expect_both_to_start_on("cam2 cam2");
+  EXPECT_EQ(state(cue), TakeState::resumed);
+}
+
+TEST_P(WholeCueInPowerCut, StaysOnAirThroughACancel) {
+  cancel(lose_power(true));
+  expect_both_to_start_on("cam2 cam2");
+}
+
+TEST_P(WholeCueInPowerCut, IsStoppedWholeIfItNeverAired) {
+  const std::string cue = lose_power(false);
+  ASSERT_EQ(submit(lock("bob", "mon1"))->outcome, Outcome::accepted);
+  expect_both_to_start_on("cam1 cam1");
+  EXPECT_FALSE(is_pending(state(cue, 0)));
+  EXPECT_FALSE(is_pending(state(cue, 1)));
 }
 
 }  // namespace

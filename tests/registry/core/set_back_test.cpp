@@ -5,6 +5,7 @@
 #include <random>
 
 #include "control/control.pb.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -420,19 +421,55 @@ TEST_P(SetBackBy, ANodeStartsOnACueThatItCutJustBeforeThePowerWent) {
   expect_a_start_on_the_cue();
 }
 
-TEST_P(SetBackBy, OrOnOneThatCameDueWhileItWasDownButNotOnALaterOne) {
-  cue("cue", "cam2", 15s);
-  cue("later", "cam4", 60s);
-  sim.kill(process("out1"), true);
-  run(15500ms);
-  const std::uint64_t steps = counter(process("in"), "clock_time_steps");
-  sim.start(process("border"));
-  for (int waited = 0; waited < 1000 && counter(process("in"), "clock_time_steps") == steps; ++waited)
-    run(10ms);
+// The jump is longer than the cue had waited.
+class LongSetBack : public SetBackBy {
+ protected:
+  void expect_a_start_on_the_cue_that_came_due() {
+    cue("cue", "cam2", 15s);
+    cue("later", "cam4", 60s);
+    sim.kill(process("out1"), true);
+    run(15500ms);
+    const std::uint64_t steps = counter(process("in"), "clock_time_steps");
+    sim.start(process("border"));
+    for (int waited = 0; waited < 1000 && counter(process("in"), "clock_time_steps") == steps; ++waited)
+      run(10ms);
+    run(1s);
+    sim.start(process("out1"));
+    expect_a_start_on_the_cue();
+    EXPECT_EQ(lookup("later")->routes[0].state, TakeState::accepted);
+  }
+};
+class ShortSetBack : public LongSetBack {};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, LongSetBack, testing::Values(40, 3600), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seconds, ShortSetBack, testing::Values(8, 12), testing::PrintToStringParamName());
+
+TEST_P(LongSetBack, ANodeStartsOnACueThatCameDueWhileItWasDownButNotOnALaterOne) {
+  expect_a_start_on_the_cue_that_came_due();
+}
+
+TEST_P(ShortSetBack, KnownIssueSoItDoesIfTheCueHadWaitedLongerThanTheJump) {
+  const KnownIssue issue("cam1 cam1");
+  expect_a_start_on_the_cue_that_came_due();
+}
+
+TEST_F(SetBack, ACueThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
+  set_back();
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(30min), .routes = {route("mon1", "cam2")}})->outcome,
+            Outcome::accepted);
+  sim.kill(process("border"), true);
+  for (const char* name : kFast) sim.kill(process(name), true);
   run(1s);
+  for (const char* name : {"reg1", "reg2", "reg3", "hub", "in"}) sim.start(process(name));
+  run(10s);
+  const Answer fast = submit({.id = "lock", .routes = {route("mon2", "cam1")}, .intent = ask::Lock{}});
+  ASSERT_GT(fast->asked, frame_start(frame_in(59min), plant.house_rate));
+  sim.start(process("border"));
+  run(10s);
   sim.start(process("out1"));
-  expect_a_start_on_the_cue();
-  EXPECT_EQ(lookup("later")->routes[0].state, TakeState::accepted);
+  run(5s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::accepted);
 }
 
 // The judge keeps true time, so the seeded search cannot tell this story. The parameter is a seed.
