@@ -28,6 +28,19 @@ So the end of a stretch has a digest of each list, and a list that is lacking is
 
 Items of 0.7.0 name no node, and are shown as they were.
 
+## Removals
+
+A node tells when it stopped an output, and on what. It tells that output's runs again too, with the name, levels and rate, which the replicas' edition no longer has.
+
+A node that is dead, or is itself removed, says nothing. So the edition's entry also gives a `removed` item, and the accounts say whether that is shown. Each stretch has the node's latest
+edition. The item is hidden once a process that ran before the change has reported under that edition.
+
+| Option | Against |
+|---|---|
+| Only the entry's item | It has the time at which the change was proposed, and cannot know what was playing. |
+| Each replica's clock and observation, as in 0.7.0 | Replicas differ, and one that was away is wrong. |
+| Wait for the node, and else write the entry's item | A cut-off node gives its word later, and there are then two. |
+
 ## What went wrong
 
 - A stretch first ran to the time at which the report was made. A node that wakes from a stall reports before it writes a frame, and if it then died, the stall was covered and had no line.
@@ -43,4 +56,5 @@ Two tries to make the simulator hit that moment failed, so only the replica's ha
 
 - A stretch takes about 40 bytes of the ledger. A node keeps its latest 500, and those of over an hour. Before those 500, every stored item is shown unless a long stretch refutes it, so replicas may differ there.
 - A replica that cannot hear a node copies its account about every 5 s. Meanwhile it shows `unheard` at the last word that it has.
-- If a node and every replica stop together, `unheard` is up to a second early, and lists the destinations that are routed when a replica returns.
+- If a node and every replica stop together, `unheard` is up to a second early, and lists those of its destinations that are still routed when a replica returns.
+- A stretch that has not ended holds the ids of its node's idle destinations, at up to 2 bytes each in a plant of 16,000.

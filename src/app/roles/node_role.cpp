@@ -35,7 +35,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
 
 void NodeRole::take_edition(LocalTime now, const Plant& plant) {
   now_ = now;
-  agent_.take_edition(plant);
+  agent_.take_edition(now, plant);
   plant_ = &plant;
   Station::take_edition(now, plant);
   head_starts_.take_edition(plant);

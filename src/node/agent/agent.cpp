@@ -17,10 +17,11 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
   set_destinations();
 }
 
-void Agent::take_edition(const Plant& plant) {
+void Agent::take_edition(LocalTime now, const Plant& plant) {
   refresh_put_off();
   for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
     if (!plant.destinations[crosspoints_[slot].id()].removed) continue;
+    note_removal(now, slot);
     crosspoints_[slot].release_all();
     needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
     awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;

@@ -35,7 +35,7 @@ class Agent final : public Switcher {
   Agent(const Agent&) = delete;
 
   // Call it while the node's media still knows the destinations that are removed.
-  void take_edition(const Plant& plant);
+  void take_edition(LocalTime now, const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
@@ -145,6 +145,7 @@ class Agent final : public Switcher {
   void send_holdings(ProcessId to, const pb::AskHoldings& asked);
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
+  void note_removal(LocalTime now, std::size_t slot);
   Observation observe(std::size_t slot, PlantTime now);
   PlaneSet carriers(std::size_t slot, const Observation& seen);
   void add_observations(std::uint64_t since, pb::Report& report) const;

@@ -93,14 +93,14 @@ void Blemishes::write_hand_over(pb::HandOverState& out) const {
   for (const auto& [destination, runs] : runs_) {
     for (const MarkedSpan& run : runs) *out.add_blemishes() = run.blemish;
   }
-  for (const Start& start : starts_) *out.add_starts() = start.frame;
+  for (const Edge& edge : edges_) *out.add_starts() = edge.frame;
 }
 
 void Blemishes::inherit(const pb::HandOverState& old) {
   runs_.clear();
   for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
-  starts_.clear();
-  for (const pb::Blemish& start : old.starts()) starts_.push_back({start});
+  edges_.clear();
+  for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});
 }
 
 void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const {

@@ -126,6 +126,16 @@ void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
   }
 }
 
+// While `plant_` still has the destination.
+void Agent::note_removal(LocalTime now, std::size_t slot) {
+  const Line& line = lines_[slot];
+  if (line.route == nullptr || line.mark == Mark::no_routes_yet) return;
+  const DestinationId id = crosspoints_[slot].id();
+  const PlantTime time =
+      clock_.locked() ? clock_.plant_time(now) : due_at(plant_->destinations[id], line.last_frame);
+  blemishes_.note_stop(id, Flows(line.route->begin(), line.route->end()), line.last_frame, time);
+}
+
 Observation Agent::observe(std::size_t slot, PlantTime now) {
   const Line& line = lines_[slot];
   if (line.route == nullptr) return {};

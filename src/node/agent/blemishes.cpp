@@ -24,29 +24,66 @@ void set_route(const Plant& plant, const Flows& route, pb::Blemish& run) {
   for (std::string& name : source_names(plant, run.destination(), route)) run.add_sources(std::move(name));
 }
 
+pb::Blemish one_frame(const Plant& plant, DestinationId destination, const Flows& route, FrameNumber frame) {
+  pb::Blemish one;
+  one.set_destination(destination);
+  one.set_first_frame(frame.value);
+  one.set_last_frame(frame.value);
+  set_route(plant, route, one);
+  return one;
+}
+
+void set_removed(const Destination& spec, pb::Blemish& run) {
+  pb::Blemish::Removed& removed = *run.mutable_removed();
+  removed.set_name(spec.name);
+  for (const Level& level : spec.levels) removed.add_levels(level.name);
+  removed.set_rate_num(spec.rate.num);
+  removed.set_rate_den(spec.rate.den);
+  removed.set_link_offset(spec.link_offset.count());
+}
+
 }  // namespace
 
 void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
-  add(frame, frame.frame, frame.frame, mark, level);
+  add(frame.destination, route_of(frame), frame.frame, frame.frame, mark, level);
 }
 
 void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
-  add(next, first, next.frame - 1, Mark::none, 0);
+  add(next.destination, route_of(next), first, next.frame - 1, Mark::none, 0);
 }
 
 void Blemishes::note_start(const OutputFrame& frame) {
-  pb::Blemish& start = starts_.emplace_back().frame;
-  start.set_destination(frame.destination);
-  start.set_first_frame(frame.frame.value);
-  start.set_last_frame(frame.frame.value);
-  set_route(*plant_, route_of(frame), start);
+  edges_.push_back({one_frame(*plant_, frame.destination, route_of(frame), frame.frame)});
+}
+
+// The replicas may have had the edition first, and made nothing of what they were told. So it is told again.
+void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNumber last, PlantTime now) {
+  const Destination& spec = plant_->destinations[destination];
+  // A node that wakes from a stall may meet the edition before it writes a frame.
+  if (due_at(spec, last) < now - timing::frame_age(spec.rate))
+    add(destination, route, last + 1, first_due(spec, now) - 1, Mark::none, 0);
+  if (const auto runs = runs_.find(destination); runs != runs_.end()) {
+    for (MarkedSpan& run : runs->second) {
+      set_removed(spec, run.blemish);
+      run.changed = 0;
+      run.left_at = now;
+    }
+    pb::Blemish& latest = runs->second.back().blemish;
+    if (latest.last_frame() < last.value) latest.set_cleared(true);
+  }
+  edges_.push_back({one_frame(*plant_, destination, route, last)});
+  edges_.back().frame.set_stopped(epoch_ns(now));
+  for (Edge& edge : edges_) {
+    if (edge.frame.destination() != destination) continue;
+    set_removed(spec, edge.frame);
+    edge.report = 0;
+  }
 }
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
-void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark,
-                    std::uint8_t level) {
-  const Destination& spec = plant_->destinations[frame.destination];
-  const Flows route = route_of(frame);
+void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last,
+                    Mark mark, std::uint8_t level) {
+  const Destination& spec = plant_->destinations[destination];
   const auto goes_on = [&](const pb::Blemish& run) {
     const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
     return !run.cleared() && std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
@@ -54,7 +91,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
   };
   const auto extend = [&](pb::Blemish& run) {
     if (run.frames() == 0) {
-      run.set_destination(frame.destination);
+      run.set_destination(destination);
       run.set_first_frame(first.value);
       run.set_mark(static_cast<std::uint32_t>(mark));
       run.set_marked_level(level);
@@ -63,7 +100,7 @@ void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber las
     run.set_last_frame(last.value);
     run.set_frames(run.frames() + (last - first + 1));
   };
-  std::vector<MarkedSpan>& runs = runs_[frame.destination];
+  std::vector<MarkedSpan>& runs = runs_[destination];
   if (runs.empty() || !goes_on(runs.back().blemish)) runs.emplace_back();
   MarkedSpan& run = runs.back();
   if (!run.blemish.open()) run.changed = 0;
@@ -109,8 +146,8 @@ void Blemishes::survey(PlantTime now, std::uint64_t number,
       told.set_cleared(cleared);
     }
   }
-  for (Start& start : starts_) {
-    if (start.report == 0) start.report = number;
+  for (Edge& edge : edges_) {
+    if (edge.report == 0) edge.report = number;
   }
 }
 
@@ -123,23 +160,23 @@ void Blemishes::forget(PlantTime now, std::uint64_t held) {
   };
   for (auto& [destination, runs] : runs_) {
     const std::size_t share = kMostUntold / runs_.size() + 1;
-    const bool is_removed = plant_->destinations[destination].removed;
     std::size_t dropped = 0;  // only the earliest, since each run's end is judged by the next
     for (std::size_t at = 0; at < runs.size(); ++at) {
       MarkedSpan& run = runs[at];
       const bool is_told = is_stored(run.changed, run.held_since) || runs.size() - at > share;
-      const bool is_over = at + 1 < runs.size() || run.blemish.cleared() || run.left_at || is_removed;
+      const bool is_over = at + 1 < runs.size() || run.blemish.cleared() || run.left_at;
       if (at == dropped && is_told && is_over && ended_for(now, run) > timing::kBlemishesKept) ++dropped;
     }
     runs.erase(runs.begin(), runs.begin() + static_cast<std::ptrdiff_t>(dropped));
   }
   std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
-  std::erase_if(starts_, [&](Start& start) { return is_stored(start.report, start.held_since); });
+  std::erase_if(edges_, [&](Edge& edge) { return is_stored(edge.report, edge.held_since); });
 }
 
 void Blemishes::report(std::uint64_t since, pb::Report& report) const {
-  for (const Start& start : starts_) {
-    if (start.report > since) *report.add_starts() = start.frame;
+  for (const Edge& edge : edges_) {
+    if (edge.report > since)
+      *(edge.frame.stopped() != 0 ? report.add_stops() : report.add_starts()) = edge.frame;
   }
   for (const auto& [destination, runs] : runs_) {
     for (const MarkedSpan& run : runs) {

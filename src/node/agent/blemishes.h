@@ -1,5 +1,5 @@
 // Runs of marked or skipped frames. A report shows only each destination's latest frame, so a short run would
-// go unseen. The frame on which an output starts is reported in the same way.
+// go unseen. The frames on which an output starts and stops are reported in the same way.
 #pragma once
 
 #include <functional>
@@ -25,6 +25,9 @@ class Blemishes {
   void note_skipped(const OutputFrame& next, FrameNumber first);
   void note_start(const OutputFrame& frame);
 
+  // Before it takes the edition that removes this output, whose `last` frame was of that route.
+  void note_stop(DestinationId destination, const Flows& route, FrameNumber last, PlantTime now);
+
   // Notes which runs have begun or ended since the last report. `written` gives an output's latest frame.
   void survey(PlantTime now, std::uint64_t number, const std::function<FrameNumber(DestinationId)>& written);
 
@@ -41,25 +44,27 @@ class Blemishes {
   struct MarkedSpan {
     pb::Blemish blemish;
     std::uint64_t changed = 0;                        // the report; zero until one has had it as it is
-    std::optional<PlantTime> left_at = std::nullopt;  // when the time was seen to have gone back from it
+    std::optional<PlantTime> left_at = std::nullopt;  // when the time went back from it, or its output went
     pb::Blemish tail = {};  // its frames since `own_last`, on which only later levels were marked
     std::int64_t own_last = 0;
     std::optional<PlantTime> held_since = std::nullopt;  // by most replicas, as it is
   };
 
-  struct Start {
+  // An output's start or stop.
+  struct Edge {
     pb::Blemish frame;
     std::uint64_t report = 0;  // the first to have it
     std::optional<PlantTime> held_since = std::nullopt;
   };
 
-  void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
+  void add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last, Mark mark,
+           std::uint8_t level);
   Nanos ended_for(PlantTime now, const MarkedSpan& run) const;
   static void split_off_tail(std::vector<MarkedSpan>& runs);
 
   const Plant* plant_;
   std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
-  std::vector<Start> starts_;
+  std::vector<Edge> edges_;
   std::uint64_t held_ = 0;
 };
 

@@ -18,16 +18,27 @@ void Account::add(Stretch stretch) {
          end->from - kLongestSilence.count() <= stretch.through;
        ++end) {
     if (end->through > stretch.through) stretch.endings.clear();
+    if (end->through > stretch.through || (end->through == stretch.through && !stretch.unplayed))
+      stretch.unplayed = end->unplayed;
+    stretch.edition = std::max(stretch.edition, end->edition);
     if (end->through >= stretch.through) stretch.endings.insert(end->endings.begin(), end->endings.end());
     stretch.from = std::min(stretch.from, end->from);
     stretch.through = std::max(stretch.through, end->through);
   }
+  if (!stretch.endings.empty()) stretch.unplayed = nullptr;
   stretches_.insert(stretches_.erase(first, end), std::move(stretch));
 }
 
 bool Account::leads_to(std::uint64_t run, std::int64_t told) const {
   const auto near = first_reaching(run, told - kLongestSilence.count());
   return near != stretches_.end() && near->run == run && near->from <= told;
+}
+
+bool Account::saw_change(std::int64_t time, std::uint32_t edition) const {
+  return std::ranges::any_of(stretches_, [&](const Stretch& each) {
+    return each.edition >= edition && each.through >= time &&
+           first_reaching(each.run, std::numeric_limits<std::int64_t>::min())->from <= time;
+  });
 }
 
 std::vector<Stretch> Account::lacks_of(const Stretch& stretch) const {
@@ -81,7 +92,10 @@ Accounts decode_accounts(const StoredAccounts& stored) {
       account.add({stretch.run(),
                    stretch.from(),
                    stretch.through(),
-                   {stretch.endings().begin(), stretch.endings().end()}});
+                   {stretch.endings().begin(), stretch.endings().end()},
+                   stretch.edition(),
+                   stretch.has_unplayed() ? std::make_shared<pb::AsRunAccount::Unplayed>(stretch.unplayed())
+                                          : nullptr});
   }
   return accounts;
 }
@@ -97,6 +111,8 @@ void encode_accounts(const Accounts& accounts, StoredAccounts& stored) {
       out.set_from(stretch.from);
       out.set_through(stretch.through);
       out.mutable_endings()->Add(stretch.endings.begin(), stretch.endings.end());
+      out.set_edition(stretch.edition);
+      if (stretch.unplayed) *out.mutable_unplayed() = *stretch.unplayed;
     }
   }
 }

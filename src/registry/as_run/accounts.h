@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "registry/as_run/as_run.pb.h"
@@ -17,6 +18,9 @@ struct Stretch {
   std::int64_t from = 0;
   std::int64_t through = 0;
   std::set<std::uint64_t> endings;  // a digest of each set of `unheard` items that is filed under `through`
+  std::uint32_t edition = 0;        // that the node ran by then
+  std::shared_ptr<const pb::AsRunAccount::Unplayed> unplayed =
+      nullptr;  // then; kept until there is an ending
 };
 
 class Account {
@@ -25,6 +29,9 @@ class Account {
 
   // Whether a report that tells of this time follows on from one that is here.
   bool leads_to(std::uint64_t run, std::int64_t told) const;
+
+  // Whether a process that ran at `time` went on to take up this edition, and so told what that removed.
+  bool saw_change(std::int64_t time, std::uint32_t edition) const;
 
   // The parts of another's stretch that would add to this.
   std::vector<Stretch> lacks_of(const Stretch& stretch) const;

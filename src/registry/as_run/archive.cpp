@@ -45,6 +45,12 @@ void unpack_sent(const google::protobuf::RepeatedPtrField<std::string>& blocks, 
   }
 }
 
+// As 0.7.0 stored them: each replica has its own, under another time.
+bool is_dated_by_its_replica(const Item& item) {
+  return item.node().empty() &&
+         (item.kind() == Item::UNHEARD || item.kind() == Item::HEARD || item.kind() == Item::REMOVED);
+}
+
 }  // namespace
 
 Spans decode_spans(const StoredSpans& stored) {
@@ -195,16 +201,18 @@ pb::AsRunMessage::Page Archive::page_for(const Spans& held, const Spans& wanted,
 
 pb::AsRunLedger Archive::take_page(const pb::AsRunMessage::Page& page, const Spans& held) const {
   const Span span = decode_span(page.span());
+  const Spans covered = decode_spans(page.covered());
   Items items;
   unpack_sent(page.blocks(), items);
   // Only a take can be filed under a time that had yet to come, and so be lacking from one that was watched.
   std::erase_if(items, [&](const Item& item) {
     return !boost::icl::contains(span, item.time()) ||
-           (item.kind() != Item::TAKE && boost::icl::contains(held, item.time()));
+           (item.kind() != Item::TAKE && boost::icl::contains(held, item.time())) ||
+           (is_dated_by_its_replica(item) && !boost::icl::contains(covered, item.time()));
   });
   unpack_sent(page.accounts().blocks(), items);
   pb::AsRunLedger ledger = load();
-  amend(ledger, {.watched = decode_spans(page.covered()) - held,
+  amend(ledger, {.watched = covered - held,
                  .born = page.born(),
                  .accounts = decode_accounts(page.accounts().accounts())});
   expire(ledger);

@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/source_name.h"
+#include "registry/as_run/removals.h"
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
@@ -14,63 +15,92 @@ constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that 
 
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
+std::uint64_t origin_of(const Plant& plant) {
+  return plant.edition.digests.empty() ? 0 : plant.edition.digests.front();
+}
+
+// An output that starts had no source before, and one that is removed has none after.
+void add_line(Item& item, const Level& level, const std::string& source) {
+  Item::Line& line = *item.add_lines();
+  line.set_level(level.name);
+  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kUnknownSource : source);
+  if (item.kind() != Item::REMOVED) line.set_to(source);
+}
+
+template <class Names>
+void add_routed(Item& item, const Destination& output, const Names& sources) {
+  for (int level = 0; level < std::ssize(sources); ++level) {
+    if (!sources[level].empty()) add_line(item, output.levels[level], sources[level]);
+  }
+}
+
+// Nothing, if it had no route or makes no sense.
+std::optional<Destination> output_of(const Plant& plant, ProcessId from, const pb::Blemish& run) {
+  Destination output;
+  if (run.has_removed()) {
+    const pb::Blemish::Removed& removed = run.removed();
+    std::vector<Level> levels;
+    for (const std::string& name : removed.levels()) levels.emplace_back().name = name;
+    output.name = removed.name();
+    output.node = from;
+    output.rate = {removed.rate_num(), removed.rate_den()};
+    output.link_offset = std::clamp<Nanos>(Nanos{removed.link_offset()}, 0s, 24h);
+    output.levels = SharedList<Level>(std::move(levels));
+  } else if (run.destination() < plant.destinations.size()) {
+    output = plant.destinations[run.destination()];
+  }
+  const auto is_a_frame = [&](std::int64_t frame) {
+    return frame > 0 && frame < first_due(output, kEndOfTime).value;
+  };
+  const bool is_sound = output.node == from && output.rate.num > 0 && output.rate.den > 0 &&
+                        run.marked_level() < output.levels.size() &&
+                        run.sources_size() == std::ssize(output.levels) &&
+                        !std::ranges::all_of(run.sources(), &std::string::empty) &&
+                        is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
+  return is_sound ? std::optional(std::move(output)) : std::nullopt;
+}
+
 }  // namespace
 
-Item& Outages::add(Item::Kind kind, DestinationId destination, PlantTime time, std::string reason) {
+Item& Outages::add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
+                   std::string reason) {
   Item& item = out_.emplace_back();
   item.set_kind(kind);
-  item.set_destination(plant_.destinations[destination].name);
-  item.set_node(plant_.processes[plant_.destinations[destination].node].name);
+  item.set_destination(output);
+  item.set_node(node);
   item.set_time(epoch_ns(time));
   item.set_reason(std::move(reason));
   return item;
 }
 
-Item& Outages::add(Item::Kind kind, DestinationId destination, FrameNumber frame, std::string reason) {
-  Item& item = add(kind, destination, due_at(plant_.destinations[destination], frame), std::move(reason));
+Item& Outages::add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason) {
+  Item& item =
+      add(kind, plant_.processes[output.node].name, output.name, due_at(output, frame), std::move(reason));
   item.set_frame(frame.value);
   return item;
 }
 
-// An output that starts had no source before.
-void Outages::add_line(Item& item, DestinationId destination, std::size_t level,
-                       const std::string& source) const {
-  Item::Line& line = *item.add_lines();
-  line.set_level(plant_.destinations[destination].levels[level].name);
-  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kUnknownSource : source);
-  line.set_to(source);
-}
-
-void Outages::add_routed(Item& item, DestinationId destination,
-                         const std::vector<std::string>& sources) const {
-  for (std::size_t level = 0; level < sources.size(); ++level) {
-    if (!sources[level].empty()) add_line(item, destination, level, sources[level]);
-  }
-}
-
-bool Outages::is_sound(ProcessId from, const pb::Blemish& run) const {
-  if (run.destination() >= plant_.destinations.size()) return false;
-  const Destination& destination = plant_.destinations[run.destination()];
-  const Observation seen{.active = decode_flows(run.active()),
-                         .marked_level = static_cast<std::uint8_t>(run.marked_level())};
-  const FrameNumber last_of_time = first_due(destination, kEndOfTime);
-  const auto is_a_frame = [&](std::int64_t frame) { return frame > 0 && frame < last_of_time.value; };
-  return destination.node == from && !destination.removed && run.marked_level() == seen.marked_level &&
-         registry::fits(plant_, destination, seen) && run.sources_size() == run.active_size() &&
-         !std::ranges::all_of(run.sources(), &std::string::empty) && is_a_frame(run.first_frame()) &&
-         is_a_frame(run.last_frame());
-}
-
 void Outages::on_report(ProcessId from, const pb::Report& report) {
+  const std::string& node = plant_.processes[from].name;
+  note_unplayed(node, report);
   if (report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime)) note_account(from, report);
   for (const pb::Blemish& start : report.starts()) {
-    if (!is_sound(from, start)) continue;
-    add_routed(add(Item::STARTED, start.destination(), FrameNumber{start.first_frame()}, ""),
-               start.destination(), {start.sources().begin(), start.sources().end()});
+    if (const auto output = output_of(plant_, from, start))
+      add_routed(add(Item::STARTED, *output, FrameNumber{start.first_frame()}, ""), *output, start.sources());
   }
   for (const pb::Blemish& run : report.blemishes()) {
-    if (is_sound(from, run)) note_run(run);
+    if (const auto output = output_of(plant_, from, run)) note_run(*output, run);
   }
+  for (const pb::Blemish& stop : report.stops()) {
+    if (const auto output = output_of(plant_, from, stop))
+      add_routed(add(Item::REMOVED, node, output->name, decode_time(stop.stopped()), kWhyRemoved), *output,
+                 stop.sources());
+  }
+}
+
+void Outages::on_removal(DestinationId id, const Item& item) {
+  out_.push_back(item);
+  removed_.push_back({id, item, evidence_.clock().now()});
 }
 
 void Outages::extend(const std::string& node, const Stretch& stretch) {
@@ -82,8 +112,34 @@ void Outages::note_account(ProcessId node, const pb::Report& report) {
   const std::string& name = plant_.processes[node].name;
   const Latest latest{report.sent().run(), report.told_through(), evidence_.clock().now()};
   if (!accounts_[name].leads_to(latest.run, latest.told)) note_return(node, report);
-  extend(name, {latest.run, latest.told, latest.told});
+  extend(name, {latest.run, latest.told, latest.told, {}, report.edition(), unplayed_[name]});
   changed_ |= std::exchange(hearing_[name], latest).run != latest.run;
+}
+
+// A report has only the observations that have changed.
+void Outages::note_unplayed(const std::string& node, const pb::Report& report) {
+  auto& held = unplayed_[node];
+  const bool follows = held && report.since() != 0;
+  const auto is_idle = [](const pb::Observation& seen) {
+    return !seen.active().empty() && !is_routed(decode_flows(seen.active()));
+  };
+  const auto is_as_held = [&](const pb::Observation& seen) {
+    return is_idle(seen) == std::binary_search(held->idle().begin(), held->idle().end(), seen.destination());
+  };
+  if (follows && held->destinations() == report.destinations() &&
+      std::ranges::all_of(report.observations(), is_as_held))
+    return;
+  std::set<DestinationId> idle;
+  if (follows) idle.insert(held->idle().begin(), held->idle().end());
+  for (const pb::Observation& seen : report.observations()) {
+    idle.erase(seen.destination());
+    if (is_idle(seen)) idle.insert(seen.destination());
+  }
+  const auto unplayed = std::make_shared<pb::AsRunAccount::Unplayed>();
+  unplayed->set_origin(origin_of(plant_));
+  unplayed->set_destinations(report.destinations());
+  unplayed->mutable_idle()->Add(idle.begin(), idle.end());
+  held = unplayed;
 }
 
 void Outages::note_return(ProcessId node, const pb::Report& report) {
@@ -94,41 +150,60 @@ void Outages::note_return(ProcessId node, const pb::Report& report) {
   for (const DestinationId id : plant_.processes[node].destinations) {
     const Observation& seen = *evidence_.observation(id);
     if (!is_routed(seen.active) || yet_to_start.contains(id)) continue;
-    Item& item = add(Item::HEARD, id, decode_time(report.told_through()), std::string(describe(seen.mark)));
+    Item& item = add(Item::HEARD, plant_.processes[node].name, plant_.destinations[id].name,
+                     decode_time(report.told_through()), std::string(describe(seen.mark)));
     item.set_with_start(started.contains(id));
-    add_routed(item, id, source_names(plant_, id, seen.active));
+    add_routed(item, plant_.destinations[id], source_names(plant_, id, seen.active));
   }
+}
+
+// A replica that was away asks this long after, when the plant and its routes have changed.
+bool Outages::was_unplayed(DestinationId id, const Stretch& ended) const {
+  if (!ended.unplayed || ended.unplayed->origin() != origin_of(plant_)) return false;
+  if (id >= ended.unplayed->destinations()) return true;
+  if (!std::binary_search(ended.unplayed->idle().begin(), ended.unplayed->idle().end(), id)) return false;
+  // A take may have reached the node just after its last word.
+  const FrameNumber missed = first_due(plant_.destinations[id], decode_time(ended.through) + kLongestSilence);
+  const auto may_have_cut = [&](const Take& take) { return take.place <= missed && is_routed(take.flows); };
+  return id >= state_.destinations() || std::ranges::none_of(state_.timeline(id).takes, may_have_cut);
 }
 
 // A replica that has just started has no observation, and one of a node that has restarted is blank.
 void Outages::note_silence(const std::string& node, const Stretch& ended) {
   const PlantTime time = decode_time(ended.through);
   std::string names;
+  const auto note = [&](DestinationId id, const std::string& name) {
+    if (was_unplayed(id, ended)) return;
+    add(Item::UNHEARD, node, name, time, "its node stopped, or was cut off from the registry").add_lines();
+    names += name + '\n';
+  };
   if (const auto found = plant_.process_ids.find(node); found != plant_.process_ids.end()) {
     for (const DestinationId id : plant_.processes[found->second].destinations) {
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
-      if (!is_wanted && !is_routed(evidence_.observation(id)->active)) continue;
-      add(Item::UNHEARD, id, time, "its node stopped, or was cut off from the registry").add_lines();
-      names += plant_.destinations[id].name + '\n';
+      if (is_wanted || is_routed(evidence_.observation(id)->active)) note(id, plant_.destinations[id].name);
+    }
+    for (const Removed& each : removed_) {
+      if (each.item.node() == node && ended.unplayed && ended.edition < each.item.edition() &&
+          time < time_of(each.item))
+        note(each.id, each.item.destination());
     }
   }
   extend(node, {ended.run, ended.through, ended.through, {digest(names)}});
 }
 
 // A node tells of a run again whenever it changes, and the archive keeps each item once.
-void Outages::note_run(const pb::Blemish& run) {
+void Outages::note_run(const Destination& output, const pb::Blemish& run) {
   const Mark mark = decode_enum(run.mark(), kLastMark);
   const bool skipped = mark == Mark::none;
   // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
   const auto note = [&](Item::Kind kind, std::int64_t frame, std::string reason) {
-    Item& item = add(kind, run.destination(), FrameNumber{frame}, std::move(reason));
+    Item& item = add(kind, output, FrameNumber{frame}, std::move(reason));
     if (skipped) {
       item.add_lines();
     } else {
-      add_line(item, run.destination(), run.marked_level(),
-               run.sources(static_cast<int>(run.marked_level())));
+      add_line(item, output.levels[run.marked_level()], run.sources(static_cast<int>(run.marked_level())));
     }
   };
   note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
@@ -149,17 +224,24 @@ bool Outages::has_ended(PlantTime now, const std::string& node, const Stretch& s
          abs(now - decode_time(stretch.through)) > kLongestSilence;
 }
 
+// A node that an edition adds owes no word of the time before.
+void Outages::note_never_heard(PlantTime now, PlantTime watching_from) {
+  const auto before = std::exchange(awaited_, {});
+  for (const Process& node : plant_.processes) {
+    if (node.destinations.empty() || accounts_.contains(node.name)) continue;
+    const PlantTime since = before.contains(node.name) ? std::max(before.at(node.name), watching_from) : now;
+    awaited_[node.name] = std::min(since, now);
+    if (now - since > kLongestSilence)
+      extend(node.name, {Stretch::kNeverHeard, epoch_ns(since), epoch_ns(since)});
+  }
+}
+
 void Outages::poll(PlantTime now, PlantTime watching_from) {
   const auto is_silent = [&](const auto& each) {
     return evidence_.clock().now() - each.second.came > kLongestSilence;
   };
   changed_ |= std::erase_if(hearing_, is_silent) > 0;
-  if (now - watching_from > kLongestSilence) {
-    for (const Process& process : plant_.processes) {
-      if (!process.destinations.empty() && !accounts_.contains(process.name))
-        extend(process.name, {Stretch::kNeverHeard, epoch_ns(watching_from), epoch_ns(watching_from)});
-    }
-  }
+  note_never_heard(now, watching_from);
   std::vector<std::pair<std::string, Stretch>> ended;
   for (const auto& [node, account] : accounts_) {
     for (const Stretch& stretch : account.stretches()) {
@@ -167,6 +249,8 @@ void Outages::poll(PlantTime now, PlantTime watching_from) {
     }
   }
   for (const auto& [node, stretch] : ended) note_silence(node, stretch);
+  std::erase_if(removed_,
+                [&](const Removed& each) { return evidence_.clock().now() - each.at > kToldWithin; });
 }
 
 Accounts Outages::expected_accounts() const {

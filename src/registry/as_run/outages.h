@@ -17,6 +17,7 @@ class Outages {
       : plant_(plant), evidence_(evidence), state_(state), out_(out), heard_(heard) {}
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
+  void on_removal(DestinationId id, const Item& item);       // from Removals
 
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
@@ -35,18 +36,25 @@ class Outages {
     SteadyTime came;
   };
 
-  Item& add(Item::Kind kind, DestinationId destination, PlantTime time, std::string reason);
-  Item& add(Item::Kind kind, DestinationId destination, FrameNumber frame, std::string reason);
-  void add_line(Item& item, DestinationId destination, std::size_t level, const std::string& source) const;
-  void add_routed(Item& item, DestinationId destination, const std::vector<std::string>& sources) const;
+  struct Removed {
+    DestinationId id = 0;
+    Item item;
+    SteadyTime at;
+  };
 
-  bool is_sound(ProcessId from, const pb::Blemish& run) const;
+  Item& add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
+            std::string reason);
+  Item& add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason);
+
   void extend(const std::string& node, const Stretch& stretch);
   void note_account(ProcessId node, const pb::Report& report);
+  void note_unplayed(const std::string& node, const pb::Report& report);
   void note_return(ProcessId node, const pb::Report& report);
   bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
+  bool was_unplayed(DestinationId id, const Stretch& ended) const;
   void note_silence(const std::string& node, const Stretch& ended);
-  void note_run(const pb::Blemish& run);
+  void note_run(const Destination& output, const pb::Blemish& run);
+  void note_never_heard(PlantTime now, PlantTime watching_from);
 
   const Plant& plant_;
   const registry::Evidence& evidence_;
@@ -55,6 +63,10 @@ class Outages {
   Accounts& heard_;
   Accounts accounts_;
   std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
+  std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>
+      unplayed_;                              // by their last reports
+  std::map<std::string, PlantTime> awaited_;  // nodes with no account, and since when they have had outputs
+  std::vector<Removed> removed_;  // lately, so that their nodes may prove to have been silent already
   bool changed_ = false;
 };
 

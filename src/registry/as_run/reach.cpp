@@ -24,4 +24,15 @@ PlantTime history_whole_from(const registry::State& state, const std::map<SalvoK
   return from;
 }
 
+PlantTime removals_whole_from(const registry::State& state, PlantTime applied) {
+  PlantTime from;
+  const registry::History::Records& records = state.history().records();
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    const SalvoResult& salvo = records[at]->result;
+    if (salvo.verb == Verb::new_edition && salvo.outcome == Outcome::accepted && salvo.asked > applied)
+      from = std::max(from, salvo.asked + kSettledAfter);
+  }
+  return from;
+}
+
 }  // namespace fabric::as_run

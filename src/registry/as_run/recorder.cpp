@@ -33,7 +33,9 @@ void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
-  if (removals_) removals_->add(state_.catalog(), gathered_.events);
+  if (removals_) {
+    for (const auto& [id, item] : removals_->items(state_.catalog())) outages_.on_removal(id, item);
+  }
   removals_.reset();
   if (gathered_.catalog != state_.shared_catalog()) seal();
   std::vector<SalvoKey> keys = state_.history().touched();
@@ -41,6 +43,7 @@ void Recorder::on_entry() {
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   for (const SalvoKey key : keys) {
     const auto salvo = state_.history().record(key);
+    if (salvo && salvo->result.verb == Verb::new_edition) last_edition_ = salvo->result.asked;
     if (!salvo || is_edit(salvo->result.verb)) continue;
     if (!is_open(*salvo)) {
       open_.erase(key);
@@ -59,7 +62,8 @@ void Recorder::gather(const std::shared_ptr<const registry::Record>& salvo) {
 
 // A restore gives every replica a snapshot at once, so the watch ends only if this one lacks something.
 void Recorder::on_state_replaced(bool provisional) {
-  const PlantTime from = history_whole_from(state_, open_);
+  const PlantTime from =
+      std::max(history_whole_from(state_, open_), removals_whole_from(state_, last_edition_));
   history_from_ = std::max(history_from_, from);
   vouch();
   if (watch_ && from > watch_->vouched) end_watch();

@@ -89,6 +89,7 @@ class Recorder {
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
   PlantTime applied_;              // when it was last informed and up to date
   PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
+  PlantTime last_edition_;         // when the latest was asked for of which it has applied the entry
   bool may_have_lost_salvos_ = false;
   bool may_lack_lines_ = false;
   bool provisional_ = false;

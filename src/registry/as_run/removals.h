@@ -1,5 +1,6 @@
 // The routed destinations that an entry removes from the plant, as items. They follow from the log alone, so
-// a replica that applies the entry late enters the same.
+// a replica that applies the entry late enters the same. They stand in for the word of a node that is dead,
+// cut off or removed too.
 #pragma once
 
 #include "registry/as_run/items.h"
@@ -7,13 +8,15 @@
 
 namespace fabric::as_run {
 
+inline constexpr const char* kWhyRemoved = "a change to the plant removed or replaced it";
+
 class Removals {
  public:
   static bool may_come_of(const pb::Entry& entry);
 
   Removals(const pb::Entry& entry, registry::State& before);
 
-  void add(const pb::Catalog& after, Items& into) const;
+  std::map<DestinationId, Item> items(const pb::Catalog& after) const;
 
  private:
   PlantTime made_;

@@ -11,6 +11,7 @@ Silences::Silences(const Accounts& accounts, const Spans& watched) {
   };
   for (const auto& [node, account] : accounts) {
     Edges& edges = nodes_[node];
+    edges.account = account;
     edges.inexact += Span(0, account.exact_from() + 1);
     std::optional<Stretch> last;
     for (const Stretch& next : account.by_time()) {
@@ -33,8 +34,11 @@ Silences::Silences(const Accounts& accounts, const Spans& watched) {
 
 // Those that 0.7.0 stored name no node, and stand as they are.
 bool Silences::shows(const Item& item) const {
-  if ((item.kind() != Item::UNHEARD && item.kind() != Item::HEARD) || item.node().empty()) return true;
+  if (item.node().empty()) return true;
   const auto found = nodes_.find(item.node());
+  if (item.edition() != 0)
+    return found == nodes_.end() || !found->second.account.saw_change(item.time(), item.edition());
+  if (item.kind() != Item::UNHEARD && item.kind() != Item::HEARD) return true;
   if (found == nodes_.end()) return false;
   const Edges& edges = found->second;
   if (boost::icl::contains(edges.inexact, item.time())) return !item.with_start();

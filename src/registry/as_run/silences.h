@@ -1,5 +1,6 @@
 // Which `unheard` and `heard` items a question shows. Each replica stores them for what it failed to hear
 // itself. Only those are the plant's that lie at the edge of a time for which no replica has an account.
+// Likewise, the `removed` that came of an entry stands only while its node has not told of that itself.
 #pragma once
 
 #include "registry/as_run/archive.h"
@@ -20,6 +21,7 @@ class Silences {
   enum class Return : std::uint8_t { same_process, first_word, restart };
 
   struct Edges {
+    Account account;
     std::set<std::int64_t> unheard;
     std::map<std::int64_t, Return> heard;
     Spans inexact;  // where stretches have been dropped, so that every item stands

@@ -150,6 +150,21 @@ TEST_F(StoredLog, LinesInAGapAreCopiedAndItStaysAGap) {
   EXPECT_EQ(decode_spans(ledger.covered()), Spans(seconds(0, 10)));
 }
 
+// Release 0.7.0 stored these with no node, and each replica under a time of its own.
+TEST_F(StoredLog, AnOldRemovalIsCopiedOnlyWithATimeThatIsWhole) {
+  Batch batch;
+  for (const int second : {5, 15}) {
+    Item& item = batch.events.emplace_back();
+    item.set_kind(Item::REMOVED);
+    item.set_time(seconds(second, 20).lower());
+    item.add_lines();
+  }
+  Archive(options_).write({std::make_shared<const Batch>(batch)}, {.watched = Spans(seconds(0, 10))}, {});
+  const Options other;
+  Archive(other).take_page(Archive(options_).page_for({}, Spans(Span(0, kForever))));
+  EXPECT_THAT(stored(*other.storage), ElementsAre(5));
+}
+
 TEST_F(StoredLog, DamagedTermsAndSightingsHideNoLines) {
   write({{5, "a"}}, seconds(0, 10));
   for (const char* damage : {"UPDATE blocks SET terms = CAST(zeroblob(4) || substr(terms, 5) AS BLOB)",

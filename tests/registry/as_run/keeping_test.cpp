@@ -1,6 +1,7 @@
 // The as-run log of a whole plant, through restarts, lost disks and outages.
 #include "control/codec.h"
 #include "registry/as_run/outages.h"
+#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -104,6 +105,16 @@ TEST_F(KeptLog, HasTheRunsOfALongCut) {
   wait(20s);
   EXPECT_THAT(all(),
               ElementsAre("unheard", "marked cam1", "clear cam1", "marked cam1", "clear cam1", "heard cam1"));
+}
+
+TEST_F(KeptLog, KnownIssueAPeriodThatBeginsInAnOutageLacksItsFirstLine) {
+  const test::KnownIssue issue("lines(");
+  begin_loss("cam1", 0, 10s);
+  wait(2s);
+  const std::string since = now();
+  wait(2s);
+  ASSERT_THAT(all(), Contains("marked cam1"));
+  EXPECT_THAT(lines("all=true&since=" + since), Contains("marked cam1"));
 }
 
 TEST_F(KeptLog, HasTheStartAndEndOfALostPictureWithinLostSound) {

@@ -1,0 +1,11 @@
+# A replica that caught up by snapshot lacked `removed`
+
+Found by a model that tested the as-run log on real processes, and had written none of it.
+
+**How it showed.** A replica restarted quickly over an `apply` and a restore. It never had the line, and did not say `missing`.
+
+**Cause.** It vouched for its absence because the snapshot had every take. A snapshot does not say what an edition removed.
+
+**Fix.** A snapshot with an edition whose entry the replica never applied leaves a gap, which it fills from the others.
+
+**Test.** `LoggedEdition.AReplicaThatGetsASnapshotInPlaceOfARemovalHasIt` and `AReplicaThatGetsASnapshotInPlaceOfTheRemovalOfANodeCopiesIt`.

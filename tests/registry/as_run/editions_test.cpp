@@ -1,0 +1,233 @@
+// What the as-run log says of outputs that `apply` adds and removes.
+#include "tests/known_issue.h"
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+class LoggedEdition : public Apply {
+ protected:
+  LoggedEdition() {
+    run(5s);
+    since_ = get("/api/v1/plant").at("time").as_string().c_str();
+    run(1s);
+  }
+
+  void change(const Edits& edits) {
+    ASSERT_EQ(verdict(await(order(lead_, edits, {{"force", true}}))), "\"accepted\"");
+  }
+
+  // Of the picture, the earliest first. Every replica must say the same.
+  std::vector<std::string> logged(const std::string& destination) {
+    const auto target = "/api/v1/as-run?all=true&since=" + since_ + "&destination=" + destination;
+    const json::value log = await(send(lead_, "GET", target));
+    for (const ProcessId replica : plant.replicas) EXPECT_EQ(await(send(replica, "GET", target)), log);
+    std::vector<std::string> lines;
+    for (const json::value& line : log.as_array()) {
+      if (line.at("level") == "audio") continue;
+      std::string text = line.at("result").as_string().c_str();
+      if (text == "removed") text += fmt::format(" {}", line.at("from").as_string().c_str());
+      lines.insert(lines.begin(), text);
+    }
+    return lines;
+  }
+
+  void cut_off(const char* name) {
+    tap = [node = process(name)](ProcessId from, ProcessId to, std::string_view) {
+      return from != node && to != node;
+    };
+  }
+
+  void lose_picture(const char* source, Nanos time) {
+    sim.inject({.kind = FaultKind::essence_loss,
+                .start = sim.now(),
+                .end = sim.now() + time,
+                .targets = {process("in")},
+                .flows = {route("mon1", source).flows[0]}});
+  }
+
+  void cut_while_a_change_waits(const char* destination, const Edits& edits) {
+    ASSERT_EQ(
+        submit({.id = "cue", .frame = frame_in(800ms), .routes = {route(destination, "cam2")}})->outcome,
+        Outcome::accepted);
+    std::vector<ProcessId> followers = plant.replicas;
+    std::erase(followers, lead_);
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + 200ms,
+                .targets = followers,
+                .amount = 1800ms});
+    order(lead_, edits, {{"force", true}});
+    run(15s);
+    ASSERT_EQ(shown(destination), "unknown");
+  }
+
+  web::Response call(const char* method, const char* target, const std::string& body = "") {
+    std::optional<web::Response> reply;
+    sim.request(lead_, {method, target, body, {{"content-type", "application/json"}}},
+                [&](const auto& response) { reply = response.value(); });
+    while (!reply) run(1ms);
+    return *reply;
+  }
+
+  // After a restore, it can catch up only by a snapshot.
+  void change_while_a_replica_restarts(const Edits& edits) {
+    const std::string backup = call("GET", "/api/v1/admin/backup").body;
+    sim.kill(other_, true);
+    change(edits);
+    run(100ms);
+    ASSERT_EQ(call("POST", "/api/v1/admin/restore?confirm=0", backup).status, 201);
+    sim.start(other_);
+    run(25s);
+  }
+
+  const Edits without_out2_{{R"(, { name = "far{1..4}", node = "out2", route = "cam1" })", ""},
+                            {R"({ a = "out2", b = "hub", plane = "red", capacity = "4Mbit/s" })", ""},
+                            {"{in,out1,out2}", "{in,out1}"}};
+  const ProcessId lead_ = leader();
+  const ProcessId other_ = follower();
+  std::string since_;
+};
+
+TEST_F(LoggedEdition, AnAddedNodeIsUnheardOnlyFromThen) {
+  const std::string before = get("/api/v1/plant").at("time").as_string().c_str();
+  change({{"{in,out1,out2}", "{in,out1,out2,out3}"},
+          {"reg3,in,out1}", "reg3,in,out1,out3}"},
+          {"destination = [", R"(destination = [{ name = "new", node = "out3", route = "cam1" }, )"}});
+  run(15s);
+  EXPECT_EQ(get("/api/v1/as-run?all=true&destination=new&until=" + before), json::array());
+  EXPECT_THAT(logged("new"), ElementsAre("unheard"));
+}
+
+TEST_F(LoggedEdition, AReplicaThatReturnsAddsNoOutputToAnOldSilence) {
+  const json::object off{{"destination", "mon1"}, {"source", nullptr}};
+  await(send(lead_, "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
+  run(2s);
+  sim.kill(process("out1"), true);
+  run(1500ms);
+  sim.kill(other_, true);
+  run(1s);
+  sim.start(process("out1"));
+  run(4s);
+  await(take(lead_, "mon1", "cam2"));
+  change({kMoreMonitors});
+  run(3s);
+  sim.start(other_);
+  run(25s);
+  EXPECT_THAT(logged("mon0"), Not(Contains("unheard")));
+  EXPECT_THAT(logged("mon1"), Not(Contains("unheard")));
+  EXPECT_THAT(logged("mon2"), Contains("unheard"));
+}
+
+TEST_F(LoggedEdition, ARemovalNamesNoSourceThatNeverPlayed) {
+  lose_picture("cam2", 10s);
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(1s), .routes = {route("mon1", "cam2")}})->outcome,
+            Outcome::accepted);
+  run(1300ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  change({kFewerMonitors});
+  run(5s);
+  EXPECT_THAT(logged("mon1"), ElementsAre(Not("cut"), "removed cam1"));
+}
+
+TEST_F(LoggedEdition, ARemovalFromADeadNodeNamesOnlyWhatIsKnown) {
+  ASSERT_EQ(submit({.id = "cue", .frame = frame_in(1s), .routes = {route("mon1", "cam2")}})->outcome,
+            Outcome::accepted);
+  sim.kill(process("out1"), true);
+  run(1300ms);
+  change({{"mon{1..4}", "mon{3..4}"}});
+  run(3s);
+  sim.start(process("out1"));
+  run(10s);
+  EXPECT_THAT(logged("mon1"), Contains("removed (unknown)"));
+  EXPECT_THAT(logged("mon2"), ElementsAre("unheard", "removed cam1"));
+}
+
+TEST_F(LoggedEdition, ARemovalFollowsWhatPlayedWhileItsEntryWaited) {
+  cut_while_a_change_waits("mon1", {kFewerMonitors});
+  EXPECT_THAT(logged("mon1"), ElementsAre(testing::AnyOf("cut", "unconfirmed"), "removed cam2"));
+}
+
+TEST_F(LoggedEdition, HasTheRemovalOfAnOutputWithItsNode) {
+  change(without_out2_);
+  run(10s);
+  EXPECT_THAT(logged("far1"), ElementsAre("removed cam1"));
+}
+
+TEST_F(LoggedEdition, KnownIssueARemovalWithItsNodeIsEarlyIfItsEntryWaits) {
+  const KnownIssue issue("logged(");
+  cut_while_a_change_waits("far1", without_out2_);
+  EXPECT_THAT(logged("far1").back(), testing::StartsWith("removed"));
+}
+
+TEST_F(LoggedEdition, AReplacedOutputIsRemovedBeforeItStarts) {
+  std::vector<std::string> expected;
+  for (int turn = 0; turn < 20; ++turn) {
+    change({{R"("out1", route)",
+             turn % 2 == 0 ? R"("out1", link_offset = "67ms", route)" : R"("out1", route)"}});
+    run(1001ms);
+    expected.insert(expected.end(), {"removed cam1", "started"});
+  }
+  std::vector<std::string> lines = logged("mon1");
+  std::erase_if(lines, [](const std::string& line) { return line == "marked" || line == "clear"; });
+  EXPECT_EQ(lines, expected);
+}
+
+TEST_F(LoggedEdition, AReplicaThatGetsASnapshotInPlaceOfARemovalHasIt) {
+  change_while_a_replica_restarts({kFewerMonitors});
+  EXPECT_THAT(logged("mon1"), ElementsAre("removed cam1"));
+}
+
+TEST_F(LoggedEdition, AReplicaThatGetsASnapshotInPlaceOfTheRemovalOfANodeCopiesIt) {
+  change_while_a_replica_restarts(without_out2_);
+  EXPECT_THAT(logged("far1"), ElementsAre("removed cam1"));
+}
+
+TEST_F(LoggedEdition, ARemovedOutputKeepsTheOutagesOfACutOff) {
+  cut_off("out1");
+  run(1s);
+  lose_picture("cam1", 1s);
+  run(2s);
+  change({kFewerMonitors});
+  run(1s);
+  EXPECT_THAT(logged("mon1"), ElementsAre("unheard", "removed cam1"));
+  lose_picture("cam1", 1s);
+  run(8s);
+  tap = nullptr;
+  run(5s);
+  EXPECT_THAT(logged("mon1"), ElementsAre("unheard", "marked", "clear", "marked", "clear", "removed cam1"));
+}
+
+TEST_F(LoggedEdition, ARemovedOutputKeepsAStall) {
+  sim.set_paused(process("out1"), true);
+  run(1300ms);
+  change({kFewerMonitors});
+  run(50ms);
+  sim.set_paused(process("out1"), false);
+  run(5s);
+  EXPECT_EQ(logged("mon1").front(), "skipped");
+  EXPECT_EQ(logged("mon1").back(), "removed cam1");
+}
+
+TEST_F(LoggedEdition, KnownIssueACutOffNodeKeepsOnlyAThousandRuns) {
+  const KnownIssue issue("runs_logged");
+  change({{"mon{1..4}", "mon{1..100}"}});
+  run(2s);
+  const auto runs_logged = [&] { return std::ranges::count(logged("mon1"), "marked"); };
+  cut_off("out1");
+  for (int loss = 0; loss < 14; ++loss) {
+    lose_picture("cam1", 100ms);
+    run(600ms);
+  }
+  run(5s);
+  tap = nullptr;
+  run(2s);
+  EXPECT_EQ(runs_logged(), 14);
+}
+
+}  // namespace
+}  // namespace fabric::test
