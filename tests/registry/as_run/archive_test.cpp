@@ -40,6 +40,7 @@ class StoredLog : public testing::Test {
     for (const auto& [second, destination] : events) {
       Item& item = batch.events.emplace_back();
       item.set_kind(Item::UNHEARD);
+      item.set_node("out");
       item.set_time((kStart + second) * kNanosPerSecond);
       item.set_destination(destination);
       item.add_lines();
