@@ -10,4 +10,6 @@ Found on real processes by a model that tested takes, and had written none of th
 
 **Cost.** The lock's or cancel's answer stays in doubt until one of the nodes is back.
 
+**What the fix showed.** That answer was held for 2.5 s, as it already was for a single take, so `fabric lock` said that no replica answered. It now comes after 0.75 s.
+
 **Tests.** `registry.With/WholeCueInPowerCut.*`.

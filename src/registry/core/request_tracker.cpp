@@ -373,6 +373,7 @@ void RequestTracker::answer_stopped() {
   next_look_ = context_.steady() + kRetry;
   for (Stopping& each : std::exchange(stopping_, {})) {
     const Waiting& waiting = each.waiting;
+    if (!each.began) each.began = context_.steady();
     if (context_.steady() < waiting.deadline && awaits_nodes(each)) {
       stopping_.push_back(std::move(each));
     } else if (each.resent) {

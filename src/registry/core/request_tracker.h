@@ -60,6 +60,7 @@ class RequestTracker {
     bool near = false;
     bool unsure = false;  // it was applied too late for something that no node confirms
     bool resent = false;
+    std::optional<SteadyTime> began;  // to wait for nodes
   };
   struct Confirmation {
     SteadyTime deadline;

@@ -101,19 +101,28 @@ bool RequestTracker::awaits_nodes(const Stopping& stopping) const {
   if (!context_.same_plant()) return true;
   const auto record = context_.state.history().record(stopping.key);
   if (!record) return false;
-  const auto awaits_any = [&](const SalvoResult& salvo) {
-    return std::ranges::any_of(salvo.routes, std::bind_front(&RequestTracker::awaits_node, this));
+  // By then the leader has asked around, and left a take whose frame has passed to its silent node. The
+  // command line tries another replica after a second, so it would never hear a later answer.
+  constexpr Nanos kTimeToAskAround = 3 * timing::kHearsayWait;
+  const bool is_cancel = stopping.waiting.forwarded.cancel;
+  const auto awaits = [&](const RouteResult& route) {
+    // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
+    if (!(is_cancel ? is_unheard(route) : awaits_node(route))) return false;
+    if (stopping.began > context_.steady() - kTimeToAskAround || route.destination == kNoDestination)
+      return true;
+    const Destination& destination = context_.plant.destinations[route.destination];
+    return due_at(destination, route.frame) > context_.time() - kTimeToAskAround ||
+           !context_.evidence.silent_for(destination.node, timing::kContact + kTimeToAskAround);
   };
-  // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
-  if (stopping.waiting.forwarded.cancel)
-    return std::ranges::any_of(record->result.routes, std::bind_front(&RequestTracker::is_unheard, this));
+  if (is_cancel) return std::ranges::any_of(record->result.routes, awaits);
   std::set<SalvoKey> wholes;
   return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
     if (each.state == TakeState::cancelled) return false;
     if (each.whole && !wholes.insert(each.key).second) return false;
     const auto salvo = context_.state.history().record(each.key);
     if (!salvo || each.place >= salvo->result.routes.size()) return false;
-    return each.whole ? awaits_any(salvo->result) : awaits_node(salvo->result.routes[each.place]);
+    return each.whole ? std::ranges::any_of(salvo->result.routes, awaits)
+                      : awaits(salvo->result.routes[each.place]);
   });
 }
 

@@ -145,6 +145,16 @@ TEST_P(WholeCueInPowerCut, StaysOnAirThroughACancel) {
   expect_both_to_start_on("cam2 cam2");
 }
 
+TEST_P(WholeCueInPowerCut, LeavesBothInDoubtWithinTheCommandLinesPatience) {
+  const std::string cue = lose_power(true);
+  TrueTime asked = sim.now();
+  EXPECT_EQ(submit(lock("bob", "mon1"))->stopped.at(0).state, TakeState::closing);
+  EXPECT_LT(sim.now() - asked, 1s);
+  asked = sim.now();
+  EXPECT_EQ(cancel(cue)->outcome, Outcome::unknown);
+  EXPECT_LT(sim.now() - asked, 1s);
+}
+
 TEST_P(WholeCueInPowerCut, IsStoppedWholeIfItNeverAired) {
   const std::string cue = lose_power(false);
   ASSERT_EQ(submit(lock("bob", "mon1"))->outcome, Outcome::accepted);
