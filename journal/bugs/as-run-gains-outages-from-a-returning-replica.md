@@ -8,4 +8,4 @@ Found by a model that tested the as-run log on real processes, and had written n
 
 **Fix.** Until it has an ending, a stretch keeps what the node last said: how many destinations its edition had, and which were idle. Those get no line, unless a take was on its way. The timelines would not do, since they know only each level's latest cut.
 
-**Test.** `LoggedEdition.AReplicaThatReturnsAddsNoOutputToAnOldSilence`.
+**Test.** `MissedEdition.AddsNoOutputToAnOldSilence`.

@@ -8,4 +8,4 @@ Found by a model that tested the as-run log on real processes, and had written n
 
 **Fix.** A snapshot with an edition whose entry the replica never applied leaves a gap, which it fills from the others.
 
-**Test.** `LoggedEdition.AReplicaThatGetsASnapshotInPlaceOfARemovalHasIt` and `AReplicaThatGetsASnapshotInPlaceOfTheRemovalOfANodeCopiesIt`.
+**Test.** `MissedEdition.ASnapshotHidesNoRemoval` and `ASnapshotHidesNoRemovalFromADeadNode`. The first tests passed without the fix, since their rig keeps no as-run file through a restart.

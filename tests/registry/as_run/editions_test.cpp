@@ -1,5 +1,6 @@
 // What the as-run log says of outputs that `apply` adds and removes.
 #include "tests/known_issue.h"
+#include "tests/registry/as_run/kept_log.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -66,30 +67,10 @@ class LoggedEdition : public Apply {
     ASSERT_EQ(shown(destination), "unknown");
   }
 
-  web::Response call(const char* method, const char* target, const std::string& body = "") {
-    std::optional<web::Response> reply;
-    sim.request(lead_, {method, target, body, {{"content-type", "application/json"}}},
-                [&](const auto& response) { reply = response.value(); });
-    while (!reply) run(1ms);
-    return *reply;
-  }
-
-  // After a restore, it can catch up only by a snapshot.
-  void change_while_a_replica_restarts(const Edits& edits) {
-    const std::string backup = call("GET", "/api/v1/admin/backup").body;
-    sim.kill(other_, true);
-    change(edits);
-    run(100ms);
-    ASSERT_EQ(call("POST", "/api/v1/admin/restore?confirm=0", backup).status, 201);
-    sim.start(other_);
-    run(25s);
-  }
-
   const Edits without_out2_{{R"(, { name = "far{1..4}", node = "out2", route = "cam1" })", ""},
                             {R"({ a = "out2", b = "hub", plane = "red", capacity = "4Mbit/s" })", ""},
                             {"{in,out1,out2}", "{in,out1}"}};
   const ProcessId lead_ = leader();
-  const ProcessId other_ = follower();
   std::string since_;
 };
 
@@ -101,26 +82,6 @@ TEST_F(LoggedEdition, AnAddedNodeIsUnheardOnlyFromThen) {
   run(15s);
   EXPECT_EQ(get("/api/v1/as-run?all=true&destination=new&until=" + before), json::array());
   EXPECT_THAT(logged("new"), ElementsAre("unheard"));
-}
-
-TEST_F(LoggedEdition, AReplicaThatReturnsAddsNoOutputToAnOldSilence) {
-  const json::object off{{"destination", "mon1"}, {"source", nullptr}};
-  await(send(lead_, "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
-  run(2s);
-  sim.kill(process("out1"), true);
-  run(1500ms);
-  sim.kill(other_, true);
-  run(1s);
-  sim.start(process("out1"));
-  run(4s);
-  await(take(lead_, "mon1", "cam2"));
-  change({kMoreMonitors});
-  run(3s);
-  sim.start(other_);
-  run(25s);
-  EXPECT_THAT(logged("mon0"), Not(Contains("unheard")));
-  EXPECT_THAT(logged("mon1"), Not(Contains("unheard")));
-  EXPECT_THAT(logged("mon2"), Contains("unheard"));
 }
 
 TEST_F(LoggedEdition, ARemovalNamesNoSourceThatNeverPlayed) {
@@ -177,16 +138,6 @@ TEST_F(LoggedEdition, AReplacedOutputIsRemovedBeforeItStarts) {
   EXPECT_EQ(lines, expected);
 }
 
-TEST_F(LoggedEdition, AReplicaThatGetsASnapshotInPlaceOfARemovalHasIt) {
-  change_while_a_replica_restarts({kFewerMonitors});
-  EXPECT_THAT(logged("mon1"), ElementsAre("removed cam1"));
-}
-
-TEST_F(LoggedEdition, AReplicaThatGetsASnapshotInPlaceOfTheRemovalOfANodeCopiesIt) {
-  change_while_a_replica_restarts(without_out2_);
-  EXPECT_THAT(logged("far1"), ElementsAre("removed cam1"));
-}
-
 TEST_F(LoggedEdition, ARemovedOutputKeepsTheOutagesOfACutOff) {
   cut_off("out1");
   run(1s);
@@ -227,6 +178,71 @@ TEST_F(LoggedEdition, KnownIssueACutOffNodeKeepsOnlyAThousandRuns) {
   tap = nullptr;
   run(2s);
   EXPECT_EQ(runs_logged(), 14);
+}
+
+// reg3 is away during the change, and returns with its own as-run file.
+class MissedEdition : public lab::KeptLog {
+ protected:
+  void change(std::string_view from, std::string_view to) {
+    std::string toml = lab::three_replicas().edition.text.toml;
+    toml.replace(toml.find(from), from.size(), to);
+    post(api::kPlantFilePath, serialize(json::object{{"id", "change"}, {"toml", toml}, {"force", true}}));
+  }
+
+  void post(const std::string& target, const std::string& body) {
+    const web::Response reply = request("reg1", "POST", target, body);
+    ASSERT_EQ(json::parse(reply.body).at("outcome"), "accepted") << reply.body;
+    wait(100ms);
+  }
+
+  // After a restore, it can catch up only by a snapshot.
+  void remove_and_restore() {
+    const std::string backup = request("reg1", "GET", "/api/v1/admin/backup").body;
+    kill("reg3");
+    change(R"({ name = "pgm")", "#");
+    post("/api/v1/admin/restore?confirm=0", backup);
+    start("reg3");
+    wait(25s);
+  }
+
+  Lines logged(const std::string& destination, const char* replica) {
+    return lines("all=true&since=" + began_ + "&destination=" + destination, replica);
+  }
+};
+
+TEST_F(MissedEdition, AddsNoOutputToAnOldSilence) {
+  take("first", "talk", "both");
+  wait(1s);
+  kill("aux");
+  wait(1500ms);
+  kill("reg3");
+  wait(1s);
+  start("aux");
+  wait(4s);
+  take("later", "cam2", "mon");
+  change("destination = [", R"(destination = [
+    { name = "new", node = "aux", video = "small", link_offset = "40ms", plane = "red", route = "cam1" },)");
+  wait(3s);
+  start("reg3");
+  wait(25s);
+  for (const char* replica : kReplicas) {
+    EXPECT_THAT(logged("new", replica), Not(Contains("unheard")));
+    EXPECT_THAT(logged("mon", replica), Not(Contains("unheard")));
+    EXPECT_THAT(logged("both", replica), Contains("unheard"));
+  }
+}
+
+TEST_F(MissedEdition, ASnapshotHidesNoRemoval) {
+  remove_and_restore();
+  for (const char* replica : kReplicas) EXPECT_THAT(logged("pgm", replica), ElementsAre("removed"));
+}
+
+TEST_F(MissedEdition, ASnapshotHidesNoRemovalFromADeadNode) {
+  kill("out");
+  wait(8s);
+  remove_and_restore();
+  for (const char* replica : kReplicas)
+    EXPECT_THAT(logged("pgm", replica), ElementsAre("unheard", "removed"));
 }
 
 }  // namespace
