@@ -13,3 +13,5 @@ A node that starts must tell a take that it had cut from one that it missed, if 
 The file holds eight bytes for each take, a digest of its salvo, frame and destination. Each is true by itself, so the file needs no checksum or rename, and an old copy does no harm.
 It is written at once, which is enough if only the process dies. It is synced at once too, but at most five times a second: a busy node cuts on every frame, and may share a disk with a replica.
 That limit was chosen, and not measured.
+
+**Cost.** A process does not end while its sync is stalled. With a node's syncs held up for 25 s after a take, `fabric restart` took 7.7 s instead of about 3 s, and left the old process waiting for its disk.

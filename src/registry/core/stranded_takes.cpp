@@ -118,15 +118,17 @@ void StrandedTakes::look_for_stranded() {
 
 void StrandedTakes::set_settings_back() {
   if (!context_.knows_time()) return;
-  for (const auto& [from, after] :
-       {JumpBack{gone_back_from_, gone_back_after_}, context_.sittings.reached().jump}) {
-    if (!context_.state.settings().has_stranded(from, after, context_.time())) continue;
-    may_be_stranded_ = true;
+  for (const bool unseen : {false, true}) {
+    const auto [from, after] =
+        unseen ? context_.sittings.reached().jump : JumpBack{gone_back_from_, gone_back_after_};
     pb::Entry entry;
     pb::SetBack& set_back = *entry.mutable_amend()->mutable_set_back();
     set_back.set_from(epoch_ns(from));
     set_back.set_after(after);
     set_back.set_to(epoch_ns(context_.time()));
+    set_back.set_unseen(unseen);
+    if (!context_.state.settings().has_stranded(set_back)) continue;
+    may_be_stranded_ = true;
     if (!amendments_.has(entry.amend().key())) amendments_.propose(entry);
   }
 }

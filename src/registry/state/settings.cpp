@@ -10,11 +10,17 @@ namespace {
 constexpr int kMaxValues = 3;
 
 // With those before them. An input holds whatever its time.
-int count_stranded(const pb::Setting& setting, PlantTime from, Revision after, PlantTime now) {
+int count_stranded(const pb::Setting& setting, const pb::SetBack& jump) {
+  const PlantTime from{Nanos{jump.from()}};
+  const PlantTime now{Nanos{jump.to()}};
+  const Revision after = jump.after();
   for (int count = is_input(setting) ? 0 : setting.values_size(); count > 0; --count) {
     const pb::Setting::Value& value = setting.values(count - 1);
     const PlantTime time{Nanos{value.time()}};
-    if (after != 0 && setting.revision() <= after && time <= from && time > now + timing::kLeastJump)
+    // The log's dates may have passed it by a jump forward, unless it was asked for under the wrong date.
+    const bool was_reached =
+        time <= from && (!jump.unseen() || PlantTime{Nanos{value.asked()}} > now + timing::kLeastJump);
+    if (after != 0 && setting.revision() <= after && was_reached && time > now + timing::kLeastJump)
       return count;
     const bool was_due =
         (after == 0 && time <= from) || Nanos{value.time() - value.asked()} < timing::kFarAhead;
@@ -24,12 +30,12 @@ int count_stranded(const pb::Setting& setting, PlantTime from, Revision after, P
 }
 
 // They go well into the past, so that they hold for media that is still on its way.
-bool set_back_values(pb::Setting& setting, PlantTime from, Revision after, PlantTime now) {
-  const int count = count_stranded(setting, from, after, now);
+bool set_back_values(pb::Setting& setting, const pb::SetBack& jump) {
+  const int count = count_stranded(setting, jump);
   for (int i = 0; i < count; ++i) {
     pb::Setting::Value& value = *setting.mutable_values(i);
     value.set_version(version_of(value));
-    value.set_time(std::min(value.time(), epoch_ns(now - timing::kFarAhead)));
+    value.set_time(std::min(value.time(), jump.to() - timing::kFarAhead.count()));
   }
   return count > 0;
 }
@@ -46,7 +52,9 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   setting.set_revision(revision);
 
   scheduled_.erase(scheduled_.begin(), scheduled_.lower_bound(result.asked - timing::kFarAhead));
-  set_back_values(setting, {}, 0, result.asked);
+  pb::SetBack undated;
+  undated.set_to(epoch_ns(result.asked));
+  set_back_values(setting, undated);
   std::int64_t version = 0;
   for (const pb::Setting::Value& value : setting.values()) version = std::max(version, value.version());
 
@@ -89,15 +97,14 @@ bool Settings::cancel(SalvoKey salvo, Revision revision, const SettingPtr& old) 
   return true;
 }
 
-bool Settings::has_stranded(PlantTime from, Revision after, PlantTime now) const {
-  return std::ranges::any_of(
-      all(), [&](const SettingPtr& each) { return count_stranded(*each, from, after, now) > 0; });
+bool Settings::has_stranded(const pb::SetBack& jump) const {
+  return std::ranges::any_of(all(), [&](const SettingPtr& each) { return count_stranded(*each, jump) > 0; });
 }
 
-void Settings::set_back(PlantTime from, Revision after, PlantTime now, Revision revision) {
+void Settings::set_back(const pb::SetBack& jump, Revision revision) {
   for (const SettingPtr& old : all()) {
     pb::Setting setting = *old;
-    if (!set_back_values(setting, from, after, now)) continue;
+    if (!set_back_values(setting, jump)) continue;
     setting.set_revision(revision);
     put(std::move(setting));
   }

@@ -5,6 +5,7 @@
 
 #include "control/setting.h"
 #include "control/timeline.h"
+#include "registry/state/stored.pb.h"
 
 namespace fabric::registry {
 
@@ -21,9 +22,8 @@ class Settings {
   void put(pb::Setting setting);
 
   // Of values that were in force, or were about to be, and are far ahead since the time has gone back.
-  // That came `after` an entry, if it is known which.
-  bool has_stranded(PlantTime from, Revision after, PlantTime now) const;
-  void set_back(PlantTime from, Revision after, PlantTime now, Revision revision);
+  bool has_stranded(const pb::SetBack& jump) const;
+  void set_back(const pb::SetBack& jump, Revision revision);
 
   bool has_come_due(PlantTime since, PlantTime now) const;  // any value that was scheduled
 

@@ -46,9 +46,7 @@ ReportedTake reported_in(const pb::TakeReport& report) {
 
 Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.rescheduled_size() != entry.frames_size()) throw FormatError();
-  if (entry.has_set_back())
-    settings_.set_back(decode_time(entry.set_back().from()), entry.set_back().after(),
-                       decode_time(entry.set_back().to()), revision_);
+  if (entry.has_set_back()) settings_.set_back(entry.set_back(), revision_);
   for (const pb::TakeReport& report : entry.confirmed())
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());

@@ -62,6 +62,27 @@ class SetBack : public testing::Test, public Rig {
     run(3s);
   }
 
+  void reboot_fast_without_the_node() {
+    sim.kill(process("border"), true);
+    for (const char* name : kFast) sim.kill(process(name), true);
+    run(1s);
+    for (const char* name : {"reg1", "reg2", "reg3", "hub", "in"}) sim.start(process(name));
+    run(10s);
+    const Answer fast = submit({.id = "lock", .routes = {route("mon2", "cam1")}, .intent = ask::Lock{}});
+    ASSERT_GT(fast->asked, frame_start(frame_in(59min), plant.house_rate));
+  }
+
+  void expect_a_later_setting_to_keep_its_time(const std::function<void()>& meanwhile) {
+    set_back();
+    submit({.id = "ahead", .frame = frame_in(10min), .settings = {{"out1", "ahead", "new"}}});
+    run(1s);
+    const auto time = [&] { return agent(process("out1")).settings().at("ahead")->values(0).time(); };
+    const std::int64_t before = time();
+    meanwhile();
+    run(3s);
+    EXPECT_EQ(time(), before) << "its time has changed";
+  }
+
   // So that its takes stay unsettled until the time has gone back.
   void cut_unheard(const std::string& source) {
     const std::string both = source + " " + source;
@@ -261,14 +282,28 @@ TEST_F(SetBack, ASettingThatWasScheduledFarAheadStaysThoughNoReplicaSeesTheJump)
 }
 
 TEST_F(SetBack, ASettingThatIsScheduledAfterwardsKeepsItsTimeUnderTheNextLeader) {
-  set_back();
-  submit({.id = "ahead", .frame = frame_in(10min), .settings = {{"out1", "ahead", "new"}}});
-  run(1s);
-  const auto time = [&] { return agent(process("out1")).settings().at("ahead")->values(0).time(); };
-  const std::int64_t before = time();
-  sim.kill(leader(), false);
-  run(3s);
-  EXPECT_EQ(time(), before);
+  expect_a_later_setting_to_keep_its_time([&] { sim.kill(leader(), false); });
+}
+
+TEST_F(SetBack, ASettingThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
+  expect_a_later_setting_to_keep_its_time([&] {
+    reboot_fast_without_the_node();
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, false);
+    sim.start(process("border"));
+    run(10s);
+    for (const char* name : {"reg1", "reg2", "reg3", "out1"}) sim.start(process(name));
+    run(3s);
+  });
+}
+
+TEST_F(SetBack, KnownIssueSoItDoesIfTheLeaderSeesThatDatePutRight) {
+  const KnownIssue issue("its time has changed");
+  expect_a_later_setting_to_keep_its_time([&] {
+    reboot_fast_without_the_node();
+    sim.start(process("border"));
+    run(10s);
+    sim.start(process("out1"));
+  });
 }
 
 class UnseenSetBack : public SetBack {
@@ -457,13 +492,7 @@ TEST_F(SetBack, ACueThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
   set_back();
   ASSERT_EQ(submit({.id = "cue", .frame = frame_in(30min), .routes = {route("mon1", "cam2")}})->outcome,
             Outcome::accepted);
-  sim.kill(process("border"), true);
-  for (const char* name : kFast) sim.kill(process(name), true);
-  run(1s);
-  for (const char* name : {"reg1", "reg2", "reg3", "hub", "in"}) sim.start(process(name));
-  run(10s);
-  const Answer fast = submit({.id = "lock", .routes = {route("mon2", "cam1")}, .intent = ask::Lock{}});
-  ASSERT_GT(fast->asked, frame_start(frame_in(59min), plant.house_rate));
+  reboot_fast_without_the_node();
   sim.start(process("border"));
   run(10s);
   sim.start(process("out1"));
