@@ -292,7 +292,10 @@ bool StepBridge::follow(Piece& piece) {
 
 // A locked picture that creeps past half a frame belongs to the next, which is a new phase.
 void StepBridge::follow_creep(Piece& piece) {
-  const std::int64_t phase = phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_));
+  const auto [frames, seconds] = flow_->format.rate;
+  const bool whole_periods = std::int64_t{kVideoClockRate} * seconds % frames == 0;
+  const std::int64_t phase =
+      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), whole_periods);
   if (phase == phase_ticks_ || (locked() && off_grid(phase) != phase)) return;
   phase_ticks_ = phase;
   locate(piece);
@@ -325,7 +328,7 @@ bool StepBridge::follow_phase(Piece& piece) {
   const bool exact = is_picture && creep_.is_exact();
   const std::int64_t change = off_grid(ticks - phase_ticks_);
   const bool tiny = std::abs(change) <= kExactTicks + ticks_in(*flow_, kRounding);
-  const bool on_grid = locked() || exact ? std::abs(change) <= kExactTicks : tiny;
+  const bool on_grid = locked() || exact ? std::abs(change) <= creep_.tolerance() : tiny;
   piece.off_phase = exact && !on_grid;
   if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks)
     drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual_origin()};

@@ -53,6 +53,54 @@ TEST(Creep, IsNotFoundInASteadySenderAtAnyRateOrPhase) {
   }
 }
 
+// Makes one picture's timestamp in so many late by `ticks`, and another as early.
+void add_noise(Studio& studio, std::uint64_t seed, std::uint64_t one_in, std::uint32_t ticks) {
+  SeededDraws draws(seed);
+  std::map<std::uint32_t, std::uint64_t> lots;
+  for (auto& [at, sent] : studio.arrivals) {
+    if (sent.first != Studio::kVideo) continue;
+    const std::uint32_t stamp = wire::get32(&sent.second[4]);
+    const std::uint64_t lot = lots.try_emplace(stamp, draws.next() % one_in).first->second;
+    if (lot < 2) wire::put32(&sent.second[4], lot == 0 ? stamp + ticks : stamp - ticks);
+  }
+}
+
+TEST(Creep, IsNotFoundInSlightNoise) {
+  for (const char* rate : {"25", "29.97", "59.94"}) {
+    for (std::uint64_t seed = 0; seed < 12; ++seed) {
+      SCOPED_TRACE(testing::Message() << rate << ' ' << seed);
+      Studio studio("", rate);
+      studio.both({.until = 12s});
+      add_noise(studio, seed, 3 + seed, 1);
+      studio.play(2s);
+      const auto while_learning = studio.count("edge_samples_nudged");
+      EXPECT_EQ(marked(studio.play(12s)), 0);
+      EXPECT_EQ(studio.count("edge_samples_nudged"), while_learning);
+    }
+  }
+}
+
+TEST(Creep, IsFollowedThroughSlightNoise) {
+  for (const int ppm : {-100, -20, 20, 100}) {
+    SCOPED_TRACE(ppm);
+    Studio studio;
+    send_creeping(studio, ppm, 12s, 14s);
+    add_noise(studio, 1, 30, 1);  // too seldom to pass for rounding
+    studio.play(2s);
+    EXPECT_EQ(marked(studio.play(14s)), 0);
+    EXPECT_NEAR(studio.count("edge_samples_nudged"), std::abs(ppm) * 0.48, 2);
+  }
+}
+
+TEST(Phase, KnownIssueALoneStrayTimestampMarksNothing) {
+  const test::KnownIssue issue("marked(");
+  Studio studio;
+  studio.both({.until = 12s});
+  add_noise(studio, 1, 100, 9);
+  studio.play(2s);
+  EXPECT_EQ(marked(studio.play(12s)), 0);
+}
+
 TEST(Creep, CostsNoPictureThatASlowerLegFills) {
   Studio studio("", "25", ", interlaced = true");
   bind_two_legs(studio);
