@@ -132,7 +132,7 @@ export class Preset {
       else this.drafts.delete(name);
     }
     if (this.editing === sent.editing) this.editing = undefined;
-    if (!this.editing && this.requireAll === sent.requireAll) this.requireAll = true;
+    if (this.picks === sent.picks && this.requireAll === sent.requireAll) this.requireAll = true;
     this.show();
   }
 
@@ -144,8 +144,8 @@ export class Preset {
       ({ destination }) => (this.drafts.get(destination)?.pick ?? 0) <= sent.picks,
     );
     this.verdict = { ...verdict, routes };
-    // Refused routes keep their time, or the next press would cut them at once.
-    if (!refused.some(({ destination }) => this.drafts.has(destination))) this.cue.useUp(sent.typings);
+    // Routes that stay keep their time, or the next press would cut them at once.
+    if (this.drafts.size === 0) this.cue.useUp(sent.typings);
   }
 
   /** Carries the selection over to a changed plant. Routes hold names, and the registry checks those. */

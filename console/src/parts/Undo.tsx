@@ -35,15 +35,15 @@ export function UndoButton(): React.JSX.Element {
       };
     };
     // It would take the next click likewise.
-    const point = () => {
-      letters.current.count += 1;
+    const point = ({ detail }: MouseEvent) => {
+      if (detail < 2) letters.current.count += 1;
       endWord();
     };
     addEventListener("keydown", note, true);
-    addEventListener("pointerdown", point, true);
+    addEventListener("mousedown", point, true);
     return () => {
       removeEventListener("keydown", note, true);
-      removeEventListener("pointerdown", point, true);
+      removeEventListener("mousedown", point, true);
     };
   }, []);
 

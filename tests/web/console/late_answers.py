@@ -80,14 +80,14 @@ class LateTakes(WithLateAnswers):
             self.page.click("label", "Force")
         self.assertEqual((self.rows(), self.page.ticked()), (["mon2 cam3"], ["Force"]))
 
-    def test_the_next_preset_does_not_inherit_what_the_take_used(self) -> None:
+    def test_the_next_preset_keeps_the_time_and_options_that_it_was_set_up_beside(self) -> None:
         self.open()
         self.preset("mon1", "cam2")
         self.page.click("label", "All or nothing")
         self.page.type(Keys.ESCAPE, "t", "+600")
         with self.before_the_answer():
             self.preset("mon2", "cam3")
-        self.assertEqual((self.page.value("Take at"), self.page.ticked()), ("", ["All or nothing"]))
+        self.assertEqual((self.page.value("Take at"), self.page.ticked()), ("+600", []))
 
     def test_an_edit_begun_since_goes_on(self) -> None:
         self.save("next", "cam3", require="any")
