@@ -117,24 +117,34 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
   }
 }
 
-// A row with another separator passes for a remark, if that column comes first. Its leading tabs were
-// trimmed.
-bool is_row_in_one_cell(const std::string& cell, char separator, std::size_t most_tabs, const auto& is_row) {
+// A row with another separator passes for remarks, if those columns come first.
+bool hides_a_row(const Row& remarks, char separator, const IsName& is_destination, const IsName& is_source) {
   for (const char other : kSeparators) {
-    for (std::size_t tabs = 0; other != separator && tabs <= most_tabs; ++tabs) {
-      if (std::ranges::any_of(split_cells(std::string(tabs, '\t') + cell, other).rows, is_row)) return true;
+    for (const std::string& remark : remarks) {
+      Row cells;
+      boost::split(cells, remark, [&](char each) { return each == other && other != separator; });
+      for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \""));
+      std::erase(cells, "");
+      if (cells.size() > 1 && (is_header(cells) || (std::ranges::any_of(cells, is_destination) &&
+                                                    std::ranges::any_of(cells, is_source))))
+        return true;
     }
   }
   return false;
 }
 
-Sheet read_table(const Table& table, std::size_t header, char separator, const IsName& is_destination) {
+Sheet read_table(const Table& table, std::size_t header, char separator, const IsName& is_destination,
+                 const IsName& is_source) {
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
   const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
   const auto is_row = [&](const Row& cells) {
     return is_header(cells) || (cells.size() > std::max<std::size_t>(named_in, 1) &&
                                 !cells[named_in].empty() && is_destination(cells[named_in]));
+  };
+  const IsName names_a_source = [&](std::string_view cell) {
+    return key_of(std::string(cell)) == kNothing || is_source(cell) ||
+           is_source(cell.substr(0, cell.rfind(':')));
   };
   check_for_swallowed_rows(table, separator, is_row);
   Sheet sheet;
@@ -146,7 +156,7 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
       fail(index, "it is a second header, with other columns; give the sheet one header");
     }
     json::object route = read_route(keys, row, index);
-    if (route.empty() && !row.empty() && is_row_in_one_cell(row.front(), separator, named_in, is_row))
+    if (route.empty() && hides_a_row(row, separator, is_destination, names_a_source))
       fail(index, "it has another separator than the header; save the sheet as one");
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
@@ -227,7 +237,7 @@ Sheet read_sheet(std::string_view bytes, const IsName& is_destination, const IsN
     if (header == table.rows.end()) continue;
     const std::size_t index = header - table.rows.begin();
     check_for_earlier_sheet(*text, index, is_destination);
-    Sheet sheet = read_table(table, index, separator, is_destination);
+    Sheet sheet = read_table(table, index, separator, is_destination, is_source);
     check_for_earlier_routes(*text, index, keys_of(*header), is_destination, is_source);
     if (sheet.routes.empty()) fail(index, "no routes follow the header");
     return sheet;

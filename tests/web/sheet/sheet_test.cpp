@@ -38,6 +38,11 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
   for (const std::string& text : sheets) EXPECT_EQ(json::value(read_sheet(text).routes), expected) << text;
 }
 
+TEST(Sheet, ARemarkMayNameDestinations) {
+  EXPECT_EQ(read_sheet("Notes;destination;source\nmon1;;\nWall: mon1, mon2;;\n;mon1;cam1\n").routes.size(),
+            1U);
+}
+
 TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
   std::string little = "\xFF\xFE";
   std::string big = "\xFE\xFF";
@@ -74,9 +79,12 @@ TEST(Sheet, NamesTheCause) {
       {"\uFEFFdestination,video,audio\nmon1,a,b\n\uFEFFdestination,audio,video\nmon2,b,a\n",
        "row 3: it is a second header"},
       {"destination;source\nmon1;a\ndestination,source\nmon2,b\n", "row 3: it is a second header"},
-      {"No.;destination;source\n1;mon1;a\n2,mon2,b\n", "row 3: it has another separator"},
-      {"notes,destination,source\n,mon1,a\n\tmon2\tb\n", "row 3: it has another separator"},
+      {"No.;destination;source\n1;mon1;a\n2,mon2,cam2\n", "row 3: it has another separator"},
+      {"notes,destination,source\n,mon1,a\n\tmon2\tcam2\n", "row 3: it has another separator"},
       {"No.,destination,source\n1,mon1,a\ndestination;source\nmon2;b\n", "row 3: it has another separator"},
+      {"No.,Notes,destination,source\n1,,mon1,a\n2;tight, left;mon2;cam2\n",
+       "row 3: it has another separator"},
+      {"Notes,destination,source\n,mon1,a\nmon2;cam2\n", "row 3: it has another separator"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
