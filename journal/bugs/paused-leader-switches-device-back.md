@@ -15,6 +15,8 @@ A model that tested NMOS showed that on real processes: the device stayed on the
 **Second fix.** When a receiver registers that it has left its last take, the leader reads its `/active`. If that names the instant of one of the fabric's earlier takes for it, the last take is handed over again.
 The earlier source still plays until then, which no controller of IS-05 can prevent. The instants of the last 20,000 takes are kept in memory.
 
+At first this also aired a take that the device had never played, through a later lock. The next tester found that. The device must now have said that it played the take.
+
 **Rejected.** Having the paused leader tell its successor fails if it then dies, or if the network held the request. Counting any earlier instant as stale would overturn a controller that gives UTC for TAI.
 
 **Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`, and two cases of `nmos_registry.EndToEnd.Waiting`.

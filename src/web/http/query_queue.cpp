@@ -16,8 +16,10 @@ web::Response too_busy() {
 
 void QueryQueue::add(const Post& post, std::function<web::Response()> build,
                      std::function<void(web::Response)> done) const {
-  if (*waiting_ >= most_) return done(too_busy());
-  ++*waiting_;
+  if (waiting_->fetch_add(1) >= most_) {
+    --*waiting_;
+    return done(too_busy());
+  }
   post([waiting = waiting_, deadline = std::chrono::steady_clock::now() + wait_, build = std::move(build),
         done = std::move(done)] {
     --*waiting;

@@ -82,10 +82,16 @@ SteadyTime Dispatcher::poll() {
 
 // Every replica keeps count of them, since any may lead next.
 void Dispatcher::on_change(const stored::Resource& receiver, bool gone) {
-  forget_stray(receiver.id());
   const stored::Order& last = receiver.routing().delivered();
-  if (!gone && last.salvo() != 0 && has_spoken_since(receiver, last) && !plays(receiver, last))
-    strays_.try_emplace(receiver.id());
+  // A take that the device never played has failed, and must not air later.
+  const auto before = peers_.extract(receiver.id());
+  const bool has_played =
+      (before && before.mapped() == last.sender()) ||
+      (strays_.contains(receiver.id()) && strays_.at(receiver.id()).salvo == last.salvo());
+  if (!gone) peers_[receiver.id()] = receiver.peer();
+  forget_stray(receiver.id());
+  if (!gone && last.salvo() != 0 && has_played && has_spoken_since(receiver, last) && !plays(receiver, last))
+    strays_[receiver.id()].salvo = last.salvo();
 }
 
 void Dispatcher::on_order(const stored::Order& order) {
@@ -114,8 +120,7 @@ void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
   stray.next_try = context_.steady() + kLastAnswer;
   stored::Order last = receiver.routing().delivered();
   const bool has_next = attempts_.contains(receiver.id()) && attempts_.at(receiver.id()).salvo != 0;
-  if (has_next || !has_spoken_since(receiver, last) || !renew(context_, ledger_, *names_, last).empty())
-    return;
+  if (has_next || stray.salvo != last.salvo() || !renew(context_, ledger_, *names_, last).empty()) return;
   ++calls_to_strays_;
   stray.halt = std::make_shared<std::atomic<bool>>();
   const auto done = [this, id = receiver.id(), halt = stray.halt](const Called& called) {

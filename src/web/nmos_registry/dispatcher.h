@@ -44,6 +44,7 @@ class Dispatcher {
 
   // A receiver that says it has left its last take.
   struct Stray {
+    SalvoKey salvo = 0;
     int tries = 0;
     SteadyTime next_try;
     Caller::Halt halt;  // of the call that is under way
@@ -83,6 +84,7 @@ class Dispatcher {
   std::map<std::string, Attempt> attempts_;  // by receiver
   std::map<std::string, Stray> strays_;
   std::deque<std::pair<std::string, PlantTime>> recent_takes_;  // their receivers and instants
+  std::map<std::string, std::string> peers_;                    // the sender that each receiver last named
   std::size_t calls_to_strays_ = 0;
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;

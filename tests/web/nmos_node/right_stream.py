@@ -127,17 +127,28 @@ class ActiveSender(Receiving):
         file = self.sender("locked video") + "/transportfile"
         wait_until(lambda: "colorimetry=BT2020" in self.get(file), "its sender states it")
 
+    def verdicts(self, bulk: Any) -> Any:
+        """Asks again while the plant has no contact, as `patch` does."""
+        replies = []
+
+        def answered() -> bool:
+            replies[:] = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)
+            return replies[0] != 503 and all(each["code"] != 503 for each in replies[1])
+
+        wait_until(answered, "the node has a lease")
+        return replies[1]
+
     def test_a_bulk_with_two_times_keeps_a_destination_whole(self) -> None:
         wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it shows")
         patches = {"audio": self.to("guest audio", in_seconds(900)), "video": self.to(None, in_seconds(990))}
         ids = {level: self.resource("receivers", f"mon2 {level}")["id"] for level in patches}
         bulk = [{"id": ids[level], "params": patch} for level, patch in patches.items()]
-        audio, video = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)[1]
+        audio, video = self.verdicts(bulk)
         self.patch(self.receiver("mon2 video"), CANCEL)
         self.assertEqual(audio["code"], 500, audio)
         self.assertGreaterEqual(video["code"], 400, "its picture is switched")
         bulk[0]["params"] = self.to("cam1 audio", in_seconds(900))
-        replies = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)[1]
+        replies = self.verdicts(bulk)
         for level in patches:
             self.patch(self.receiver(f"mon2 {level}"), CANCEL)
         self.assertEqual([each["code"] for each in replies], [202, 202], replies)

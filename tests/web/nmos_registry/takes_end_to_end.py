@@ -90,15 +90,15 @@ class Waiting(Takes):
 
         wait_until(is_noticed, "the restart is noticed")
 
-    def cut_twice(self) -> tuple[Json, Json]:
-        """The patches of two takes, each of which the device has followed."""
+    def cut_twice(self, follows_last: bool = True) -> tuple[Json, Json]:
+        """The patches of two takes."""
         patches = []
         for source in ("mic", "cam1"):
-            salvo = self.take(source)
+            salvo = self.take(source, frame=self.frame_in(3))
             self.handed_over(salvo)
             self.pass_frame_of(salvo)
             patches.append(self.box.patches(self.speaker)[-1])
-            self.says(self.speaker, patches[-1]["sender_id"])
+            self.says(self.speaker, patches[-1 if follows_last else 0]["sender_id"])
         self.box.requests.clear()
         self.addCleanup(setattr, self.box, "active", None)
         return patches[0], patches[1]
@@ -114,6 +114,17 @@ class Waiting(Takes):
         self.box.active = {**earlier, "activation": {"mode": "activate_immediate", "requested_time": None}}
         self.says(self.speaker, self.mic["id"])
         wait_until(lambda: any(path.endswith("/active") for path, _ in self.box.requests), "it is asked")
+        self.assert_left_alone()
+
+    def test_so_is_one_that_never_played_its_last_take(self) -> None:
+        self.box.active, _ = self.cut_twice(follows_last=False)
+        wait_until(lambda: self.says(self.speaker, self.mic["id"]) or "alarm" in self.row(), "it has failed")
+        self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
+        self.assert_left_alone()
+
+    def assert_left_alone(self) -> None:
+        self.box.requests.clear()
+        self.says(self.speaker, self.mic["id"])
         time.sleep(2)
         self.assertEqual(self.box.patches(self.speaker), [])
 
