@@ -143,7 +143,7 @@ void run_watching_load(Harness& harness, TrueTime until, Judge& judge, std::opti
 }
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
-                            Judge& judge, bool watch_host, std::optional<double> cpus) {
+                            Judge& judge, bool watch_host, std::optional<double> cpus, bool audits) {
   AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
@@ -184,6 +184,10 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   for (const Violation& violation : history.check(begin, verdict.undo_routes))
     add_violation(report, violation);
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
+  if (!audits) return report;
+  // Here, since it lets time pass, and the clients still have timers.
+  for (const Violation& violation : audit_as_run(plant, harness, judge, drill.seed % kSeedsPerWipe == 0))
+    add_violation(report, violation);
   return report;
 }
 
@@ -199,6 +203,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   // Weather is no fault, so it excuses nothing. It only makes times figures, as they are on a real host.
   const bool weather = script.has_weather() || drill.cpus;
   options.strict &= !weather;
+  options.may_be_strained = weather || real;
   options.slow_nodes = script.slow_nodes();
   options.hitless =
       real && !weather && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
@@ -218,16 +223,13 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   boost::json::object report = report_head(plant, drill, !real);
   report["weather"] = weather;
   try {
-    const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus);
+    const auto findings =
+        conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus, !real);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();
     judge.finish(harness->now());  // it must let go of the rings before the harness does
     throw;
-  }
-  if (!real) {
-    for (const Violation& violation : audit_as_run(whole, *harness, judge, drill.seed % kSeedsPerWipe == 0))
-      add_violation(report, violation);
   }
   conclude(drill, leeway, report);
   // A real run cannot be repeated, so what it leaves is all that its charges can ever be traced by.

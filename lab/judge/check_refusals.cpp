@@ -14,7 +14,6 @@ constexpr Nanos kRegaining = 3s;  // contact, a quorum, a path or a source, afte
 constexpr Nanos kRequestLife = 2500ms;
 constexpr std::ptrdiff_t kOverloadedAt = 64;
 constexpr std::size_t kMostWaiting = 256;
-constexpr std::size_t kFloodRoutes = 1000;
 
 // How many requests were under way at some time in a window.
 class Crowd {
@@ -154,13 +153,16 @@ class Grounds {
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }
   bool names_no_destination() const { return !refused_.destination || plant_changes(); }
 
+  // A drill's clients count as one user. They must be a second's routes ahead of the rate that is allowed.
   bool is_of_a_flood() const {
-    std::size_t routes = 0;
+    if (!hearing_.options.may_be_strained) return false;
+    TrueTime earned = TrueTime::min();
     for (const Salvo& each : ledger_.salvos) {
-      if (each.due > window_.from - 2s - kRequestLife && each.due <= window_.until && &each != &salvo_)
-        routes += each.takes.size();
+      if (each.due > window_.until || &each == &salvo_) continue;
+      earned = std::max(earned, each.due) + 1ms * std::ssize(each.takes);
+      earned = std::min(earned, each.due + 2s);
     }
-    return routes > kFloodRoutes;
+    return earned > window_.from + 1s;
   }
 
   bool names_no_flow() const {

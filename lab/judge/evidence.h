@@ -29,6 +29,7 @@ struct JudgeOptions {
 
   // Whether nothing tells when a real host stalled, so that it may have done so at any time.
   bool host_unwatched = false;
+  bool may_be_strained = false;  // work takes time
 
   // Whether processes run on other hosts too, where nothing sees them held up.
   bool hold_ups_unseen = false;

@@ -2,25 +2,12 @@
 # Usage: must_fail.sh PATTERN DRILL-COMMAND...
 # Passes if the drill runs to its verdict and fails in words that match. A plant that never played, or that
 # lost a process, breaks many promises, and so cannot pass for the one that is meant.
-# With SEEDS, any one of that many may show it: which of them meets a rare bug changes with any timing.
 set -u
 pattern=$1
 shift
 folder=$(mktemp -d) # for what a failed drill keeps
 trap 'rm -rf "$folder"' EXIT
-fails() {
-  local output status
-  output=$(TMPDIR=$folder "$@" 2>&1)
-  status=$?
-  echo "$output"
-  [ "$status" = 1 ] && [[ $output =~ FAILED.*($pattern) ]] && ! [[ $output =~ drill\ (never_live|crashed) ]]
-}
-
-[ -n "${SEEDS:-}" ] || {
-  fails "$@"
-  exit
-}
-for seed in $(seq "$SEEDS"); do
-  fails "$@" --seed "$seed" && exit
-done
-exit 1
+output=$(TMPDIR=$folder "$@" 2>&1)
+status=$?
+echo "$output"
+[ "$status" = 1 ] && [[ $output =~ FAILED.*($pattern) ]] && ! [[ $output =~ drill\ (never_live|crashed) ]]
