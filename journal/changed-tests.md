@@ -818,3 +818,21 @@ A model that had written none of them read the changes since 0.7.0. Nothing was 
 | set-up takes are asserted; `RestoredDevice`; `Restarts` waits for the copy's content; GStreamer's lip sync | Stricter. GStreamer now gets `timestamp-offset=0`, as the manual says. |
 | `Ptp.Tshark*` expects 10 bytes more | Not declared. It is still exact. |
 | tests of plants reserve three CPUs; `.ci/run` checks for room; helpers moved or gained parameters | No limit or assertion changed, and nothing is retried or skipped. |
+
+## The twenty-fifth reading
+
+A model that had written none of these changes read them, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `cli.Limits.Queries` became three tests that hold the answering thread | A sound replacement, though no longer end to end. |
+| `store.Damage.KnownIssue`, which no store could pass; the accented name | Sound replacements. The second no longer starts the node. |
+| The judge's rule for clock mutes; `LostReschedule`; `FailedRestore`; `PlaneTrust`; three of `Symmetry`; five of the as-run log; the bulk; the paused leader | Stricter. |
+| Other expected failures that became ordinary tests; eight moved drills; one more wait in `cli.AsRun` | As strict. |
+| The judge's ground for refusing a flood | Looser than the product's rule. It now has the same rate, and holds only where work takes time. |
+| A drill of a known issue could try several seeds | A retry. It was removed. |
+| `ShortPowerCut` asks from 500 ms before the cut | Its assertion is stricter, but an export that begins inside the outage was dropped. That is now an expected failure of its own. |
+| `Drawn.Pairs` allows pairs that RTCP relates 144 samples, where it allowed one | **Looser**, though it is the 3 ms that the manual promises. It has not been put back. |
+| About twenty tests of `nmos_registry.EndToEnd.Waiting` | An edit cut them out by mistake. The linter's unused import showed that, and they are back unchanged. |
+
+These came after the reading, and have had none. The `StoredLog` fixture's items name a node. Two cases of `SetBackBy`, which was new, are expected failures, since their fix aired a cue early.
