@@ -129,7 +129,7 @@ class ActiveSender(Receiving):
 
     def verdicts(self, bulk: Any) -> Any:
         """Asks again while the plant has no contact, as `patch` does."""
-        replies = []
+        replies: list[Any] = []
 
         def answered() -> bool:
             replies[:] = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)

@@ -118,7 +118,7 @@ class Waiting(Takes):
 
     def test_so_is_one_that_never_played_its_last_take(self) -> None:
         self.box.active, _ = self.cut_twice(follows_last=False)
-        wait_until(lambda: self.says(self.speaker, self.mic["id"]) or "alarm" in self.row(), "it has failed")
+        wait_until(lambda: self.beat(self.node) and "alarm" in self.row(), "the take has failed")
         self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
         self.assert_left_alone()
 
