@@ -19,4 +19,4 @@ At first this also aired a take that the device had never played, through a late
 
 **Rejected.** Having the paused leader tell its successor fails if it then dies, or if the network held the request. Counting any earlier instant as stale would overturn a controller that gives UTC for TAI.
 
-**Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`, and two cases of `nmos_registry.EndToEnd.Waiting`.
+**Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`, and `nmos_registry.EndToEnd.StaleRequests`.

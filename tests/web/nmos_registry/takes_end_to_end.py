@@ -66,29 +66,10 @@ class Takes(WithBox):
         return self.plant.get(f"/api/v1/destinations/{name}")
 
 
-class Waiting(Takes):
-    def leave(self) -> None:
-        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/nodes/{self.node['id']}")[0], 204)
-
-    def test_a_take_outlasts_its_receivers_registration(self) -> None:
-        salvo = self.take("mic", frame=self.frame_in(8))
-        self.leave()
-        for kind, resource in (("node", self.node), ("device", self.device), ("receiver", self.speaker)):
-            self.add(kind, resource)
-        self.add("flow", self.flow)
-        self.add("sender", self.mic)
-        self.handed_over(salvo)
-
-    def test_a_take_is_handed_over_again_if_its_device_restarts_or_else_raises_an_alarm(self) -> None:
-        salvo = self.take("mic", frame=self.frame_in(4))
-        self.take("mic", frame=self.frame_in(HOUR))
-        self.handed_over(salvo)
-
-        def is_noticed() -> bool:
-            self.add("node", self.node)
-            return len(self.box.patches(self.speaker)) > 1 or "alarm" in self.row()
-
-        wait_until(is_noticed, "the restart is noticed")
+class StaleRequests(Takes):
+    def says(self, receiver: Json, sender: str | None) -> None:
+        """Each is news, though it names the same sender."""
+        super().says({**receiver, "description": str(uuid.uuid4())}, sender)
 
     def cut_twice(self, follows_last: bool = True) -> tuple[Json, Json]:
         """The patches of two takes."""
@@ -127,6 +108,31 @@ class Waiting(Takes):
         self.says(self.speaker, self.mic["id"])
         time.sleep(2)
         self.assertEqual(self.box.patches(self.speaker), [])
+
+
+class Waiting(Takes):
+    def leave(self) -> None:
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/nodes/{self.node['id']}")[0], 204)
+
+    def test_a_take_outlasts_its_receivers_registration(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(8))
+        self.leave()
+        for kind, resource in (("node", self.node), ("device", self.device), ("receiver", self.speaker)):
+            self.add(kind, resource)
+        self.add("flow", self.flow)
+        self.add("sender", self.mic)
+        self.handed_over(salvo)
+
+    def test_a_take_is_handed_over_again_if_its_device_restarts_or_else_raises_an_alarm(self) -> None:
+        salvo = self.take("mic", frame=self.frame_in(4))
+        self.take("mic", frame=self.frame_in(HOUR))
+        self.handed_over(salvo)
+
+        def is_noticed() -> bool:
+            self.add("node", self.node)
+            return len(self.box.patches(self.speaker)) > 1 or "alarm" in self.row()
+
+        wait_until(is_noticed, "the restart is noticed")
 
     def test_a_take_fails_if_its_receiver_stays_away(self) -> None:
         salvo = self.take("mic", frame=self.frame_in(6))
