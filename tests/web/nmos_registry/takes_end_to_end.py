@@ -71,24 +71,56 @@ class StaleRequests(Takes):
         """Each is news, though it names the same sender."""
         super().says({**receiver, "description": str(uuid.uuid4())}, sender)
 
+    def play(self, salvo: Json, instead: Json | None = None) -> Json:
+        """Returns the take's patch, once the device has said that it plays that, or the other patch."""
+        self.handed_over(salvo)
+        self.pass_frame_of(salvo)
+        patch = self.box.patches(self.speaker)[-1]
+        self.says(self.speaker, (instead or patch)["sender_id"])
+        return patch
+
     def cut_twice(self, follows_last: bool = True) -> tuple[Json, Json]:
         """The patches of two takes."""
-        patches = []
-        for source in ("mic", "cam1"):
-            salvo = self.take(source, frame=self.frame_in(3))
-            self.handed_over(salvo)
-            self.pass_frame_of(salvo)
-            patches.append(self.box.patches(self.speaker)[-1])
-            self.says(self.speaker, patches[-1 if follows_last else 0]["sender_id"])
+        earlier = self.play(self.take("mic", frame=self.frame_in(3)))
+        later = self.play(self.take("cam1", frame=self.frame_in(3)), None if follows_last else earlier)
         self.box.requests.clear()
         self.addCleanup(setattr, self.box, "active", None)
-        return patches[0], patches[1]
+        return earlier, later
 
     def test_a_device_that_a_paused_leader_switches_back_is_put_right(self) -> None:
         """The device does as it would if that leader's patch came now."""
         self.box.active, later = self.cut_twice()
         self.says(self.speaker, self.mic["id"])
         wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_so_is_one_that_does_not_say_how_it_was_activated(self) -> None:
+        self.box.may_answer.clear()
+        salvo = self.take("mic", frame=self.frame_in(5))
+        wait_until(lambda: self.beat(self.node) and self.box.requests, "the leader is calling the device")
+        self.kill_leader()
+        wait_until(lambda: self.plant.call("GET", f"/api/v1/salvos/{salvo['id']}")[0] == 200, "another leads")
+        self.box.may_answer.set()
+        self.play(salvo)
+        later = self.play(self.take("cam1", frame=self.frame_in(3)))
+        self.box.requests.clear()
+        self.says(self.speaker, self.mic["id"])
+        wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_so_is_one_whose_sender_is_away_for_a_while(self) -> None:
+        self.box.active = self.play(self.take("cam1", frame=self.frame_in(3)))
+        later = self.play(self.take("mic", frame=self.frame_in(3)))
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/senders/{self.mic['id']}")[0], 204)
+        self.box.requests.clear()
+        self.says(self.speaker, self.box.active["sender_id"])
+        for _ in range(11):
+            time.sleep(1)
+            self.beat(self.node)
+        self.add("sender", self.mic)
+        wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_one_that_does_not_say_is_left_alone_if_no_leader_was_lost(self) -> None:
+        self.cut_twice()
+        self.assert_left_alone()
 
     def test_one_that_another_controller_switches_is_left_alone(self) -> None:
         earlier, _ = self.cut_twice()
