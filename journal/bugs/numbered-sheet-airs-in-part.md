@@ -7,6 +7,7 @@ Found by a model that tested the clients and had written none of them.
 **Cause.** Such a row is one cell. That fell in the column which is skipped, so the row passed for blank.
 
 **Fix.** A row with only a remark is refused if another separator makes it a header, or a destination and a source.
-At first a destination was enough, and the next tester had valid remarks refused. Such a row with a mistyped name still passes for a remark.
+At first a destination was enough, and the next tester had valid remarks refused. Asking for both let a row with a mistyped name pass for a remark.
+So one name is enough if it stands in its own column under the header, as for rows above the header. A row in which no name is right is a remark.
 
 **Test.** `Sheet.NamesTheCause`.

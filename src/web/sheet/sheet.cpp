@@ -117,13 +117,28 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
   }
 }
 
+// Either name gives one away, since the other may be mistyped.
+bool is_route_under(const Row& keys, const Row& row, const IsName& is_destination, const IsName& is_source) {
+  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
+  for (std::size_t column = 0; column < std::min(row.size(), keys.size()); ++column) {
+    const std::string& cell = row[column];
+    if (cell.empty() || !names_source(keys[column])) continue;
+    if (key_of(cell) == kNothing || (named_in < row.size() && is_destination(row[named_in])) ||
+        is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
+      return true;
+  }
+  return false;
+}
+
 // A row with another separator passes for remarks, if those columns come first.
-bool hides_a_row(const Row& remarks, char separator, const IsName& is_destination, const IsName& is_source) {
+bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsName& is_destination,
+                 const IsName& is_source) {
   for (const char other : kSeparators) {
     for (const std::string& remark : remarks) {
       Row cells;
       boost::split(cells, remark, [&](char each) { return each == other && other != separator; });
       for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \""));
+      if (cells.size() > 1 && is_route_under(keys, cells, is_destination, is_source)) return true;
       std::erase(cells, "");
       if (cells.size() > 1 && (is_header(cells) || (std::ranges::any_of(cells, is_destination) &&
                                                     std::ranges::any_of(cells, is_source))))
@@ -156,7 +171,7 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
       fail(index, "it is a second header, with other columns; give the sheet one header");
     }
     json::object route = read_route(keys, row, index);
-    if (route.empty() && hides_a_row(row, separator, is_destination, names_a_source))
+    if (route.empty() && hides_a_row(row, keys, separator, is_destination, names_a_source))
       fail(index, "it has another separator than the header; save the sheet as one");
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
@@ -187,19 +202,11 @@ void check_for_earlier_sheet(std::string_view text, std::size_t header, const Is
   }
 }
 
-// Nor may they be routes, as they are once the header has been sorted in among them. Either name gives one
-// away, since the other may be mistyped.
+// Nor may they be routes, as they are once the header has been sorted in among them.
 void check_for_earlier_routes(std::string_view text, std::size_t header, const Row& keys,
                               const IsName& is_destination, const IsName& is_source) {
-  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
   const auto is_route = [&](const Row& row) {
-    for (std::size_t column = 0; column < std::min(row.size(), keys.size()); ++column) {
-      const std::string& cell = row[column];
-      if (cell.empty() || !names_source(keys[column])) continue;
-      if (key_of(cell) == kNothing || (named_in < row.size() && is_destination(row[named_in])) ||
-          is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
-        return true;
-    }
+    if (is_route_under(keys, row, is_destination, is_source)) return true;
     // Those of a sheet that was joined on above may be in other columns.
     const auto named = std::ranges::find_if(
         row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });

@@ -80,6 +80,8 @@ TEST(Sheet, NamesTheCause) {
        "row 3: it is a second header"},
       {"destination;source\nmon1;a\ndestination,source\nmon2,b\n", "row 3: it is a second header"},
       {"No.;destination;source\n1;mon1;a\n2,mon2,cam2\n", "row 3: it has another separator"},
+      {"No.;destination;source\n1;mon1;a\n2,mon2,cma2\n", "row 3: it has another separator"},
+      {"No.;destination;source\n1;mon1;a\n2,nom2,cam2\n", "row 3: it has another separator"},
       {"notes,destination,source\n,mon1,a\n\tmon2\tcam2\n", "row 3: it has another separator"},
       {"No.,destination,source\n1,mon1,a\ndestination;source\nmon2;b\n", "row 3: it has another separator"},
       {"No.,Notes,destination,source\n1,,mon1,a\n2;tight, left;mon2;cam2\n",
