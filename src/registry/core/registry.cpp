@@ -126,6 +126,10 @@ void Registry::expect(LocalTime now, SalvoKey key) {
 
 void Registry::stop_expecting(SalvoKey key) { replica_->tracker.stop_expecting(key); }
 
+bool Registry::is_switching(std::span<const DestinationId> destinations) const {
+  return replica_->tracker.is_switching(destinations);
+}
+
 Nanos Registry::time_to_hear_all() const {
   constexpr Nanos kRoundOfReports = 1500ms;
   return std::max(kRoundOfReports - replica_->context.evidence.listening_for(), 0ns);

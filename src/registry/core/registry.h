@@ -84,6 +84,9 @@ class Registry {
   void expect(LocalTime now, SalvoKey key);
   void stop_expecting(SalvoKey key);
 
+  // Whether a request that this replica has yet to answer may switch one of them.
+  bool is_switching(std::span<const DestinationId> destinations) const;
+
   // A replica that has just started, woken or rejoined takes for down what it has not yet heard from.
   Nanos time_to_hear_all() const;
 

@@ -406,6 +406,20 @@ Nanos RequestTracker::open_for() const {
   return longest;
 }
 
+// Only the leader knows which destinations an undo or a cancel concerns.
+bool RequestTracker::is_switching(std::span<const DestinationId> destinations) const {
+  if (waiting_.empty()) return false;
+  std::vector<DestinationId> sorted(destinations.begin(), destinations.end());
+  std::ranges::sort(sorted);
+  return std::ranges::any_of(waiting_, [&](const auto& each) {
+    const ForwardedRequest& forwarded = each.second.forwarded;
+    return forwarded.cancel || verb_of(forwarded.request->intent) == Verb::undo ||
+           std::ranges::any_of(forwarded.request->routes, [&](const RouteRequest& route) {
+             return std::ranges::binary_search(sorted, route.destination);
+           });
+  });
+}
+
 void RequestTracker::stop_expecting(SalvoKey key) {
   if (const auto found = expected_.lower_bound(key); found != expected_.end() && found->first == key)
     expected_.erase(found);

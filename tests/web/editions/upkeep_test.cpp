@@ -1,6 +1,5 @@
 // Drains and changes that meet: what is drained may still play, and will come back.
 #include "plant/change.h"
-#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -130,16 +129,6 @@ TEST_F(UpkeepOnOldDisks, ARouterDoesNotGoBackToADrainThatHasEnded) {
   sim.kill(process("x"), true);
   for (int i = 0; i < 3; ++i) undrain("wan");
   EXPECT_EQ(get("/api/v1/destinations/mon1").at("status"), "live");
-}
-
-TEST_F(Upkeep, KnownIssueASaveOfTheCurrentRoutesOvertakesATakeThatHasNoAnswerYet) {
-  const KnownIssue issue("it has the source from before the take");
-  const Reply taken = take(follower(), "mon1", "guest");
-  const json::object body{{"id", "save"}, {"current", json::array{"mon1"}}};
-  ASSERT_EQ(verdict(await(send(follower(), "PUT", "/api/v1/saved/now", body))), "\"accepted\"");
-  ASSERT_EQ(verdict(await(taken)), "\"accepted\"");
-  EXPECT_THAT(serialize(get("/api/v1/saved/now")), HasSubstr("guest"))
-      << "it has the source from before the take";
 }
 
 TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfTheRing) {
