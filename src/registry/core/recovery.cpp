@@ -233,12 +233,13 @@ Salvaged wanted_routes(const Context& context, const State& state, bool restorin
   Salvaged held{.settings = state.settings().all()};
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     Timeline timeline = state.timeline(id);
+    const FrameNumber frame = first_due(context.plant.destinations[id], context.time()) - 1;
     const auto has_missed = [&](const Take& take) {
-      return restoring && context.evidence.takes().has_yet_to_cut(context.plant, id, take.key);
+      return restoring &&
+             context.evidence.takes().has_yet_to_cut(context.plant, id, take, take.frame <= frame);
     };
     auto& takes = timeline.takes;
     takes.erase(std::remove_if(takes.begin(), takes.end(), has_missed), takes.end());
-    const FrameNumber frame = first_due(context.plant.destinations[id], context.time()) - 1;
     const Flows flows = wanted_at(timeline, frame);
     held.routes.emplace_back(flows.begin(), flows.end());
     if (timeline.lock) note_lock(context.plant, state, id, frame, held);

@@ -45,6 +45,52 @@ TEST_F(Restore, MayFillALinkButReplacesWhatFillsItOnlyAsASalvoCould) {
   EXPECT_EQ(playing("mon2"), "cam2");
 }
 
+// The backup has mon1 on cam1.
+class FreshPreview : public Apply {
+ protected:
+  bool lists_mon1(ProcessId via) {
+    const json::value preview = await(send(via, "POST", "/api/v1/admin/restore", backup_));
+    return std::ranges::any_of(preview.at("differences").as_array(), [](const json::value& row) {
+      return row.at("destination") == "mon1" && row.at("now").at("audio") == "cam2";
+    });
+  }
+
+  void take_mon1(ProcessId via, const char* source) {
+    ASSERT_EQ(verdict(await(take(via, "mon1", source))), "\"accepted\"");
+  }
+
+ private:
+  const json::value backup_ = get("/api/v1/admin/backup");
+};
+
+TEST_F(FreshPreview, ListsATakeAtEveryMomentFromItsAnswerOn) {
+  for (const ProcessId via : plant.replicas) {
+    take_mon1(leader(), "cam2");
+    for (const TrueTime end = sim.now() + 600ms; sim.now() < end;) ASSERT_TRUE(lists_mon1(via));
+    take_mon1(via, "cam1");
+    run(600ms);
+    EXPECT_FALSE(lists_mon1(via));
+  }
+}
+
+TEST_F(FreshPreview, ListsATakeThatHadMissedFromWhenItCuts) {
+  sim.inject({.kind = FaultKind::essence_loss,
+              .start = sim.now(),
+              .end = sim.now() + 300ms,
+              .targets = {process("in")},
+              .flows = route("mon1", "cam2").flows});
+  run(30ms);
+  take_mon1(leader(), "cam2");
+  run(250ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  for (int ms = 0; ms < 2000 && playing("mon1") != "cam2 cam2"; ++ms) run(1ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  const Destination& mon1 = plant.destinations[plant.destination_ids.at("mon1")];
+  const PlantTime now{sim.now().time_since_epoch()};
+  run(due_at(mon1, first_due(mon1, now - 1ms)) + 1ms - now);  // a frame is written just before it is due
+  for (const TrueTime end = sim.now() + 600ms; sim.now() < end;) ASSERT_TRUE(lists_mon1(follower()));
+}
+
 constexpr std::string_view kHomeAndVenue = R"(
   house_rate = 25
   allow_faults = true
