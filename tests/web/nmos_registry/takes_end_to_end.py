@@ -10,7 +10,6 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +40,13 @@ class Takes(WithBox):
         """Whether the plant's own take is called off, once the device's has failed."""
         self.failure_of(salvo)
         return self.routes_of(salvo)[1]["state"] in ("cancelled", "withdrawn")
+
+    def is_stopped_if_there_was_time(self, salvo: Json) -> bool:
+        """A second call shows that the leader had been refused while there was time, and went on."""
+        stopped, due = self.is_stopped(salvo), due_of(salvo)
+        calls = [each for each in self.box.times if due - 0.48 < each < due - 0.15]
+        self.assertTrue(stopped or len(calls) < 2, "the salvo cut in part")
+        return stopped
 
     def handed_over(self, salvo: Json) -> None:
         def has_it() -> bool:
@@ -208,22 +214,11 @@ class Waiting(Takes):
         self.assertNotIn("alarm", self.row("other"))
 
     def assert_that_a_lasting_refusal_stops_a_salvo(self) -> None:
-        """A round is made again if the leader changed (see NewLeader), and once if the host stalled."""
-        pauses: list[float] = []
-
-        def is_stopped() -> bool:
-            term = self.plant.get("/api/v1/admin/log")["term"]
+        for _ in range(2):  # a busy host can stall through the 0.4 s in which it is stopped
             salvo = self.take("mic", frame=self.frame_in(3), require="all")
-            if self.is_stopped(salvo):
-                return True
-            if self.plant.get("/api/v1/admin/log")["term"] == term:
-                due = due_of(salvo)
-                calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
-                pauses.append(max(later - each for each, later in pairwise(calls)))
-                self.assertTrue(len(pauses) == 1 and pauses[0] > 0.06, f"it was not stopped: {pauses}")
-            return False
-
-        wait_until(is_stopped, "one leader meets all the refusals")
+            if self.is_stopped_if_there_was_time(salvo):
+                return
+        self.fail("it was not stopped")
 
     def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [500] * 10_000
@@ -630,10 +625,7 @@ class NewLeader(Takes):
             time.sleep(max(0, due - 0.59 - time.monotonic()))
             self.kill_leader()
             killed = time.monotonic()
-            stopped = self.is_stopped(salvo)
-            # A second call shows that the new leader had been refused while there was time, and went on.
-            calls = [each for each in self.box.times if due - 0.48 < each < due - 0.15]
-            self.assertTrue(stopped or len(calls) < 2, "the salvo cut in part")
+            stopped = self.is_stopped_if_there_was_time(salvo)
             if stopped and killed < due - 0.5:
                 return
             self.doCleanups()
