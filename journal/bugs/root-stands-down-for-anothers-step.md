@@ -24,3 +24,4 @@ In 2800004099 a venue steps while a core router is paused, and one frame is mute
 Seeds 900002279 and 2400115289 pass since their plants take longer to start, which moved their noise. Nothing was fixed for them.
 
 Seed 8300028755 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
+With one other seed of six for its noise, the first fails as it did. That is `drills.KnownIssue.reroute-ends-as-a-venue-steps`.
