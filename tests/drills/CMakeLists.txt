@@ -57,6 +57,12 @@ foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
 endforeach()
 
+# These have long links of unstated delay.
+foreach(seed 10000 10030)
+  add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
+  add_test(NAME drills.drawn-breakaways-${seed} COMMAND fabric-lab drill ${here}/drawn/breakaways.toml --seed ${seed} --simulate)
+endforeach()
+
 foreach(seed 3 5)
   add_test(NAME drills.leader-lost-under-a-big-salvo-${seed} COMMAND fabric-lab drill ${here}/leader-lost-under-a-big-salvo.toml --seed ${seed} --simulate)
 endforeach()
@@ -83,8 +89,9 @@ function(sabotaged name defence violation)
   set_tests_properties(drills.${name} PROPERTIES ENVIRONMENT FABRIC_SABOTAGE=${defence})
 endfunction()
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
+sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
-# On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
+# On real processes, where only what must always hold can fail. A run that misses a limit outside the host's stalls shows as skipped.
 add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
 add_test(NAME drills.real-loss COMMAND ${must_fail} "P6 lost_frames" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
 add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/apply-after-restarts.toml --timing ignore)
