@@ -90,6 +90,7 @@ void LostFrames::inherit(const pb::HandOverState& old) {
 }
 
 void Blemishes::write_hand_over(pb::HandOverState& out) const {
+  for (std::size_t place = 0; place < untold_.size(); ++place) *out.add_blemishes() = untold_.at(place);
   for (const auto& [destination, runs] : runs_) {
     for (const MarkedSpan& run : runs) *out.add_blemishes() = run.blemish;
   }
@@ -98,6 +99,7 @@ void Blemishes::write_hand_over(pb::HandOverState& out) const {
 
 void Blemishes::inherit(const pb::HandOverState& old) {
   runs_.clear();
+  untold_ = {};
   for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
   edges_.clear();
   for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});

@@ -19,7 +19,7 @@ LocalTime Agent::send_reports(LocalTime now) {
     }
     report.MergeFrom(*common);
     add_observations(replica.report_number, report);
-    blemishes_.report(replica.report_number, report);
+    blemishes_.report(replica.id, replica.report_number, report);
     arrivals_.report(replica.report_number, report);
     takes.Swap(report.mutable_takes());
     channel_.send(replica.id, message);

@@ -164,20 +164,21 @@ TEST_F(LoggedEdition, ARemovedOutputKeepsAStall) {
   EXPECT_EQ(logged("mon1").back(), "removed cam1");
 }
 
-TEST_F(LoggedEdition, KnownIssueACutOffNodeKeepsOnlyAThousandRuns) {
-  const KnownIssue issue("runs_logged");
+TEST_F(LoggedEdition, ACutOffNodeKeepsThousandsOfRuns) {
   change({{"mon{1..4}", "mon{1..100}"}});
   run(2s);
-  const auto runs_logged = [&] { return std::ranges::count(logged("mon1"), "marked"); };
   cut_off("out1");
-  for (int loss = 0; loss < 14; ++loss) {
+  for (int loss = 0; loss < 34; ++loss) {
     lose_picture("cam1", 100ms);
     run(600ms);
   }
   run(5s);
   tap = nullptr;
   run(2s);
-  EXPECT_EQ(runs_logged(), 14);
+  for (const char* output : {"mon1", "mon100"}) {
+    EXPECT_EQ(std::ranges::count(logged(output), "marked"), 34);
+    EXPECT_EQ(std::ranges::count(logged(output), "clear"), 34);
+  }
 }
 
 // reg3 is away during the change, and returns with its own as-run file.
