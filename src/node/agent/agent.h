@@ -38,6 +38,10 @@ class Agent final : public Switcher {
   void take_edition(LocalTime now, const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
+  // That edition removes this node, whose outputs must write no more.
+  void leave(LocalTime now, const Plant& edition);
+  bool has_left() const { return farewell_.has_value(); }
+
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
   void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
@@ -160,6 +164,7 @@ class Agent final : public Switcher {
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
+  std::optional<pb::Farewell> farewell_;
   LostFrames lost_frames_;
   AiredNote aired_;
   Arrivals arrivals_{media_};

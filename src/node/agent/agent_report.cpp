@@ -11,6 +11,10 @@ LocalTime Agent::send_reports(LocalTime now) {
   std::optional<pb::Report> common;
   google::protobuf::RepeatedPtrField<pb::TakeReport> takes;  // lent to each message, since they may be many
   const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    if (farewell_) {
+      *message.mutable_farewell() = *farewell_;
+      return channel_.send(replica.id, message);
+    }
     pb::Report& report = *message.mutable_report();
     if (!common) {
       common = survey(now);
@@ -134,6 +138,16 @@ void Agent::note_removal(LocalTime now, std::size_t slot) {
   const PlantTime time =
       clock_.locked() ? clock_.plant_time(now) : due_at(plant_->destinations[id], line.last_frame);
   blemishes_.note_stop(id, Flows(line.route->begin(), line.route->end()), line.last_frame, time);
+}
+
+void Agent::leave(LocalTime now, const Plant& edition) {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) note_removal(now, slot);
+  farewell_.emplace().set_node(plant_->processes[self_].name);
+  pb::Report& report = *farewell_->mutable_report() = survey(now);
+  blemishes_.report(self_, 0, report);
+  contacts_.clock().issue(*report.mutable_sent());
+  report.set_edition(edition.edition.number());
+  report.set_told_through(dated_ && !report.stops().empty() ? report.stops().rbegin()->stopped() : 0);
 }
 
 Observation Agent::observe(std::size_t slot, PlantTime now) {

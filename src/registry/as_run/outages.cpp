@@ -13,6 +13,8 @@ namespace {
 
 constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that no sum overflows
 
+bool is_dated(const pb::Report& report) { return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime); }
+
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
 std::uint64_t origin_of(const Plant& plant) {
@@ -73,9 +75,9 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const std::string& 
   return item;
 }
 
-Item& Outages::add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason) {
+Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame, std::string reason) {
   Item& item =
-      add(kind, plant_.processes[output.node].name, output.name, due_at(output, frame), std::move(reason));
+      add(kind, node, output.name, due_at(output, frame), std::move(reason));
   item.set_frame(frame.value);
   return item;
 }
@@ -83,13 +85,25 @@ Item& Outages::add(Item::Kind kind, const Destination& output, FrameNumber frame
 void Outages::on_report(ProcessId from, const pb::Report& report) {
   const std::string& node = plant_.processes[from].name;
   note_unplayed(node, report);
-  if (report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime)) note_account(from, report);
+  if (is_dated(report)) note_account(from, report);
+  note_outputs(from, node, report);
+}
+
+void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
+  const Process& sender = plant_.processes[from];
+  const pb::Report& report = farewell.report();
+  if (!is_dated(report) || (!sender.removed && sender.name != farewell.node())) return;
+  extend(farewell.node(), {report.sent().run(), report.told_through(), report.told_through(), {}, report.edition()});
+  note_outputs(from, farewell.node(), report);
+}
+
+void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts()) {
     if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, *output, FrameNumber{start.first_frame()}, ""), *output, start.sources());
+      add_routed(add(Item::STARTED, node, *output, FrameNumber{start.first_frame()}, ""), *output, start.sources());
   }
   for (const pb::Blemish& run : report.blemishes()) {
-    if (const auto output = output_of(plant_, from, run)) note_run(*output, run);
+    if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
   }
   for (const pb::Blemish& stop : report.stops()) {
     if (const auto output = output_of(plant_, from, stop))
@@ -194,12 +208,12 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
 }
 
 // A node tells of a run again whenever it changes, and the archive keeps each item once.
-void Outages::note_run(const Destination& output, const pb::Blemish& run) {
+void Outages::note_run(const std::string& node, const Destination& output, const pb::Blemish& run) {
   const Mark mark = decode_enum(run.mark(), kLastMark);
   const bool skipped = mark == Mark::none;
   // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
   const auto note = [&](Item::Kind kind, std::int64_t frame, std::string reason) {
-    Item& item = add(kind, output, FrameNumber{frame}, std::move(reason));
+    Item& item = add(kind, node, output, FrameNumber{frame}, std::move(reason));
     if (skipped) {
       item.add_lines();
     } else {

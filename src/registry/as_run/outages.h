@@ -18,6 +18,7 @@ class Outages {
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
   void on_removal(DestinationId id, const Item& item);       // from Removals
+  void on_farewell(ProcessId from, const pb::Farewell& farewell);
 
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
@@ -44,7 +45,7 @@ class Outages {
 
   Item& add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
             std::string reason);
-  Item& add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason);
+  Item& add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame, std::string reason);
 
   void extend(const std::string& node, const Stretch& stretch);
   void note_account(ProcessId node, const pb::Report& report);
@@ -53,7 +54,8 @@ class Outages {
   bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
   bool was_unplayed(DestinationId id, const Stretch& ended) const;
   void note_silence(const std::string& node, const Stretch& ended);
-  void note_run(const Destination& output, const pb::Blemish& run);
+  void note_outputs(ProcessId from, const std::string& node, const pb::Report& report);
+  void note_run(const std::string& node, const Destination& output, const pb::Blemish& run);
   void note_never_heard(PlantTime now, PlantTime watching_from);
 
   const Plant& plant_;

@@ -1,5 +1,4 @@
 // What the as-run log says of outputs that `apply` adds and removes.
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 #include "tests/web/editions/apply.h"
 
@@ -119,10 +118,9 @@ TEST_F(LoggedEdition, HasTheRemovalOfAnOutputWithItsNode) {
   EXPECT_THAT(logged("far1"), ElementsAre("removed cam1"));
 }
 
-TEST_F(LoggedEdition, KnownIssueARemovalWithItsNodeIsEarlyIfItsEntryWaits) {
-  const KnownIssue issue("logged(");
+TEST_F(LoggedEdition, SoDoesARemovalWithItsNode) {
   cut_while_a_change_waits("far1", without_out2_);
-  EXPECT_THAT(logged("far1").back(), testing::StartsWith("removed"));
+  EXPECT_THAT(logged("far1"), ElementsAre(testing::AnyOf("cut", "unconfirmed"), "removed cam2"));
 }
 
 TEST_F(LoggedEdition, AReplacedOutputIsRemovedBeforeItStarts) {
