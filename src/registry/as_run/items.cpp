@@ -25,7 +25,7 @@ int turn_of(const Item& item) {
 // Not by its entry, which a forced recovery may number afresh.
 auto identity_of(const Item& item) {
   return std::tuple(item.time(), turn_of(item), std::string_view(item.destination()),
-                    std::string_view(item.salvo()));
+                    std::string_view(item.salvo()), item.began());
 }
 
 auto place_of(const Item& item) { return std::tuple(item.time(), turn_of(item), item.entry(), item.place()); }

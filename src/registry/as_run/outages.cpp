@@ -222,6 +222,13 @@ void Outages::note_run(const std::string& node, const Destination& output, const
   };
   note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
        skipped ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
+  const std::int64_t last = epoch_ns(due_at(output, FrameNumber{run.last_frame()}));
+  if (const std::int64_t minute = last - last % timing::kRunReminder.count(); minute > out_.back().time()) {
+    Item reminder = out_.back();
+    reminder.set_began(reminder.time());
+    reminder.set_time(minute);
+    out_.push_back(std::move(reminder));
+  }
   if (!run.cleared()) return;
   note(Item::CLEAR, run.last_frame() + 1,
        fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : "marked",
