@@ -66,6 +66,13 @@ class Disk final : public log::Storage {
             as_run_writer_.poster(), as_run_reader_.poster()};
   }
 
+  void await_as_run() const {
+    const auto written = std::make_shared<std::promise<void>>();
+    const std::future<void> done = written->get_future();
+    as_run_writer_.poster()([written] { written->set_value(); });
+    done.wait();
+  }
+
   log::Stored load() override { return store_->load(); }
 
   void write(const log::Batch& batch) override {
@@ -413,6 +420,10 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   runtime::run_in_turn();
   worker.stop();
   if (replica && !moves) note_replica_stop(options);
+  if (replica && disk) {
+    replica->registry().stop_as_run();
+    disk->await_as_run();
+  }
   spdlog::info("stopped");
   return moves;
 }

@@ -154,11 +154,14 @@ void Blemishes::survey(PlantTime now, std::uint64_t number,
 }
 
 void Blemishes::forget(PlantTime now, std::uint64_t held) {
+  if (!kept_from_ || kept_from_ > now || untold_.is_full()) kept_from_ = now;
   // Replicas that have gone quiet may have died before they wrote it.
   const bool are_answering = std::exchange(held_, held) < held;
   const auto is_stored = [&](bool is_held, std::optional<PlantTime>& since) {
     since = is_held ? std::optional(since.value_or(now)) : std::nullopt;
-    return since && are_answering && abs(now - *since) > timing::kBlemishesKept;
+    if (!since || !are_answering || abs(now - *since) <= timing::kBlemishesKept) return false;
+    kept_from_ = std::max(kept_from_, since);
+    return true;
   };
   for (auto& [destination, runs] : runs_) {
     const std::size_t share = kMostRepeated / runs_.size() + 1;
@@ -181,6 +184,7 @@ void Blemishes::forget(PlantTime now, std::uint64_t held) {
 
 void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report) {
   if (!untold_.report(replica, since, report)) report.clear_told_through();
+  report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
   for (const Edge& edge : edges_) {
     if (edge.report > since)
       *(edge.frame.stopped() != 0 ? report.add_stops() : report.add_starts()) = edge.frame;

@@ -69,6 +69,7 @@ class Blemishes {
   UntoldRuns untold_;  // earlier than `runs_`
   std::optional<PlantTime> untold_held_since_;
   std::uint64_t held_ = 0;
+  std::optional<PlantTime> kept_from_;  // as in a report
 };
 
 }  // namespace fabric

@@ -20,7 +20,10 @@ class GapFiller {
   void hurry(SteadyTime now);  // a node has come or gone, and another replica may have heard more of it
   bool is_due(SteadyTime now) const;
   void ask(SteadyTime now, PlantTime time, const Spans& held, const Accounts& accounts,
-           std::int64_t expired_before);
+           const pb::AsRunLedger& ledger);
+
+  // Whether most replicas, with this one, cover none of those times. Then no quorum served in them.
+  bool do_most_lack(const Spans& times) const;
 
   // `covered` has doubts that may not have reached the disk.
   void on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered);
@@ -38,6 +41,7 @@ class GapFiller {
   std::uint64_t lineage_ = 0;
   std::map<ProcessId, Spans> copied_;       // the times of which each has sent all that it had
   std::map<ProcessId, std::int64_t> born_;  // as the last page from each had it
+  std::map<ProcessId, Spans> held_;  // as each said when it last asked
   std::optional<SteadyTime> copy_again_at_;
   PlantTime returned_;
   SteadyTime eager_until_;

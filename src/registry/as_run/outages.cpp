@@ -125,9 +125,27 @@ void Outages::extend(const std::string& node, const Stretch& stretch) {
 void Outages::note_account(ProcessId node, const pb::Report& report) {
   const std::string& name = plant_.processes[node].name;
   const Latest latest{report.sent().run(), report.told_through(), evidence_.clock().now()};
+  first_words_.try_emplace(name, FirstWord{latest.run, latest.told, report.kept_from()});
   if (!accounts_[name].leads_to(latest.run, latest.told)) note_return(node, report);
   extend(name, {latest.run, latest.told, latest.told, {}, report.edition(), unplayed_[name]});
   changed_ |= std::exchange(hearing_[name], latest).run != latest.run;
+}
+
+bool Outages::carry_over(std::int64_t from, std::int64_t until) {
+  std::map<std::string, Stretch> joins;
+  for (const auto& [node, first] : first_words_) {
+    std::int64_t last_word = 0;
+    for (const Stretch& stretch : accounts_[node].stretches()) {
+      if (stretch.run == first.run && stretch.from < from + kSettledAfter.count()) last_word = stretch.through;
+    }
+    if (last_word == 0 || last_word >= first.told) continue;
+    if (first.kept_from == 0 || first.kept_from > last_word) return false;
+    // One that was also cut off before or after stays unheard.
+    if (last_word >= from && first.told <= until + kLongestSilence.count())
+      joins[node] = {first.run, last_word, first.told};
+  }
+  for (const auto& [node, stretch] : joins) extend(node, stretch);
+  return true;
 }
 
 // A report has only the observations that have changed.

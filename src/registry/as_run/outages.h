@@ -23,6 +23,10 @@ class Outages {
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
 
+  // Joins the accounts of the nodes that played on through this time. False if one of them has dropped what it
+  // told others then.
+  bool carry_over(std::int64_t from, std::int64_t until);
+
   bool take_change() { return std::exchange(changed_, false); }  // whether a node has come or gone
 
   // All that this replica has, written or not.
@@ -35,6 +39,13 @@ class Outages {
     std::uint64_t run = 0;
     std::int64_t told = 0;
     SteadyTime came;
+  };
+
+  // A node's first report to this process.
+  struct FirstWord {
+    std::uint64_t run = 0;
+    std::int64_t told = 0;
+    std::int64_t kept_from = 0;
   };
 
   struct Removed {
@@ -64,6 +75,7 @@ class Outages {
   Items& out_;
   Accounts& heard_;
   Accounts accounts_;
+  std::map<std::string, FirstWord> first_words_;
   std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
   std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>
       unplayed_;                              // by their last reports

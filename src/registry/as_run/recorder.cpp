@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "registry/as_run/reach.h"
+#include "registry/as_run/rests.h"
 #include "registry/as_run/takes.h"
 #include "registry/as_run/timing.h"
 
@@ -14,6 +15,8 @@ void follow(Vouching& first, const Vouching& then) {
   first.watched = first.watched - then.doubted + then.watched;
   if (first.born == 0 || then.born == kBornLongAgo) first.born = then.born;
   if (then.unsettled) first.unsettled = then.unsettled;
+  first.stops = then.stops;
+  first.rests = first.rests - then.doubted + then.rests;
   merge(then.accounts, first.accounts);
 }
 
@@ -110,11 +113,12 @@ void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   if (informed) {
     watch(now, era);
     outages_.poll(now, watch_->from);
+    if (rest_ && applied_ >= watch_->from + kSettledAfter) judge_rest();
     if (outages_.take_change()) filler_.hurry(steady());
     if (std::exchange(may_lack_lines_, false)) filler_.on_return(steady(), now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
       filler_.ask(steady(), now, covered() + Span(0, stored_->expired_before()), outages_.expected_accounts(),
-                  stored_->expired_before());
+                  *stored_);
   } else if (watch_ && steady() - watch_->seen > kHarmlessAbsence) {
     end_watch();
   }
@@ -132,7 +136,9 @@ void Recorder::watch(PlantTime now, Era era) {
   if (!watch_) {
     watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
     may_lack_lines_ = true;
+    rest_.reset();
   }
+  if (rest_ && is_shunned(era)) rest_.reset();
   if (watch_->from_birth && (era.epoch > 0 || is_shunned(era))) watch_->from_birth = false;
   const auto is_of_another_life = [&](const auto& said) {
     const std::uint64_t own = said.era.lineage;  // which is inverted while the node is estranged
@@ -152,6 +158,24 @@ void Recorder::resume_watch() {
   const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
   watch_->resumed = away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
   if (watch_->resumed) watch_->vouched = from;
+  if (was_stopped_ && away > kHarmlessAbsence && history_from_ <= from)
+    rest_ = Span(before.lower(), epoch_ns(watch_->from));
+}
+
+// The nodes have had time to show that the log has gone back.
+void Recorder::judge_rest() {
+  const Spans gaps = Spans(*rest_) - covered();
+  if (!gaps.empty() && !filler_.do_most_lack(gaps)) return;
+  for (const Span& gap : gaps) {
+    if (epoch_ns(history_from_) <= gap.lower() && outages_.carry_over(gap.lower(), gap.upper())) next_.rests += gap;
+  }
+  rest_.reset();
+}
+
+void Recorder::stop() {
+  if (!stored_) return;
+  next_.stops = watch_.has_value();
+  write(applied_);
 }
 
 // The log may have gone back with its disks, or be empty only since it has lost them.
@@ -192,6 +216,7 @@ void Recorder::doubt_lost_salvos(PlantTime now) {
     vouch();
     follow(next_, {.doubted = Spans(Span(first, epoch_ns(now))), .unsettled = Span()});
     watch_->vouched = now;
+    rest_.reset();
   }
   seal();
   std::erase_if(open_, [&](const auto& each) {
@@ -233,6 +258,7 @@ void Recorder::load() {
                 on_stored(*ledger);
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
+                was_stopped_ = ledger->stopped() != 0 && ledger->stopped() == ledger->unsettled().until();
                 reopen(*ledger);
               });
 }
@@ -244,7 +270,7 @@ void Recorder::write(PlantTime now) {
   seal();
   vouch();
   follow(writing_, std::exchange(next_, {}));
-  if (waiting_.empty() && !writing_.unsettled && writing_.accounts.empty()) return;
+  if (waiting_.empty() && !writing_.unsettled && !writing_.stops && writing_.accounts.empty()) return;
   writing_.after_writes = writes_;
   std::map<SalvoKey, std::int64_t> due;
   for (const auto& [key, time] : open_) {
@@ -315,13 +341,18 @@ Spans Recorder::covered() const {
   return all - Span(first_lost_salvo(), kForever);
 }
 
+Spans Recorder::whole() const {
+  if (!stored_) return covered();
+  return with_rests(covered(), decode_spans(stored_->rests()) + writing_.rests + next_.rests - written_off(*stored_));
+}
+
 View Recorder::view() {
   seal();
   View view{.storage = options_.storage,
             .reader = options_.reader,
             .catalog = state_.shared_catalog(),
             .waiting = waiting_,
-            .covered = covered(),
+            .covered = whole(),
             .accounts = outages_.accounts(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
   if (stored_) view.ledger = *stored_;
@@ -335,9 +366,8 @@ View Recorder::view() {
 }
 
 void Recorder::count(const CounterSink& sink) const {
-  const Spans whole = covered();
   sink("as_run_failing", error_.empty() ? 0 : 1);
-  sink("as_run_gaps", std::max<std::size_t>(whole.iterative_size(), 1) - 1);
+  sink("as_run_gaps", std::max<std::size_t>(whole().iterative_size(), 1) - 1);
 }
 
 }  // namespace fabric::as_run

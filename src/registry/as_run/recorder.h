@@ -28,6 +28,9 @@ class Recorder {
   // it knows to be committed. `era` is that of the registry's log.
   void poll(PlantTime now, bool informed, bool up_to_date, Era era);
 
+  // Gives the writer all that waits. Nothing may be called afterwards.
+  void stop();
+
   View view();
   void count(const CounterSink& sink) const;
 
@@ -47,6 +50,7 @@ class Recorder {
   void seal();
   void watch(PlantTime now, Era era);
   void resume_watch();
+  void judge_rest();
   bool is_shunned(Era era) const;
   void vouch();
   void end_watch();
@@ -62,6 +66,7 @@ class Recorder {
   void give_up_claims();
   void drop_waiting();
   Spans covered() const;
+  Spans whole() const;  // with the rests
 
   const registry::State& state_;
   const registry::Evidence& evidence_;
@@ -87,6 +92,8 @@ class Recorder {
   Outages outages_;
   std::optional<Watch> watch_;
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
+  bool was_stopped_ = false;  // and did not die
+  std::optional<Span> rest_;  // as that absence may prove to be
   PlantTime applied_;              // when it was last informed and up to date
   PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
   PlantTime last_edition_;         // when the latest was asked for of which it has applied the entry

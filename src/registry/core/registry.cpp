@@ -115,6 +115,8 @@ Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
 as_run::View Registry::as_run_view() { return replica_->recorder->view(); }
 
+void Registry::stop_as_run() { replica_->recorder->stop(); }
+
 void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> task) {
   replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
 }
