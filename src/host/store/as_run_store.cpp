@@ -27,7 +27,8 @@ constexpr std::uintmax_t kRoomLeft = 1U << 30U;
 constexpr Second kPeriod = 600;
 constexpr std::uint64_t kDroppedPerWrite = 2'000;  // rows of each table, so that no one write is slow
 
-// No term is this large. It is sighted in a period whose blocks are sealed, and whose sightings are kept twice.
+// No term is this large. It is sighted in a period whose blocks are sealed, and whose sightings are kept
+// twice.
 constexpr std::uint64_t kAllSighted = 1ULL << 32U;
 constexpr std::size_t kBytesSealedPerWrite = 1 << 20;
 
@@ -318,7 +319,7 @@ class AsRunStore final : public as_run::Storage {
   std::filesystem::path file_;
   std::mutex mutex_;
   std::unique_ptr<Database> database_;
-  std::string damage_;  // that has been met, and not yet set aside
+  std::string damage_;                                             // that has been met, and not yet set aside
   Second unsealed_through_ = as_run::second_of(PlantTime::max());  // the writer's alone
 };
 

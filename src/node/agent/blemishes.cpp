@@ -104,7 +104,9 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
   std::vector<MarkedSpan>& runs = runs_[destination];
   if (runs.empty() || !goes_on(runs.back().blemish)) runs.emplace_back();
   MarkedSpan& run = runs.back();
-  const auto minute_of = [&](FrameNumber frame) { return due_at(spec, frame).time_since_epoch() / timing::kRunReminder; };
+  const auto minute_of = [&](FrameNumber frame) {
+    return due_at(spec, frame).time_since_epoch() / timing::kRunReminder;
+  };
   if (!run.blemish.open() || minute_of(last) != minute_of({run.blemish.last_frame()})) run.changed = 0;
   if (run.tail.frames() == 0) run.own_last = run.blemish.last_frame();
   extend(run.blemish);

@@ -42,7 +42,9 @@ bool UntoldRuns::report(ProcessId replica, std::uint64_t since, pb::Report& repo
 }
 
 bool UntoldRuns::are_held_by_most(const std::vector<ProcessId>& replicas) const {
-  const auto has_all = [&](ProcessId id) { return pages_.contains(id) && pages_.at(id).first == runs_.size(); };
+  const auto has_all = [&](ProcessId id) {
+    return pages_.contains(id) && pages_.at(id).first == runs_.size();
+  };
   return 2 * std::ranges::count_if(replicas, has_all) > std::ssize(replicas);
 }
 

@@ -70,7 +70,8 @@ void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& by
   if (!message.ParseFromString(bytes) || message.lineage() != lineage_) return;
   if (message.has_ask()) return serve(from, message.ask(), covered);
   const pb::AsRunMessage::Page& page = message.page();
-  if ((page.has_span() || page.has_accounts() || !page.rests().empty() || page.born() != born_[from]) && !storing_)
+  if ((page.has_span() || page.has_accounts() || !page.rests().empty() || page.born() != born_[from]) &&
+      !storing_)
     return take(now, from, std::move(*message.mutable_page()), covered);
   if (from == peer_ && now < eager_until_) next_ask_ = std::min(next_ask_, asked_at_ + kEagerAsk);
 }

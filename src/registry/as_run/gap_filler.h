@@ -41,7 +41,7 @@ class GapFiller {
   std::uint64_t lineage_ = 0;
   std::map<ProcessId, Spans> copied_;       // the times of which each has sent all that it had
   std::map<ProcessId, std::int64_t> born_;  // as the last page from each had it
-  std::map<ProcessId, Spans> held_;  // as each said when it last asked
+  std::map<ProcessId, Spans> held_;         // as each said when it last asked
   std::optional<SteadyTime> copy_again_at_;
   PlantTime returned_;
   SteadyTime eager_until_;

@@ -13,7 +13,9 @@ namespace {
 
 constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that no sum overflows
 
-bool is_dated(const pb::Report& report) { return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime); }
+bool is_dated(const pb::Report& report) {
+  return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime);
+}
 
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
@@ -75,9 +77,9 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const std::string& 
   return item;
 }
 
-Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame, std::string reason) {
-  Item& item =
-      add(kind, node, output.name, due_at(output, frame), std::move(reason));
+Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
+                   std::string reason) {
+  Item& item = add(kind, node, output.name, due_at(output, frame), std::move(reason));
   item.set_frame(frame.value);
   return item;
 }
@@ -93,14 +95,16 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
   const Process& sender = plant_.processes[from];
   const pb::Report& report = farewell.report();
   if (!is_dated(report) || (!sender.removed && sender.name != farewell.node())) return;
-  extend(farewell.node(), {report.sent().run(), report.told_through(), report.told_through(), {}, report.edition()});
+  extend(farewell.node(),
+         {report.sent().run(), report.told_through(), report.told_through(), {}, report.edition()});
   note_outputs(from, farewell.node(), report);
 }
 
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts()) {
     if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, node, *output, FrameNumber{start.first_frame()}, ""), *output, start.sources());
+      add_routed(add(Item::STARTED, node, *output, FrameNumber{start.first_frame()}, ""), *output,
+                 start.sources());
   }
   for (const pb::Blemish& run : report.blemishes()) {
     if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
@@ -136,7 +140,8 @@ bool Outages::carry_over(std::int64_t from, std::int64_t until) {
   for (const auto& [node, first] : first_words_) {
     std::int64_t last_word = 0;
     for (const Stretch& stretch : accounts_[node].stretches()) {
-      if (stretch.run == first.run && stretch.from < from + kSettledAfter.count()) last_word = stretch.through;
+      if (stretch.run == first.run && stretch.from < from + kSettledAfter.count())
+        last_word = stretch.through;
     }
     if (last_word == 0 || last_word >= first.told) continue;
     if (first.kept_from == 0 || first.kept_from > last_word) return false;

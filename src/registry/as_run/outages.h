@@ -23,8 +23,8 @@ class Outages {
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
 
-  // Joins the accounts of the nodes that played on through this time. False if one of them has dropped what it
-  // told others then.
+  // Joins the accounts of the nodes that played on through this time. False if one of them has dropped what
+  // it told others then.
   bool carry_over(std::int64_t from, std::int64_t until);
 
   bool take_change() { return std::exchange(changed_, false); }  // whether a node has come or gone
@@ -56,7 +56,8 @@ class Outages {
 
   Item& add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
             std::string reason);
-  Item& add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame, std::string reason);
+  Item& add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
+            std::string reason);
 
   void extend(const std::string& node, const Stretch& stretch);
   void note_account(ProcessId node, const pb::Report& report);

@@ -62,7 +62,7 @@ class Inquiry {
 
   Answer run() {
     add_open();
-    read_waiting([this](Items items) { add_ended(std::move(items)); });
+    add_waiting();
     Search search{second_of(since_), second_of(std::min(until_, now_)), true, terms()};
     add_stored(search);
     Answer answer;
@@ -96,7 +96,8 @@ class Inquiry {
   bool is_wanted(const Item& item) const {
     const bool of_kind =
         item.kind() == Item::TAKE ? is_by_user(item.who()) : !question_.only_takes && !question_.user;
-    return of_kind && item.began() == 0 && time_of(item) >= since_ && time_of(item) < until_ && is_shown(item);
+    return of_kind && item.began() == 0 && time_of(item) >= since_ && time_of(item) < until_ &&
+           is_shown(item);
   }
 
   bool is_shown(const Item& item) const {
@@ -104,14 +105,15 @@ class Inquiry {
   }
 
   Items under_way() {
-    if (!question_.since || question_.only_takes || question_.user || since_ > std::min(now_, until_)) return {};
+    if (!question_.since || question_.only_takes || question_.user || since_ > std::min(now_, until_))
+      return {};
     UnderWay outages(since_, view_.accounts);
     const auto add_all = [&](const Items& items) {
       for (const Item& item : items) {
         if (is_shown(item)) outages.add(item);
       }
     };
-    read_waiting(add_all);
+    for (const auto& batch : view_.waiting) add_all(batch->events);
     bool is_sound = true;
     try {
       for (Search search : outages.searches(terms())) {
@@ -183,17 +185,17 @@ class Inquiry {
     }
   }
 
-  void read_waiting(const std::function<void(Items)>& use) const {
+  void add_waiting() {
     const pb::Catalog* catalog = nullptr;
     std::optional<TakeNames> names;
     for (const auto& batch : view_.waiting) {
-      use(batch->events);
+      add_ended(batch->events);
       if (batch->salvos.empty()) continue;
       if (std::exchange(catalog, batch->catalog.get()) != batch->catalog.get()) names.emplace(batch->catalog);
       for (const auto& salvo : batch->salvos) {
         Items items;
         if (is_by_user(salvo->result.who)) names->add_ended(*salvo, question_.is_destination, items);
-        use(std::move(items));
+        add_ended(std::move(items));
       }
     }
   }

@@ -167,7 +167,8 @@ void Recorder::judge_rest() {
   const Spans gaps = Spans(*rest_) - covered();
   if (!gaps.empty() && !filler_.do_most_lack(gaps)) return;
   for (const Span& gap : gaps) {
-    if (epoch_ns(history_from_) <= gap.lower() && outages_.carry_over(gap.lower(), gap.upper())) next_.rests += gap;
+    if (epoch_ns(history_from_) <= gap.lower() && outages_.carry_over(gap.lower(), gap.upper()))
+      next_.rests += gap;
   }
   rest_.reset();
 }
@@ -343,7 +344,8 @@ Spans Recorder::covered() const {
 
 Spans Recorder::whole() const {
   if (!stored_) return covered();
-  return with_rests(covered(), decode_spans(stored_->rests()) + writing_.rests + next_.rests - written_off(*stored_));
+  return with_rests(covered(),
+                    decode_spans(stored_->rests()) + writing_.rests + next_.rests - written_off(*stored_));
 }
 
 View Recorder::view() {

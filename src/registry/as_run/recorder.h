@@ -92,8 +92,8 @@ class Recorder {
   Outages outages_;
   std::optional<Watch> watch_;
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
-  bool was_stopped_ = false;  // and did not die
-  std::optional<Span> rest_;  // as that absence may prove to be
+  bool was_stopped_ = false;       // and did not die
+  std::optional<Span> rest_;       // as that absence may prove to be
   PlantTime applied_;              // when it was last informed and up to date
   PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
   PlantTime last_edition_;         // when the latest was asked for of which it has applied the entry

@@ -7,7 +7,9 @@ namespace fabric::as_run {
 Silences::Silences(const Accounts& accounts, const Spans& watched) {
   // A node is not silent for want of a listener. The log has a gap there.
   const auto was_missed = [&](std::int64_t from, std::int64_t until) {
-    return std::cmp_greater(boost::icl::length(watched & Span(from, until)), kLongestSilence.count());
+    Spans missed;
+    boost::icl::add_intersection(missed, watched, Span(from, until));
+    return std::cmp_greater(boost::icl::length(missed), kLongestSilence.count());
   };
   for (const auto& [node, account] : accounts) {
     Edges& edges = nodes_[node];

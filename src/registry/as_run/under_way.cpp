@@ -1,19 +1,11 @@
 #include "registry/as_run/under_way.h"
 
 #include "registry/as_run/timing.h"
-#include "registry/evidence/status.h"
 
 namespace fabric::as_run {
 namespace {
 
 constexpr Nanos kLookBack = timing::kRunReminder + kToldWithin;
-
-// A run is of one route. If the next has no source, only the take says that the run is over.
-bool unroutes(const Item& take) {
-  return std::ranges::any_of(take.lines(), [](const Item::Line& line) {
-    return static_cast<Progress>(line.progress()) == Progress::cut && line.to().empty() && !line.from().empty();
-  });
-}
 
 }  // namespace
 
@@ -39,9 +31,8 @@ std::vector<Search> UnderWay::searches(const std::vector<Term>& terms) const {
 void UnderWay::add(Item item) {
   const auto unheard = last_words_.find(item.node());
   const std::int64_t last_word = unheard == last_words_.end() ? at_ : unheard->second;
-  const bool is_take = item.kind() == Item::TAKE;
   // One that is earlier shares a block with what was sought, and its sequel may not be read.
-  if (is_take ? !unroutes(item) : item.node().empty() || item.time() < last_word - kLookBack.count()) return;
+  if (item.node().empty() || item.time() < last_word - kLookBack.count()) return;
   if (item.began() != 0) item.set_time(item.began());
   item.clear_began();
   if (item.time() >= at_) return;

@@ -1,5 +1,5 @@
-// The outages in which a period begins. Each long run leaves a reminder every minute, so only the minute before
-// is read, and for a node that was unheard, the time from a minute before its last word.
+// The outages in which a period begins. Each long run leaves a reminder every minute, so only the minute
+// before is read, and for a node that was unheard, the time from a minute before its last word.
 #pragma once
 
 #include "registry/as_run/silences.h"

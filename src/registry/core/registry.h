@@ -77,7 +77,7 @@ class Registry {
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
   as_run::View as_run_view();  // likewise
-  void stop_as_run();  // as the last call of a process that was told to stop
+  void stop_as_run();          // as the last call of a process that was told to stop
 
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 

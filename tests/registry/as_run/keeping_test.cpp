@@ -132,7 +132,8 @@ TEST_F(KeptLog, SoHasOneThatBeginsMinutesIntoIt) {
   lose_disk("reg3");
   start("reg3");
   wait(15s);
-  EXPECT_EQ(get("/api/v1/as-run?all=true&since=" + periods[0].first), get("/api/v1/as-run?all=true&since=" + began_));
+  EXPECT_EQ(get("/api/v1/as-run?all=true&since=" + periods[0].first),
+            get("/api/v1/as-run?all=true&since=" + began_));
   for (const auto& [since, expected] : periods) {
     for (const char* replica : kReplicas) {
       EXPECT_EQ(lines("all=true&since=" + since, replica), expected);
@@ -144,9 +145,10 @@ TEST_F(KeptLog, SoHasOneThatBeginsMinutesIntoIt) {
 TEST_F(KeptLog, AnOutageThatEndedWithItsRouteIsInNoLaterPeriod) {
   begin_loss("cam1", 0, 20s);
   wait(2s);
-  request("reg1", "POST", "/api/v1/salvos", R"({"id": "off", "routes": [{"destination": "pgm", "source": null}]})");
+  request("reg1", "POST", "/api/v1/salvos",
+          R"({"id": "off", "routes": [{"destination": "pgm", "source": null}]})");
   wait(2s);
-  ASSERT_THAT(all(), ElementsAre("marked cam1", "off cut"));
+  ASSERT_THAT(all(), ElementsAre("marked cam1", "clear cam1", "off cut"));
   EXPECT_THAT(lines("all=true&since=" + now()), IsEmpty());
 }
 

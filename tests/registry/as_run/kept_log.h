@@ -141,8 +141,8 @@ class KeptLog : public testing::Test {
                     [this](const Plant& plant, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
                       options.as_run = {disk_of(id), retention_};
                       RunningRole role = start_role(plant, id, io, at, options);
- machines_[id] = role.machine.get();
- return role;
+                      machines_[id] = role.machine.get();
+                      return role;
                     }};
 };
 
