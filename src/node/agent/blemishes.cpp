@@ -134,6 +134,7 @@ Nanos Blemishes::ended_for(PlantTime now, const MarkedSpan& run) const {
 // Only frames can show that a run is over. The time cannot, since it passes in a stall too.
 void Blemishes::survey(PlantTime now, std::uint64_t number,
                        const std::function<FrameNumber(DestinationId)>& written) {
+  if (std::exchange(surveyed_, now) > now + timing::kFarAhead) ++set_backs_;
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
     for (auto run = runs.begin(); run != runs.end(); ++run) {
@@ -186,6 +187,7 @@ void Blemishes::forget(PlantTime now, std::uint64_t held) {
 
 void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report) {
   if (!untold_.report(replica, since, report)) report.clear_told_through();
+  report.set_set_backs(set_backs_);
   report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
   for (const Edge& edge : edges_) {
     if (edge.report > since)

@@ -69,6 +69,8 @@ class Blemishes {
   UntoldRuns untold_;  // earlier than `runs_`
   std::optional<PlantTime> untold_held_since_;
   std::uint64_t held_ = 0;
+  PlantTime surveyed_;
+  std::uint32_t set_backs_ = 0;
   std::optional<PlantTime> kept_from_;  // as in a report
 };
 

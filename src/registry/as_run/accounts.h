@@ -23,6 +23,11 @@ struct Stretch {
       nullptr;  // then; kept until there is an ending
 };
 
+// A process whose time goes back tells of the same times again, so it does that as its next run.
+inline bool is_later_pass(std::uint64_t run, std::uint64_t earlier) {
+  return earlier != Stretch::kNeverHeard && run > earlier && run - earlier < 1'000;
+}
+
 class Account {
  public:
   void add(Stretch stretch);

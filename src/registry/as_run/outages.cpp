@@ -17,6 +17,8 @@ bool is_dated(const pb::Report& report) {
   return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime);
 }
 
+std::uint64_t run_of(const pb::Report& report) { return report.sent().run() + report.set_backs(); }
+
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
 std::uint64_t origin_of(const Plant& plant) {
@@ -96,7 +98,7 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
   const pb::Report& report = farewell.report();
   if (!is_dated(report) || (!sender.removed && sender.name != farewell.node())) return;
   extend(farewell.node(),
-         {report.sent().run(), report.told_through(), report.told_through(), {}, report.edition()});
+         {run_of(report), report.told_through(), report.told_through(), {}, report.edition()});
   note_outputs(from, farewell.node(), report);
 }
 
@@ -128,7 +130,7 @@ void Outages::extend(const std::string& node, const Stretch& stretch) {
 
 void Outages::note_account(ProcessId node, const pb::Report& report) {
   const std::string& name = plant_.processes[node].name;
-  const Latest latest{report.sent().run(), report.told_through(), evidence_.clock().now()};
+  const Latest latest{run_of(report), report.told_through(), evidence_.clock().now()};
   first_words_.try_emplace(name, FirstWord{latest.run, latest.told, report.kept_from()});
   if (!accounts_[name].leads_to(latest.run, latest.told)) note_return(node, report);
   extend(name, {latest.run, latest.told, latest.told, {}, report.edition(), unplayed_[name]});

@@ -93,7 +93,10 @@ void Recorder::seal() {
 }
 
 void Recorder::on_message(ProcessId from, const std::string& bytes) {
-  if (stored_) filler_.on_message(steady(), from, bytes, covered());
+  if (!stored_) return;
+  const bool may_be_doubted = unsettled_ && unsettled_->upper() != 0;
+  filler_.on_message(steady(), from, bytes,
+                     covered() - Span(may_be_doubted ? unsettled_->upper() : kForever, kForever));
 }
 
 void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
@@ -137,6 +140,7 @@ void Recorder::watch(PlantTime now, Era era) {
     watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
     may_lack_lines_ = true;
     rest_.reset();
+    if (last_watched_) doubt_absence(steady() - *last_watched_);
   }
   if (rest_ && is_shunned(era)) rest_.reset();
   if (watch_->from_birth && (era.epoch > 0 || is_shunned(era))) watch_->from_birth = false;
@@ -148,7 +152,13 @@ void Recorder::watch(PlantTime now, Era era) {
   if (std::ranges::any_of(evidence_.all(), is_of_another_life)) next_.born = kBornLongAgo;
   if (watch_->resumed && is_shunned(era)) watch_->vouched = std::max(watch_->vouched, watch_->from);
   watch_->through = now;
-  watch_->seen = steady();
+  last_watched_ = watch_->seen = steady();
+}
+
+// If the time has gone back, this replica may have covered that absence when it first came.
+void Recorder::doubt_absence(Nanos away) {
+  if (away > kHarmlessAbsence && away < kLongestDoubtedAbsence)
+    follow(next_, {.doubted = Spans(Span(epoch_ns(watch_->from - away), epoch_ns(watch_->from)))});
 }
 
 // A restart that is quick enough is an absence like any other.
@@ -158,6 +168,7 @@ void Recorder::resume_watch() {
   const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
   watch_->resumed = away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
   if (watch_->resumed) watch_->vouched = from;
+  doubt_absence(away);
   if (was_stopped_ && away > kHarmlessAbsence && history_from_ <= from)
     rest_ = Span(before.lower(), epoch_ns(watch_->from));
 }

@@ -51,6 +51,7 @@ class Recorder {
   void watch(PlantTime now, Era era);
   void resume_watch();
   void judge_rest();
+  void doubt_absence(Nanos away);
   bool is_shunned(Era era) const;
   void vouch();
   void end_watch();
@@ -94,9 +95,10 @@ class Recorder {
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
   bool was_stopped_ = false;       // and did not die
   std::optional<Span> rest_;       // as that absence may prove to be
-  PlantTime applied_;              // when it was last informed and up to date
-  PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
-  PlantTime last_edition_;         // when the latest was asked for of which it has applied the entry
+  std::optional<SteadyTime> last_watched_;
+  PlantTime applied_;       // when it was last informed and up to date
+  PlantTime history_from_;  // no snapshot has lacked a salvo that is later than this
+  PlantTime last_edition_;  // when the latest was asked for of which it has applied the entry
   bool may_have_lost_salvos_ = false;
   bool may_lack_lines_ = false;
   bool provisional_ = false;

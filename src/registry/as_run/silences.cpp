@@ -16,9 +16,11 @@ Silences::Silences(const Accounts& accounts, const Spans& watched) {
     edges.account = account;
     edges.inexact += Span(0, account.exact_from() + 1);
     std::optional<Stretch> last;
+    std::map<std::uint64_t, Stretch> last_of_run;
     for (const Stretch& next : account.by_time()) {
       edges.inexact -= Span(next.from + 1, next.through);
       if (last && next.run == Stretch::kNeverHeard) continue;
+      if (last_of_run.contains(next.run)) last = last_of_run.at(next.run);
       if (last) {
         const Return how = last->run == next.run               ? Return::same_process
                            : last->run == Stretch::kNeverHeard ? Return::first_word
@@ -28,9 +30,17 @@ Silences::Silences(const Accounts& accounts, const Spans& watched) {
           edges.heard.emplace(next.from, how);
         }
       }
-      last = next;
+      last = last_of_run[next.run] = next;
     }
-    if (last && was_missed(last->through, kForever)) edges.unheard.insert(last->through);
+    for (const auto& [run, end] : last_of_run) {
+      if (was_missed(end.through, kForever)) edges.unheard.insert(end.through);
+    }
+    const std::vector<Stretch>& all = account.stretches();
+    for (std::size_t at = 1; at < all.size(); ++at) {
+      if (!is_later_pass(all[at].run, all[at - 1].run)) continue;
+      edges.unheard.erase(all[at - 1].through);
+      edges.heard.erase(all[at].from);
+    }
   }
 }
 
