@@ -229,6 +229,10 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
         note(each.id, each.item.destination());
     }
   }
+  for (const Removed& each : removed_) {
+    if (each.item.node() == node && each.item.edition() == 0 && time < time_of(each.item))  // by a restart
+      note(each.id, each.item.destination());
+  }
   extend(node, {ended.run, ended.through, ended.through, {digest(names)}});
 }
 

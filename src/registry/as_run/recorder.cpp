@@ -31,13 +31,13 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       outages_(plant, evidence, state, gathered_.events, next_.accounts) {}
 
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
-  if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
+  if (Removals::may_come_of(entry) && before.destinations() > 0) removals_.emplace(entry, before);
 }
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
   if (removals_) {
-    for (const auto& [id, item] : removals_->items(state_.catalog())) outages_.on_removal(id, item);
+    for (const auto& [id, item] : removals_->items(state_)) outages_.on_removal(id, item);
   }
   removals_.reset();
   if (gathered_.catalog != state_.shared_catalog()) seal();
