@@ -35,9 +35,15 @@ void write_bad_disks(Pen& pen) {
       pen.add(R"(target = "reg{}", disk = "{}")", replica, pen.one_of({"worn", "worn", "corrupt", "empty"}));
       pen.end_after(pen.roll(1, 2500) * 1ms);
     } else {
-      pen.dice.chance(0.2) ? pen.aim_at({"role:registry"}) : pen.add("target = \"reg{}\"", replica);
-      if (kind == "disk_slow") pen.add("amount_ms = {}", length);
-      pen.end_after(kind == "disk_slow" ? 1s : length * 1ms);
+      const std::string target = pen.dice.chance(0.2) ? "role:registry" : fmt::format("reg{}", replica);
+      pen.add("target = \"{}\"", target);
+      if (kind == "disk_slow") {
+        pen.add("amount_ms = {}", length);
+        pen.end_after(1s);
+        pen.begin(kind, at_ms(at + 1000));  // which tells the judge how long the last of those writes hangs
+        pen.add(R"(target = "{}", amount_us = 1)", target);
+      }
+      pen.end_after(length * 1ms);
     }
     if (kind != "kill" && pen.dice.chance(0.5)) {
       pen.begin("power_loss", at_ms(at + pen.roll(1000, length)));

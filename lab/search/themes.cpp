@@ -301,7 +301,7 @@ constexpr Theme kThemes[] = {
     {.name = "full-links", .write = write_full_links, .alone = true, .capacity = "2.4Mbit/s"},
     {.name = "missed-apply", .write = write_missed_apply, .alone = true},
     {.name = "recovery", .write = write_recovery, .alone = true},
-    {.name = "absent-and-lossy", .author = make_repair_scenario},
+    {.name = "absent-and-lossy", .author = make_repair_scenario, .heals = false},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
     {"rolling-restart", write_rolling_restart},
     {.name = "full-disks", .write = write_full_disks, .alone = true},

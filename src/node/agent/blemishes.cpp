@@ -134,7 +134,7 @@ Nanos Blemishes::ended_for(PlantTime now, const MarkedSpan& run) const {
 // Only frames can show that a run is over. The time cannot, since it passes in a stall too.
 void Blemishes::survey(PlantTime now, std::uint64_t number,
                        const std::function<FrameNumber(DestinationId)>& written) {
-  if (std::exchange(surveyed_, now) > now + timing::kFarAhead) ++set_backs_;
+  if (std::exchange(surveyed_, now) > now + timing::kEvidenceAge) ++set_backs_;
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
     for (auto run = runs.begin(); run != runs.end(); ++run) {

@@ -94,7 +94,8 @@ void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page
   storing_ = true;
   const Span span = decode_span(page.span());
   const std::int64_t born = page.born();
-  const SteadyTime rested = now + (now - asked_at_);  // so that pages have half of a slow link at most
+  // So that pages have half of a slow link at most. This one may answer the process before, though.
+  const SteadyTime rested = now + std::min(now - asked_at_, kPagePatience);
   scribe_.run(
       [page = std::move(page), covered](const Archive& archive) { return archive.take_page(page, covered); },
       [this, from, rested, span, born](const std::optional<pb::AsRunLedger>& ledger,

@@ -17,7 +17,9 @@ bool is_dated(const pb::Report& report) {
   return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime);
 }
 
-std::uint64_t run_of(const pb::Report& report) { return report.sent().run() + report.set_backs(); }
+std::uint64_t run_of(const pb::Report& report) {
+  return report.sent().run() + kRunsPerPass * report.set_backs();
+}
 
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 

@@ -53,6 +53,25 @@ TEST_F(OtherFile, AScheduledSalvoKeepsItsTimecodeAtAnotherHouseRate) {
   EXPECT_EQ(after.at("frame"), 2 * before.at("frame").as_int64());
 }
 
+TEST_F(OtherFile, TheAsRunLogHasTheEndOfWhatItDrops) {
+  keeps_as_run = true;
+  restart_with({});
+  await(take(leader(), "mon2", "cam4"));
+  run(3s);
+  const std::string since = get("/api/v1/plant").at("time").as_string().c_str();
+  run(2s);
+  restart_with({kFewerCameras, kFewerMonitors});
+  run(2s);
+  for (const auto& [output, source] : {std::pair{"mon1", "cam1"}, {"mon2", "cam4"}}) {
+    const json::value log = get("/api/v1/as-run?all=true&since=" + since + "&destination=" + output);
+    ASSERT_EQ(log.as_array().size(), 3U) << log;
+    EXPECT_EQ(log.at(0).at("result"), "removed");
+    EXPECT_EQ(log.at(0).at("from"), source);
+    EXPECT_EQ(log.at(2).at("result"), "unheard");
+  }
+  EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon3")), testing::Not(HasSubstr("removed")));
+}
+
 TEST_F(OtherFile, TheAsRunLogKeepsTheFramesAndTimesOfWhatHasPlayed) {
   await(take(leader(), "mon1", "cam2"));
   run(2s);
