@@ -94,8 +94,10 @@ std::vector<Violation> audit_as_run(const Plant& plant, Harness& harness, Judge&
     if (const std::string what = reader.await(fault); !what.empty())
       violations.push_back({"P1", kind, "the as-run log", 0, what});
   };
-  if (!reader.find_replicas())
+  if (!reader.find_replicas()) {
+    for (const ProcessId replica : plant.replicas) harness.start(replica);  // if the drill has left it dead
     check("log_unread", [&] { return reader.find_replicas() ? "" : "no replica with a quorum gave it"; });
+  }
   if (!violations.empty()) return violations;
   LogAsRead log;
   check("logs_differ", [&] {

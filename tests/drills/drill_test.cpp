@@ -34,7 +34,7 @@ TEST(Drill, ASeedReplaysExactly) {
 TEST(Drill, FailsIfNoReplicaGivesTheAsRunLog) {
   const auto report = run(R"(
     seconds = 0.5
-    event = [{ kind = "kill", target = "role:registry" }])");
+    event = [{ kind = "pause", target = "role:registry" }])");
   EXPECT_THAT(kinds(report), testing::ElementsAre("log_unread"));
 }
 
