@@ -63,7 +63,7 @@ class AsRun(unittest.TestCase):
         for name in replicas:
             self.start(name)
         for name in replicas:
-            wait_until(lambda: {"started", "missing"} & set(self.results(name)) == {"started"}, f"{name} has no gap")
+            wait_until(lambda: {"started", "missing"} & set(self.results(name)) == {"started"}, "no gap")
 
     def test_a_cue_that_fell_in_an_outage_is_dated_by_the_frame_that_played(self) -> None:
         node = self.plant.get("/api/v1/destinations/mon1")["node"]
