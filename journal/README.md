@@ -20,7 +20,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
 - [Merging legs before timing, and knowing a sender at a new address](merged-legs.md)
 - [A foreign stream plays beside another level only on evidence](pairs-need-evidence.md)
-- [Sound follows a creeping picture by single samples](sound-follows-a-creep.md)
+- [Sound follows a creep, and each move is marked](sound-follows-a-creep.md)
 - [A route names its stream](stream-tags.md)
 - [Keeping to what an SDP declares](pacing.md)
 - [The real runtime](runtime.md)

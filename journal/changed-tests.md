@@ -832,7 +832,16 @@ A model that had written none of these changes read them, and ran nothing.
 | The judge's ground for refusing a flood | Looser than the product's rule. It now has the same rate, and holds only where work takes time. |
 | A drill of a known issue could try several seeds | A retry. It was removed. |
 | `ShortPowerCut` asks from 500 ms before the cut | Its assertion is stricter, but an export that begins inside the outage was dropped. That is now an expected failure of its own. |
-| `Drawn.Pairs` allows pairs that RTCP relates 144 samples, where it allowed one | **Looser**, though it is the 3 ms that the manual promises. It has not been put back. |
+| `Drawn.Pairs` allows pairs that RTCP relates 144 samples, where it allowed one | **Looser**, though it is the 3 ms that the manual promises. It has [since been put back](bugs/reports-excuse-three-milliseconds.md). |
 | About twenty tests of `nmos_registry.EndToEnd.Waiting` | An edit cut them out by mistake. The linter's unused import showed that, and they are back unchanged. |
 
 These came after the reading, and have had none. The `StoredLog` fixture's items name a node. Two cases of `SetBackBy`, which was new, are expected failures, since their fix aired a cue early.
+
+## Creep and reports
+
+| Change | Why |
+|---|---|
+| `expect_nothing_wrong` allows no sample between two clean frames, where it allowed one | Stricter. |
+| Four `Creep` tests and `HandOver.KeepsLipSyncWhileThePhaseCreeps` allow a marked frame for each sample that a picture alone creeps, where they allowed none | **Looser in marks.** They required samples to be cut unmarked. `Creep.KnownIssueOfAPictureAlone` keeps the old demand. |
+| `Creep.OfPictureAndSoundTogether*` allows 1 sample and no marks after 3 s, where it allowed 3 samples and one frame in eight | Stricter, on more cameras, for 30 s in place of 60. |
+| `SharedSound.IsMarkedThoughARowOfNearTimingsLiesBetween` | It required sound that was 1 ms out to play. That one is now in step, and the one 2 ms out must be marked. |

@@ -53,12 +53,42 @@ bool Legs::inherit(PlantTime now, const pb::InputHandOver& old) {
   return same;
 }
 
+void Creep::write_hand_over(pb::InputHandOver& out) const {
+  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
+  numbering.set_ticks_timed(ticks_timed_);
+  numbering.set_frames_timed(frames_timed_);
+  numbering.set_frames_still(frames_still_);
+}
+
+void Creep::inherit(const pb::InputHandOver& old) {
+  ticks_timed_ = old.numbering().ticks_timed();
+  frames_timed_ = old.numbering().frames_timed();
+  frames_still_ = old.numbering().frames_still();
+  if (ticks_timed_ != 0) heading_ = ticks_timed_ > 0 ? 1 : -1;
+}
+
+void SoundCreep::write_hand_over(pb::InputHandOver& out) const {
+  out.mutable_numbering()->set_creep_interval(heading_ * interval_);
+  out.mutable_numbering()->set_crept_ago(since_);
+}
+
+void SoundCreep::inherit(const pb::InputHandOver& old) {
+  const std::int64_t interval = old.numbering().creep_interval();
+  if (interval == 0) return;
+  is_proven_ = true;
+  interval_ = std::abs(interval);
+  heading_ = interval / interval_;
+  since_ = old.numbering().crept_ago();
+}
+
 void StepBridge::write_hand_over(pb::InputHandOver& out) const {
   pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
   numbering.set_phase_ticks(phase_ticks_);
   numbering.set_bridged(bridged_);
+  creep_.write_hand_over(out);
+  sound_creep_.write_hand_over(out);
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
 }
 
@@ -76,8 +106,10 @@ void StepBridge::inherit(const pb::InputHandOver& old) {
   creep.settle(has_crept ? numbering.phase_ticks() - phase_ticks_ : creep.heading());
   *this = StepBridge(*flow_);
   creep_ = creep;
+  creep_.inherit(old);
+  sound_creep_.inherit(old);
   first_timestamp_ = numbering.first_timestamp();
-  last_ticks_ = numbering.last_ticks();
+  last_ticks_ = drifted_.ticks = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();
   bridged_ = numbering.bridged();
   arrival_origin_ = PlantTime{Nanos{numbering.arrival_origin()}};
@@ -101,6 +133,7 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   out.set_place(place_of(steps_.last_ticks()));
   pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_origin(epoch_ns(origin()));
+  numbering.set_due_origin(epoch_ns(placement_.due_origin()));
   numbering.set_locked_origin(epoch_ns(locked_origin_));
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
@@ -144,8 +177,10 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
   if (old.legs_size() == std::ssize(legs_)) take_numbering(now, old, same_sender);
   if (!active(now)) return false;
   const std::int64_t by = old.place() - place_of(steps_.ticks_of(old.timestamp()));
+  if (by != 0) placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
+  if (old.numbering().has_due_origin() && steps_.counts_like(old))
+    set_due_origin(PlantTime{Nanos{old.numbering().due_origin()}});
   if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
-  placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
   read_by_ = {};
   return false;
 }

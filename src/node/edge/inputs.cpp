@@ -170,6 +170,7 @@ void Inputs::note_verdict(FlowId flow, const Identity& sender, PortVerdict verdi
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   Foreign& foreign = flows_.at(flow);
   foreign.pairing = {leader, shielded, leader_too};
+  foreign.stream->is_open_spare = true;
   if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
   foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
   ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;

@@ -92,7 +92,7 @@ class LipSync {
   PlantTime shared_at_;     // no step until then is shared again
   Nanos shared_{0};         // such moves of a locked stream together
   PlantTime stepped_at_;    // the stream's last step
-  Nanos crept_by_then_{0};  // its leader
+  Nanos crept_by_then_{0};  // its leader, more than itself
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
   Nanos usual_{0};   // how much later than its leader it came, when it was placed

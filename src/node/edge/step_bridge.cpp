@@ -92,6 +92,36 @@ void StepBridge::locate(Piece& piece) const {
     piece.jump = back;
   piece.counted = sequence_.is_next(header.sequence);
   if (!piece.counted) count_across_gap(piece);
+  if (!framed()) find_creep(piece);
+}
+
+std::int64_t StepBridge::advance_of(const Piece& sound) const {
+  return sound.counted
+             ? std::max<std::int64_t>(sound.place.next - sound.jump - sequence_.reached(), 0)
+             : std::max<std::int64_t>(sound.place.ticks - std::max(last_ticks_, sequence_.reached()), 0);
+}
+
+void StepBridge::find_creep(Piece& sound) const {
+  sound.crept = 0;
+  if (sound.jump == 0 || !sound.counted || follows_odd_size(sound)) return;
+  if (advance_of(sound) > 0) {
+    if (sound_creep_.explains(sound.jump, advance_of(sound))) sound.crept = std::exchange(sound.jump, 0);
+  } else if (sound_creep_.has_begun() && is_part_of_a_packet(sound, sound.jump)) {
+    // It was sent before they last crept, so its number places it.
+    sound.place.next -= sound.jump;
+    sound.place.ticks -= std::exchange(sound.jump, 0);
+  }
+}
+
+bool StepBridge::has_whole_periods() const {
+  const auto [frames, seconds] = flow_->format.rate;
+  return std::int64_t{kVideoClockRate} * seconds % frames == 0;
+}
+
+Phase StepBridge::phase() const {
+  if (!framed()) return sound_creep_.phase(phase_ticks_);
+  return {time_of(phase_ticks_) +
+          duration_cast<Nanos>(kOneTick * creep_.part_of_a_tick(has_whole_periods()))};
 }
 
 bool StepBridge::is_part_of_a_packet(const Piece& piece, std::int64_t jump) const {
@@ -219,6 +249,7 @@ bool StepBridge::bridge(const Piece& piece) {
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
   take_off(step);
+  if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
   last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
   Piece first = piece;
@@ -269,6 +300,11 @@ bool StepBridge::follow(Piece& piece) {
   stray_.clear();
   if (!is_plausible(piece)) arrival_origin_ = piece.punctual_origin;
   if (try_step(piece)) return true;
+  if (!framed() && !follows_odd_size(piece)) {
+    sound_creep_.follow(piece.jump + piece.crept, advance_of(piece), piece.crept != 0);
+    phase_ticks_ += piece.crept;
+    piece.doubtful |= locked() && phase_ticks_ != 0;
+  }
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
   if (!framed() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
     piece.doubtful |= locked();
@@ -292,12 +328,12 @@ bool StepBridge::follow(Piece& piece) {
 
 // A locked picture that creeps past half a frame belongs to the next, which is a new phase.
 void StepBridge::follow_creep(Piece& piece) {
-  const auto [frames, seconds] = flow_->format.rate;
-  const bool whole_periods = std::int64_t{kVideoClockRate} * seconds % frames == 0;
+  const std::int64_t periods =
+      frame_of(RtpTicks{piece.place.ticks - drifted_.ticks}, flow_->format.rate).value;
   const std::int64_t phase =
-      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), whole_periods);
+      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), periods, has_whole_periods());
   if (phase == phase_ticks_ || (locked() && off_grid(phase) != phase)) return;
-  phase_ticks_ = phase;
+  crept_ += phase - std::exchange(phase_ticks_, phase);
   locate(piece);
 }
 
@@ -345,24 +381,26 @@ bool StepBridge::follow_phase(Piece& piece) {
   const auto undoes = [&](std::int64_t earlier) {
     return abs(size) <= kSmallJump && std::abs(earlier + change) <= kExactTicks;
   };
-  const bool stepped =
-      undoes(bridged_) || (!undoes(phase_ticks_) && abs(drifted_.earliness - size) < abs(drifted_.earliness));
+  const bool stepped = undoes(bridged_) || (!undoes(phase_ticks_ - crept_) &&
+                                            abs(drifted_.earliness - size) < abs(drifted_.earliness));
   const std::int64_t unwrapped = phase_ticks_ + change;
   overruled_.reset();
+  const std::int64_t step = stepped ? change - creep_.settle_step() : 0;
   if (stepped) {
-    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, change};
-    take_off(change);
+    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, step};
+    take_off(step);
+    phase_ticks_ += change - step;
+    crept_ += change - step;
     window_ = {};  // those frames seemed to come early or late by that much
     usual_origin_ = drifted_.usual_origin;
   } else {
     phase_ticks_ = locked() ? off_grid(ticks) : unwrapped;
+    creep_.settle(change);
   }
   drifted_ = {.ticks = ticks};
-  creep_.settle(stepped ? 0 : change);
   // After a tiny change each picture keeps its frame, so none need be black.
-  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks))
-    withheld_ = ticks - (stepped ? change : 0);
-  last_step_ = {piece.time, size, stepped ? size : 0ns, stepped};
+  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks)) withheld_ = ticks - step;
+  last_step_ = {piece.time, stepped ? time_of(step) : size, time_of(step), stepped};
   return true;
 }
 

@@ -20,6 +20,7 @@ struct Piece : Arrival {
 
   Place place;
   std::int64_t jump = 0;
+  std::int64_t crept = 0;     // of sound, in place of a jump
   bool counted = false;       // its sequence number bears that out
   PlantTime punctual_origin;  // the origin that would have it come just at its time, on the faster leg
   Nanos earliness{0};         // against the stream's usual
@@ -63,7 +64,10 @@ class StepBridge {
   bool bridge(const Piece& piece);
   bool follow(Piece& piece);
   bool follows_odd_size(const Piece& piece) const;
-  void confirm_step() { overruled_.reset(); }  // its sound has made the last one too
+  void confirm_step() {  // its sound has made the last one too
+    overruled_.reset();
+    creep_.confirm_step();
+  }
 
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
@@ -76,6 +80,7 @@ class StepBridge {
   std::uint32_t first_timestamp() const { return first_timestamp_; }
   std::int64_t last_ticks() const { return last_ticks_; }
   std::int64_t phase_ticks() const { return phase_ticks_; }
+  Phase phase() const;
   std::int64_t bridged() const { return bridged_; }  // all its steps together
   const std::optional<Step>& last_step() const { return last_step_; }
 
@@ -136,8 +141,11 @@ class StepBridge {
   void try_pause(const Piece& piece);
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
+  void find_creep(Piece& sound) const;
+  std::int64_t advance_of(const Piece& sound) const;
   bool follow_phase(Piece& piece);
   void follow_creep(Piece& piece);
+  bool has_whole_periods() const;
   bool put_back(PlantTime now);
   void take_off(std::int64_t step);
   bool framed() const { return flow_->format.essence != Essence::audio; }
@@ -154,6 +162,7 @@ class StepBridge {
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
   std::int64_t phase_ticks_ = 0;
+  std::int64_t crept_ = 0;  // so much of a picture's phase came gradually
   std::int64_t bridged_ = 0;
   std::int64_t last_bridged_ = 0;
   std::optional<Step> last_step_;
@@ -162,6 +171,7 @@ class StepBridge {
   std::optional<Trial> trial_;  // of the last step
   Drifted drifted_;
   Creep creep_;
+  SoundCreep sound_creep_;
   std::optional<Overruled> overruled_;
 
   Window window_;

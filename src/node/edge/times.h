@@ -18,6 +18,9 @@ inline constexpr Nanos kRounding = 1ms;
 inline constexpr std::int64_t kExactTicks = 2;
 inline constexpr int kSureOfPhase = 3;  // frames
 
+inline constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
+inline constexpr Nanos kOneTick{kNanosPerSecond / kVideoClockRate};
+
 // The least step of sound, rounded up.
 inline constexpr Nanos kTwoSamples = 43us;
 

@@ -279,10 +279,10 @@ TEST(SharedSound, IsMarkedThoughARowOfNearTimingsLiesBetween) {
   Spares studio(std::vector(10, Essence::audio));
   studio.send(0, {.until = 2s}, true);
   for (FlowId flow = 3; flow < 13; ++flow)
-    studio.send(flow, {.until = 2s, .offset = flow * 123'456'789, .delay = (flow - 3) * 2ms}, true);
+    studio.send(flow, {.until = 2s, .offset = flow * 123'456'789, .delay = (flow - 3) * 2ms - 1ms}, true);
   studio.play(1500ms);
   EXPECT_FALSE(studio.are_kept_apart(3, 0));
-  for (FlowId flow = 5; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
+  for (FlowId flow = 4; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
 }
 
 // The sound is placed by the first camera, and is in step with the second. The third comes a frame later.

@@ -76,7 +76,22 @@ TEST(HandOver, KeepsLipSyncWhileThePhaseCreeps) {
     hand_over_at_once(old, successor, 4s);
     const std::vector<Played> frames = successor.play(8s);
     expect_nothing_wrong(frames);
-    EXPECT_EQ(marked(frames), 0);
+    EXPECT_EQ(marked(frames), marked(old.play(8s)));
+  }
+}
+
+TEST(HandOver, MarksNothingOfAFreeRunningCamera) {
+  for (const int ppm : {-100, -20, 20, 100}) {
+    for (Nanos begins = 6s; begins < 7s; begins += 170ms) {
+      SCOPED_TRACE(testing::Message() << ppm << ' ' << begins / 1ms);
+      Studio old;
+      Studio successor;
+      old.both({.until = 13s, .ppm = ppm});
+      hand_over_at_once(old, successor, begins);
+      const std::vector<Played> frames = successor.play(12s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
   }
 }
 
