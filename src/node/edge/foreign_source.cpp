@@ -133,6 +133,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
       flow.locked_within ? sync.place_locked(stream, leader) : sync.place(now, stream, leader, here, afresh);
   if (!flow.locked_within) {
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
+    stream.set_reported(sync.is_by_reports());
     if (sync.is_disputed()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.

@@ -111,6 +111,7 @@ class ForeignStream final : public Input {
   PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
   bool on_trial() const { return steps_.on_trial(); }
+  void set_reported(bool reported) { steps_.set_reported(reported); }
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 

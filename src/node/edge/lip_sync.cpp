@@ -200,6 +200,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const auto adopt = [&] {
     basis_ = best.basis;
     proposal_.reset();
+    jumps_ = no_jumps(stream, leader, 0ns);
     disputed_ = false;
     usual_ = parted(stream, leader, best.origin);
     parted_ = sudden_ = 0ns;
@@ -220,7 +221,8 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     case Basis::arrival:
       return here;
     case Basis::reports:
-      return reports_insist(now, stream, leader, change) ? adopt() : here;
+      if (basis_ == Basis::reports) here += judge_jumps(stream, leader, change);
+      return reports_insist(now, stream, leader, best.origin - here) ? adopt() : here;
     default: {
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are. Arrival
       // cannot say which, since a stream may rightly be late. It can only cast doubt on the old.
@@ -237,6 +239,34 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
       return here;
     }
   }
+}
+
+LipSync::Jumps LipSync::no_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos misfit) {
+  return {misfit, stream.bridged() - leader.bridged(), 0ns, std::max(stream.disturbed(), leader.disturbed())};
+}
+
+// The next reports show whether jumps were of the timestamps or of the content. They need only be good enough
+// to choose, since the jumps' size is known. Returns the move that is due.
+Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos change) {
+  if (stream.flow().format.essence != Essence::audio) return 0ns;
+  const PlantTime disturbed = std::max(stream.disturbed(), leader.disturbed());
+  if (jumps_ && disturbed > jumps_->counted_to) {
+    if (const std::optional<Step>& step = stream.last_step(); step && step->at > jumps_->counted_to)
+      jumps_->believed += step->size - step->taken_off;
+    jumps_->counted_to = disturbed;
+    jumps_->any = true;
+  }
+  Nanos move{0};
+  if (jumps_ && jumps_->any) {
+    if (!stream.reported().reported_after(disturbed) || !leader.reported().reported_after(disturbed))
+      return 0ns;
+    const Nanos shown = change - jumps_->misfit;
+    for (const Nanos each : {stream.bridged() - leader.bridged() - jumps_->bridged, -jumps_->believed}) {
+      if (abs(each) <= kLongestJoin && abs(shown - each) < abs(shown - move) / 2) move = each;
+    }
+  }
+  jumps_ = no_jumps(stream, leader, change - move);
+  return move;
 }
 
 // A change counts once both streams have reported again and it still stands, since a step of the sender's

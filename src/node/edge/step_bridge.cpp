@@ -173,15 +173,22 @@ bool StepBridge::runs_on(const Piece& piece) const {
   return sequence_.is_next(piece.place.sequence) || piece.punctual_origin > arrival_origin_;
 }
 
+bool StepBridge::believes(std::int64_t jump) const {
+  const Nanos unmeasured = std::clamp(2 * std::max(scatter_, window_.scatter()), kSmallJump, kLongestJoin);
+  return reported_ && !framed() && abs(time_of(jump)) <= unmeasured;
+}
+
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
 bool StepBridge::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return !runs_on(piece);
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
   if (!framed()) {
-    // Sound cannot overlap. One sample is rounding.
+    // Only the clips of a playlist overlap. One sample is rounding.
     if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
       return false;
+    if (believes(piece.jump)) return false;
+    if (reported_ && jump < 0ns && -jump <= kLongestJoin) return piece.earliness < jump / 2;
     // Timestamps that wobble must be taken off both ways, or their errors would add up.
     const bool wobbles =
         !sequence_.is_next(piece.place.sequence) || (last_step_ && piece.time - last_step_->at < kFarJump);
@@ -270,6 +277,11 @@ bool StepBridge::try_step(Piece& piece) {
   if (!trial_ || piece.second_field || piece.place.along != 0) return false;
   const std::int64_t pause = trial_->pause;
   const std::int64_t missed = pause != 0 ? pause : -last_bridged_;
+  if (reported_ && !framed()) window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  if (pause != 0 && believes(pause)) {
+    trial_.reset();
+    return false;
+  }
   if (trial_->usual_origin - piece.punctual_origin <= time_of(missed) / 2) {
     const bool is_small = pause != 0 && time_of(pause) <= kSmallJump;
     if (abs(piece.time - trial_->began) > (is_small ? kSmallJumpsTrial : kTrial)) trial_.reset();
@@ -421,6 +433,7 @@ void StepBridge::count(const Piece& piece) {
 void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  window_.latest = std::max(window_.latest, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);
   if (!piece.ends_field || !framed()) return;
   window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
@@ -435,6 +448,7 @@ void StepBridge::close_window() {
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
   skew_ = window.skew;
+  scatter_ = window.scatter();
   const PlantTime last =
       window.last_of_second_field != PlantTime::max() ? window.last_of_second_field : window.last_packet;
   if (last != PlantTime::max()) spread_ = last - window.any_packet;

@@ -69,6 +69,10 @@ class StepBridge {
     creep_.confirm_step();
   }
 
+  // Its reports will show a step of its timestamps. So a jump that arrival cannot measure is believed until
+  // then.
+  void set_reported(bool reported) { reported_ = reported; }
+
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
   bool withholds(const Place& place) const;  // the content at the last step, so that outputs mark it
@@ -108,6 +112,9 @@ class StepBridge {
     PlantTime last_packet = PlantTime::max();
     PlantTime last_of_second_field = PlantTime::max();  // by its frame's timestamp
     Nanos skew = Nanos::max();
+    PlantTime latest = PlantTime::min();  // and the greatest
+
+    Nanos scatter() const { return latest < any_packet ? 0ns : latest - any_packet; }
   };
 
   // Frames in a row that have kept one phase, other than the stream's.
@@ -135,6 +142,7 @@ class StepBridge {
     std::int64_t ticks = 0;
   };
 
+  bool believes(std::int64_t jump) const;
   bool runs_on(const Piece& piece) const;
   bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
@@ -179,6 +187,8 @@ class StepBridge {
   std::optional<PlantTime> usual_origin_;  // by the beginnings of frames alone
   Nanos spread_{0};
   Nanos skew_{0};
+  Nanos scatter_{0};  // of arrivals
+  bool reported_ = false;
 };
 
 }  // namespace fabric::edge

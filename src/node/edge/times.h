@@ -29,6 +29,9 @@ inline constexpr Nanos kSmallJump = 2ms;
 inline constexpr Nanos kSmallJumpsTrial = 500ms;
 inline constexpr Nanos kLeastPause = 200us;  // and a smaller one than this, not at all
 
+// The sound of a clip ends within a coded frame or two of its picture.
+inline constexpr Nanos kLongestJoin = 100ms;
+
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 inline constexpr Nanos kInCadence = 8ms;
 
