@@ -62,6 +62,7 @@ Salvage salvage(Context& context, const Restored* restored) {
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_stops_cues(true);
+    entry.mutable_catalog()->set_keeps_frames(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }

@@ -41,7 +41,7 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   Schedule next;
   next.set_catalog(entry.catalog());
   const auto before = schedule_.catalog();
-  const Translation translation(*before, *next.catalog(), entry.thorough());
+  const Translation translation(*before, *next.catalog(), entry.thorough(), entry.keeps_frames());
   takes().abandon_removed(translation.removed_destinations(),
                           made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
   if (entry.stops_cues()) takes().stop_sourceless(translation, made);

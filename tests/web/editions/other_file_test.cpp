@@ -72,6 +72,18 @@ TEST_F(OtherFile, TheAsRunLogHasTheEndOfWhatItDrops) {
   EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon3")), testing::Not(HasSubstr("removed")));
 }
 
+TEST_F(OtherFile, ATakeThatNeverPlayedKeepsItsFrame) {
+  const FrameNumber frame = frame_in(1s);
+  for (const char* source : {"cam2", "cam3"})
+    submit({.id = source, .frame = frame, .routes = {route("mon1", source)}});
+  run(3s);
+  const auto replaced = [&] { return get("/api/v1/history/cam2").at("routes").at(0); };
+  const json::value before = replaced();
+  ASSERT_THAT(serialize(before), HasSubstr("replaced"));
+  restart_with({{"40ms", "200ms"}});
+  EXPECT_EQ(replaced(), before);
+}
+
 TEST_F(OtherFile, TheAsRunLogKeepsTheFramesAndTimesOfWhatHasPlayed) {
   await(take(leader(), "mon1", "cam2"));
   run(2s);
