@@ -165,7 +165,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   if (watch_host) harness.watch_host();
   harness.run_until(harness.now() + drill.warm_up);
   std::optional<Healing> healing;
-  if (audits && drill.heals) healing.emplace(plant, harness);
+  if (audits && drill.heals) healing.emplace(plant, drill, harness);
 
   const Usage before = harness.usage();
   const TrueTime begin = harness.now();

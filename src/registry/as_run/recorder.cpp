@@ -137,7 +137,7 @@ void Recorder::watch(PlantTime now, Era era) {
   if (watch_ && (steady() - watch_->seen > kHarmlessAbsence || abs(now - watch_->through) > kHarmlessAbsence))
     end_watch();
   if (!watch_) {
-    watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
+    watch_ = {.from = now, .vouched = now, .from_birth = !ran_before_ && state_.history().ids() == 0};
     may_lack_lines_ = true;
     rest_.reset();
     if (last_watched_) doubt_absence(steady() - *last_watched_);

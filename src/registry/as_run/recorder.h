@@ -15,6 +15,7 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
+  void note_earlier_run() { ran_before_ = true; }  // of this replica, which may have written no line
   void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
@@ -102,6 +103,7 @@ class Recorder {
   bool may_have_lost_salvos_ = false;
   bool may_lack_lines_ = false;
   bool provisional_ = false;
+  bool ran_before_ = false;
   bool dropped_ = false;
 
   bool busy_ = false;
