@@ -340,6 +340,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
 
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  loop.set_holds_requests([pipelines = where.pipelines] { return pipelines->hold_requests(); });
   auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
   web::Handler handler = editions::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
     return console::with_endpoints(

@@ -158,6 +158,7 @@ class Agent final : public Switcher {
   ProcessId self_;
   const Clock& clock_;
   MediaAccess& media_;
+  const Io& io_;
   Channel channel_;
   Contacts contacts_;
   Activations activations_;

@@ -59,7 +59,7 @@ pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
   report.set_number(++report_number_);
   report.set_locked(locked_);
-  report.set_open_for(contacts_.open_for(activations_.oldest()).count());
+  report.set_open_for(contacts_.open_for(io_, activations_.oldest()).count());
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
   report.set_sitting(sitting_);

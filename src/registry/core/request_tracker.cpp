@@ -400,7 +400,7 @@ void RequestTracker::cancel_if_it_comes(const Waiting& cancel) {
 }
 
 Nanos RequestTracker::open_for() const {
-  Nanos longest = std::max(contacts_.open_for({}), sendings_.open_at_nodes());
+  Nanos longest = std::max(contacts_.open_for(context_.io, {}), sendings_.open_at_nodes());
   for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
   for (const auto& [key, came] : expected_) longest = std::max(longest, context_.steady() - came);
   return longest;
