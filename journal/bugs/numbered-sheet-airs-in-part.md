@@ -10,4 +10,7 @@ Found by a model that tested the clients and had written none of them.
 At first a destination was enough, and the next tester had valid remarks refused. Asking for both let a row with a mistyped name pass for a remark.
 So one name is enough if it stands in its own column under the header, as for rows above the header. A row in which no name is right is a remark.
 
+A later tester found two more. A short row had both its names under columns of remarks, and a mistyped row was swallowed between two ditto marks.
+Both are now judged by the same two rules as rows above the header.
+
 **Test.** `Sheet.NamesTheCause`.

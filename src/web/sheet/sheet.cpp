@@ -130,6 +130,14 @@ bool is_route_under(const Row& keys, const Row& row, const IsName& is_destinatio
   return false;
 }
 
+bool has_both_names(const Row& row, const IsName& is_destination, const IsName& is_source) {
+  const auto named = std::ranges::find_if(
+      row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });
+  return named != row.end() && std::ranges::any_of(row, [&](const std::string& cell) {
+           return &cell != &*named && !cell.empty() && is_source(cell);
+         });
+}
+
 // A row with another separator passes for remarks, if those columns come first.
 bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsName& is_destination,
                  const IsName& is_source) {
@@ -154,8 +162,9 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
   const Row keys = checked_keys(table.rows[header], header);
   const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
   const auto is_row = [&](const Row& cells) {
-    return is_header(cells) || (cells.size() > std::max<std::size_t>(named_in, 1) &&
-                                !cells[named_in].empty() && is_destination(cells[named_in]));
+    return is_header(cells) || is_route_under(keys, cells, is_destination, is_source) ||
+           (cells.size() > std::max<std::size_t>(named_in, 1) && !cells[named_in].empty() &&
+            is_destination(cells[named_in]));
   };
   const IsName names_a_source = [&](std::string_view cell) {
     return key_of(std::string(cell)) == kNothing || is_source(cell) ||
@@ -173,6 +182,8 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
     json::object route = read_route(keys, row, index);
     if (route.empty() && hides_a_row(row, keys, separator, is_destination, names_a_source))
       fail(index, "it has another separator than the header; save the sheet as one");
+    if (route.empty() && has_both_names(row, is_destination, names_a_source))
+      fail(index, "its names are under columns that are skipped; move them under their own headings");
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
     if (route.size() == 1) {
@@ -206,13 +217,9 @@ void check_for_earlier_sheet(std::string_view text, std::size_t header, const Is
 void check_for_earlier_routes(std::string_view text, std::size_t header, const Row& keys,
                               const IsName& is_destination, const IsName& is_source) {
   const auto is_route = [&](const Row& row) {
-    if (is_route_under(keys, row, is_destination, is_source)) return true;
     // Those of a sheet that was joined on above may be in other columns.
-    const auto named = std::ranges::find_if(
-        row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });
-    return named != row.end() && std::ranges::any_of(row, [&](const std::string& cell) {
-             return &cell != &*named && !cell.empty() && is_source(cell);
-           });
+    return is_route_under(keys, row, is_destination, is_source) ||
+           has_both_names(row, is_destination, is_source);
   };
   for (const char separator : kSeparators) {
     const std::vector<Row> above = rows_above(header, text, separator);

@@ -87,6 +87,8 @@ TEST(Sheet, NamesTheCause) {
       {"No.,Notes,destination,source\n1,,mon1,a\n2;tight, left;mon2;cam2\n",
        "row 3: it has another separator"},
       {"Notes,destination,source\n,mon1,a\nmon2;cam2\n", "row 3: it has another separator"},
+      {"No.,label,destination,source\n1,Left,mon1,cam1\nmon2,cam2\n", "row 3: its names are under"},
+      {"destination,source,notes\nmon1,cam1,\"\nmno2,cam2,\"\n", "row 2: a quotation mark"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
