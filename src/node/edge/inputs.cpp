@@ -136,6 +136,11 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   open(foreign, foreign.stream->flow(), binding);
 }
 
+void Inputs::name_sender(FlowId flow, const std::string& id) {
+  Foreign& foreign = flows_.at(flow);
+  if (std::exchange(foreign.sender_id, id) != id) foreign.first_heard.clear();
+}
+
 void Inputs::set_stream(FlowId flow, StreamTag stream) {
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
@@ -262,6 +267,7 @@ void Inputs::unbind(Foreign& foreign) {
   rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
+  foreign.first_heard.clear();
   for (auto each = listeners_.begin(); each != listeners_.end();)
     each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
@@ -313,8 +319,8 @@ void Inputs::note_own_senders(const Plant& plant, ProcessId self) {
   const Process& node = plant.processes[self];
   own_hosts_ =
       hosts_of(std::array{interface_in(node, Plane::red).address, interface_in(node, Plane::blue).address});
-  const auto is_spare = [&](FlowId flow) { return plant.flows[flow].spare; };
-  if (std::ranges::none_of(plant.processes[self].flows, is_spare)) return;
+  const auto is_input = [&](FlowId flow) { return plant.flows[flow].spare || plant.flows[flow].input; };
+  if (std::ranges::none_of(plant.processes[self].flows, is_input)) return;
   for (const FlowId flow : present(plant.flows)) {
     if (plant.processes[plant.flows[flow].node].address == plant.processes[self].address)
       own_ssrcs_.push_back(sender_ssrc(plant, flow));
@@ -326,6 +332,28 @@ bool Inputs::is_plants_own(Bytes packet, EdgePeer from) const {
   if (std::ranges::count(own_hosts_, host_of(from)) == 0) return false;  // a gateway may keep the SSRC
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
   return parts && std::ranges::binary_search(own_ssrcs_, parts->header.ssrc);
+}
+
+// Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
+// was there first is the first id's. Only a spare with no id takes whatever comes.
+bool Inputs::is_for_another(EdgeSocket socket, const Listener& listener, Bytes packet, EdgePeer from) {
+  Foreign& foreign = *listener.foreign;
+  if (foreign.sender_id.empty()) return !foreign.stream->flow().spare && is_plants_own(packet, from);
+  if (is_plants_own(packet, from)) return true;
+  const auto [first, end] = listeners_.equal_range(socket);
+  if (foreign.stream->sender_check || (end - first == 1 && foreign.first_heard.contains(listener.leg)))
+    return false;
+  const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
+  if (!parts) return false;
+  const Identity sender{parts->header.ssrc, from};
+  const bool is_taken = std::any_of(first, end, [&](const auto& each) {
+    const Foreign& other = *each.second.foreign;
+    const auto heard = other.first_heard.find(each.second.leg);
+    return heard != other.first_heard.end() && heard->second == sender &&
+           other.sender_id != foreign.sender_id;
+  });
+  if (!is_taken) foreign.first_heard.emplace(listener.leg, sender);
+  return is_taken;
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.
@@ -351,7 +379,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if (foreign->is_third_partys && is_plants_own(packet, from)) {
+    } else if (is_for_another(socket, each->second, packet, from)) {
       continue;
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);

@@ -29,18 +29,19 @@ class Receiving(Keeping, Applying):
         """Every byte of the speaker's next 2 s."""
         return {byte for each in itertools.islice(packets(self.outputs["audio"]), 2000) for byte in each[12:]}
 
+    def ports_of(self, sender: str) -> list[int]:
+        return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
+
     def spare_of(self, destination: str) -> str:
         wait_until(lambda: "spare" in str(self.plant.wanted()[destination]["audio"]), "the replica shows it")
         return str(self.plant.wanted()[destination]["audio"])
 
 
 class OwnSenders(Receiving):
-    def ports_of(self, sender: str) -> list[int]:
-        return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
-
     def test_a_receiver_of_a_third_party_does_not_hear_one_that_sends_to_its_port(self) -> None:
         sender, leg = self.sender("cam1 audio"), ("127.0.0.1", 5004)
         self.patch(sender, {"master_enable": True, "activation": NOW})
+        self.addCleanup(self.patch, sender, {"master_enable": False, "activation": NOW})
         self.assertEqual(self.ports_of(sender)[0], 5004)
         self.join("speaker", leg, audio_sdp(leg).replace("101", "97"))  # the plant's payload type
         self.assertEqual(self.heard(), {0})
@@ -67,6 +68,47 @@ class OwnSenders(Receiving):
         self.assertEqual(self.ports_of(sender)[1], 5006)
         self.apply("\nsource = [", '\nsource = [{ name = "visitor", audio = { input = 5006 } },')
         wait_until(lambda: self.ports_of(sender)[1] == 5010, "it has moved")
+
+
+class SharedPorts(Receiving):
+    def enable(self, name: str) -> int:
+        self.patch(self.sender(name), {"master_enable": True, "activation": NOW})
+        return self.ports_of(self.sender(name))[0]
+
+    def test_two_senders_of_one_essence_get_ports_of_their_own(self) -> None:
+        self.assertEqual(len({self.enable(f"{name} audio") for name in ("cam1", "cam2", "small")}), 3)
+
+    def test_a_sender_keeps_off_the_port_of_another_nodes_output(self) -> None:
+        sender = self.sender("cam2 video")
+        port = self.ports_of(sender)[0]
+        recorder = f'{{ name = "recorder", audio = false, video.output = {port} }},'
+        self.apply("\ndestination = [", "\ndestination = [" + recorder)
+        wait_until(lambda: self.ports_of(sender)[0] != port, "it has moved")
+
+    def test_a_source_that_is_added_on_a_senders_port_does_not_play_it(self) -> None:
+        port = self.enable("cam1 audio")
+        level = f'{{ channels = 2, encoding = "L24", input = {port} }}'
+        self.apply("\nsource = [", f'\nsource = [{{ name = "visitor", audio = {level} }},')
+        self.plant.take("speaker", "visitor", force=True)
+        with sending(250, lambda n: [(rtp(97, n, 192 * n, bytes([0x11]) * 1152), ("127.0.0.1", port))]):
+            self.hear(0x11)
+
+
+class NextSender(Receiving):
+    def test_two_on_one_port_each_play_only_where_they_were_connected(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            first = self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            back = with_file(sdp, sender_id=first, activation=NOW)
+            self.patch(self.receiver("single audio"), back)
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.join("speaker", leg, sdp)
+                self.hear(0x22)
+                self.assertNotIn(0x11, self.heard())
+                self.patch(self.receiver("speaker audio"), back)
+                self.hear(0x11)
 
 
 class BarredSender(Receiving):
