@@ -34,7 +34,7 @@ class Pipelining(unittest.TestCase):
             replies = b"".join(iter(lambda: client.recv(1 << 16), b""))
         self.assertEqual(replies.count(b"HTTP/1.1 "), 1001)
         self.assertEqual(before, 404, "the replies did not hold the take up")
-        self.assertRegex(replies[replies.rindex(b"HTTP/1.1 ") :], b"^HTTP/1.1 50[34]")
+        self.assertRegex(replies.split(b"HTTP/1.1 ")[-1], b"^50[34]")
 
 
 if __name__ == "__main__":
