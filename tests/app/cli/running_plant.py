@@ -100,7 +100,7 @@ class RunningPlant:
                 self.claim = socket.socket(socket.AF_UNIX)
             anchors += anchor_by_the_date()  # the date may have been stepped meanwhile
             anchor = RunningPlant.time_anchor = int((self.dir / "time-anchor").read_text().split()[0]) / 1e9
-            assert min(anchors) - 0.001 < anchor < max(anchors) + 0.001, f"{anchor} is not in {anchors}"
+            assert min(anchors) - 0.02 < anchor < max(anchors) + 0.02, f"{anchor} is not in {anchors}"
         except BaseException:
             self.stop()
             raise

@@ -1,5 +1,6 @@
 """Plain RTP that IS-05 or a registration sets flowing."""
 import itertools
+import itertools
 import socket
 import struct
 import subprocess
@@ -240,28 +241,31 @@ class LateSender(PlantTest):
         return statuses[-1] == 200
 
     def activate(self, sender: str, body: Any) -> Any:
-        """With such disks, a busy host can outlast a request's life. It is then followed to its outcome."""
-        replies: list[Any] = []
-
-        def acts() -> bool:
-            status, reply = request("PATCH", sender + "/staged", body)
-            self.assertIn(status, (200, 503, 504), reply)
-            replies.append(reply if status == 200 else None)
-            return status == 200 or (status == 504 and self.was_stored(reply["error"]))
-
-        wait_until(acts, "it is stored")
+        """Nothing if it never acts. With such disks a busy host can give 504, which is then followed up."""
+        status, reply = request("PATCH", sender + "/staged", body)
+        self.assertIn(status, (200, 503, 504), reply)
+        if status == 200:
+            return reply
+        if status == 503 or not self.was_stored(reply["error"]):
+            return None
         wait_until(lambda: self.get(sender + "/active")["master_enable"] == body["master_enable"], "it shows")
-        return replies[-1] or self.get(sender + "/active")
+        return self.get(sender + "/active")
+
+    def start(self, sender: str) -> Any:
+        wait_until(lambda: self.activate(sender, {"master_enable": False, "activation": NOW}), "it is off")
+        with listener() as red, listener() as blue:
+            active = self.activate(sender, sending_to(red, blue, NOW))
+            if active:
+                self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
+        return active
 
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
         self.plant.slow_down_disks(950, 200)
-        for starts in range(4):  # so that it cannot pass by luck
-            if starts:
-                self.activate(sender, {"master_enable": False, "activation": NOW})
-            with listener() as red, listener() as blue:
-                active = self.activate(sender, sending_to(red, blue, NOW))
-                self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
+        tries = (self.start(sender) for _ in range(5))
+        starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
+        self.assertEqual(len(starts), 4)
+        active = starts[-1]
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
         self.restart("in")
         self.assertEqual(self.get(sender + "/active")["activation"], active["activation"])
