@@ -131,6 +131,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trials for the kinds of bug that it missed](independent-trials.md)
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
+- [Loosened tests, and what stands for each now](restored-tests.md)
 - [Unsteady tests of NMOS and the console](unsteady-web-tests.md)
 - [Making the whole check steady](steady-tests.md)
 - [The work that was set aside after 0.7.0](set-aside-work.md)
