@@ -1,7 +1,7 @@
 # Loosened tests, and what stands for each now
 
 By 0.7.0 these 18 had been [weakened, renamed, given another seed or allowed to retry](changed-tests.md). A real process on a shared host cannot be held to a time,
-so where the first test did that, its strict form is simulated. Each real test that was tightened then ran ten times, at a load of 35 or more on 32 cores.
+so where the first test did that, its strict form is simulated if it can be. Each real test that was tightened then ran ten times, at a load of 35 or more on 32 cores.
 
 | Test | How it was loosened | What stands now | As strict as the first? |
 |---|---|---|---|
@@ -22,4 +22,4 @@ so where the first test did that, its strict form is simulated. Each real test t
 | `Crowd` | The limit of 40 ms on each take went. | The simulated `LargeNode.*` has it, and bounds the size of an entry, which stands for its CPU time. | But for CPU time |
 | NMOS and third-party tests | They took the time from the plant's anchor. | Each plant that they start has its anchor checked against the host's date, within 20 ms. | To 20 ms |
 | `console.LongNames` | It cut its link again if no alarm showed. | It makes a cut that lasts, and retries nothing. `console.Demo` checks the button's own alarm. | Yes |
-| Unsteady and untraced | Four failed now and then under load. | They are unchanged, and untraced. `e2e.ThirdParties`, `nmos_node.HandOvers` and `console.Cues` each passed five times of five. `cli.HandOver` lost pictures in one run of three, while other plants shared its three CPUs. | Never loosened |
+| Unsteady and untraced | Four failed now and then under load. | They are unchanged, and untraced. `e2e.ThirdParties`, `nmos_node.HandOvers` and `console.Cues` each passed five times of five. `cli.HandOver` lost pictures in one run of three, while other plants shared its three CPUs, and its processes fell up to 0.2 s behind. | Never loosened |

@@ -1,6 +1,5 @@
 """Plain RTP that IS-05 or a registration sets flowing."""
 import itertools
-import itertools
 import socket
 import struct
 import subprocess
