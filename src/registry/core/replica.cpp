@@ -91,7 +91,7 @@ Nanos Replica::round_trip() const {
 
 // With timeouts that are shorter than the real round trip, no election ever ends.
 void Replica::follow_links() {
-  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
+  if (std::exchange(paths_version_, paths_.control_version()) == paths_.control_version()) return;
   if (deviations_ == paths_.measurements().deviations) return;
   const Nanos before = round_trip();
   deviations_ = paths_.measurements().deviations;
