@@ -235,6 +235,17 @@ void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
   neighbours_.at(port).on_sent(token, left);
 }
 
+std::optional<clock::Exchange> Clock::take_round_trip(PortId port) {
+  std::optional<clock::Exchange> exchange = neighbours_[port].take_round_trip();
+  if (!exchange || !locked()) return exchange;
+  const auto [here, there] = exchange->in;
+  if (const clock::Timescale* theirs = neighbours_[port].timescale(here)) {
+    const PlantTime sent = theirs->slew.apply(theirs->base.value_at(there));
+    exchange->seeming_tilt = plant_time(here) - sent - exchange->round_trip / 2;
+  }
+  return exchange;
+}
+
 void Clock::set_rank(LocalTime /*now*/, std::uint8_t priority, bool insist) {
   follower_.election().set_rank(priority, insist);
 }

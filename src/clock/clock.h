@@ -53,7 +53,7 @@ class Clock {
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
   // Of the port's latest exchange, queues included. Each is given out once.
-  std::optional<clock::Exchange> take_round_trip(PortId port) { return neighbours_[port].take_round_trip(); }
+  std::optional<clock::Exchange> take_round_trip(PortId port);
 
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);

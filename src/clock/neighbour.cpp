@@ -273,7 +273,7 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
-  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2};
+  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2, *in};
   return link_.add(*in, out_);
 }
 

@@ -14,6 +14,8 @@ namespace fabric::clock {
 struct Exchange {
   Nanos round_trip;
   Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
+  Crossing in;
+  Nanos seeming_tilt{0};  // the same by the two ends' plant times, where both have one
 };
 
 // A link that has agreed on nothing for this long is measured afresh.

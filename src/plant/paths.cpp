@@ -96,7 +96,8 @@ void Paths::set_measurements(const Measurements& all) {
 Port Paths::inlet(ProcessId at, const Port& port) const {
   Port found = measured(port);
   found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
-  if (found.deviation > 0ns) found.skew -= std::clamp(measured_.spared[way_in(port)], 0ns, found.deviation);
+  if (found.deviation > 0ns)
+    found.skew -= std::clamp(measured_.spared[way_in(port)], -found.deviation, found.deviation);
   return found;
 }
 

@@ -25,9 +25,8 @@ struct Measurements {
   std::vector<Nanos> deviations;  // by link, as in Port
   std::vector<Lean> leans;        // by process
 
-  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction. That
-  // direction is not planned as longer for it, since clocks that cannot go round such a link end up leaning
-  // by the same amount.
+  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction.
+  // Negative for the direction that gained.
   std::vector<Nanos> spared;
 };
 
