@@ -173,7 +173,10 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
   // Clocks that the two planes do not prove together, neither would alone.
-  const bool unproven = line.mark == Mark::clock_unconfirmed || line.mark == Mark::clock_bound;
+  const auto is_for_clocks = [](Mark mark) {
+    return mark == Mark::clock_unconfirmed || mark == Mark::clock_bound;
+  };
+  const bool unproven = is_for_clocks(line.mark) || is_for_clocks(seen.losses.mark);
   if (weakest == Protection::both &&
       (unproven || media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()})))
     weakest = Protection::single;

@@ -174,6 +174,19 @@ TEST_F(SetBack, ATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
   expect_a_take_to_cut();
 }
 
+TEST_F(SetBack, APlanesLossesStillCount) {
+  set_back();
+  const ProcessId node = process("out1");
+  const std::uint64_t before = counter(node, "packets_lost_red");
+  sim.inject({.kind = FaultKind::link_impair,
+              .start = sim.now(),
+              .targets = {process("hub")},
+              .peers = {node},
+              .impairment = {.loss = 0.05}});
+  run(3s);
+  EXPECT_GT(counter(node, "packets_lost_red"), before);
+}
+
 TEST_F(SetBack, MarkedFramesAreRecordedBefore) { expect_an_outage_on_record(); }
 
 TEST_F(SetBack, MarkedFramesAreRecordedAfterwardsToo) {
