@@ -188,6 +188,19 @@ TEST(Creep, OfPictureAndSoundTogetherLosesNothingThatASlowerLegFills) {
   }
 }
 
+TEST(Creep, OfPictureAndSoundTogetherStaysInStepThroughASlip) {
+  for (const int ppm : {-250, 250}) {
+    SCOPED_TRACE(ppm);
+    Studio studio(", input_buffer = '20ms'", "50");
+    studio.both({.until = 200s, .ppm = ppm});
+    studio.play(3s);
+    const std::vector<Played> frames = studio.play(199s);
+    expect_nothing_wrong(frames);
+    EXPECT_GT(marked(frames), 0);
+    EXPECT_LE(marked(frames), 10);
+  }
+}
+
 TEST(Creep, OfSoundAloneIsFollowed) {
   for (const char* source : {"", kLocked}) {
     for (const int ppm : {-50, 50}) {

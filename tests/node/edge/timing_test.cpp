@@ -168,6 +168,21 @@ TEST(SharedSound, ThatWasMutedBeforeItWasSharedLeavesThePictureOnAir) {
   for (const Played& frame : studio.play(5s)) EXPECT_TRUE(frame.picture);
 }
 
+TEST(Drift, KnownIssueLeavesTheWholeBufferForAStall) {
+  const test::KnownIssue issue("at 2000 ppm");
+  for (const int ppm : {0, 2000}) {
+    Studio studio("", "50");
+    studio.video({.until = 30s, .paced = false});
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const Nanos due = at - kBegin + (at - kBegin) * ppm / 1'000'000;
+      const Nanos stalled = due < 1s ? due : std::max<Nanos>(due, due / 1s * 1s + 70ms);
+      studio.arrivals.insert({kBegin + stalled, std::move(sent)});
+    }
+    studio.play(1s);
+    for (const Played& frame : studio.play(29s)) ASSERT_TRUE(frame.picture) << "at " << ppm << " ppm";
+  }
+}
+
 TEST(WrongRate, KnownIssueIsNotFoundInTimestampsOfTimescale600) {
   const test::KnownIssue issue("frame.picture");
   Studio studio("", "29.97");
