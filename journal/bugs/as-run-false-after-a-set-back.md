@@ -12,4 +12,6 @@ Found by a model that tested the log on real processes, and had written none of 
 
 **Cost.** If a date that was slow by under a day is put right during a restart, the time passed over counts as absent, though its lines stay.
 
-**Test.** `RelivedLog`.
+**A wrong first try** took every set-back for the plant's. The search found a node whose clock alone stepped back before it died, and which then lacked its `unheard`.
+
+**Tests.** `RelivedLog`, `KeptLog.ANodeWhoseClockAloneStepsIsNotUnheard` and `drills.seed-77200000693`.

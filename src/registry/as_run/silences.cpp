@@ -18,6 +18,11 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
     for (auto later = std::ranges::upper_bound(all, last.run, {}, &Stretch::run);
          later != all.end() && is_later_pass(later->run, last.run); ++later)
       missed -= Span(later->from, later->through);
+    // Or that its clock alone went back over, and then caught up.
+    const auto own = std::ranges::lower_bound(all, last.run, {}, &Stretch::run);
+    if (own != all.begin() && is_later_pass(last.run, own[-1].run) && until != kForever &&
+        until >= own[-1].through)
+      missed -= Span(last.through, last.through + (own[-1].through - own->from));
     return std::cmp_greater(boost::icl::length(missed), kLongestSilence.count());
   };
   Edges edges{account};
@@ -45,7 +50,13 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
   }
   for (std::size_t at = 1; at < all.size(); ++at) {
     if (!is_later_pass(all[at].run, all[at - 1].run)) continue;
-    edges.unheard.erase(all[at - 1].through);
+    const std::int64_t left = all[at - 1].through;
+    const auto tells_of_it = [&](const Stretch& other) {
+      return other.run != all[at - 1].run && other.through + kLongestSilence.count() >= left &&
+             (other.from <= left || is_later_pass(other.run, all[at - 1].run));
+    };
+    if (!boost::icl::contains(watched, left) || std::ranges::any_of(all, tells_of_it))
+      edges.unheard.erase(left);
     edges.heard.erase(all[at].from);
   }
   return edges;

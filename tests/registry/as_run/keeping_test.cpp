@@ -228,6 +228,16 @@ TEST_F(KeptLog, SaysWhenANodeWasCutOffAndWhatItThenPlayed) {
   EXPECT_THAT(all(), ElementsAre("unheard", "heard cam1"));
 }
 
+TEST_F(KeptLog, ANodeWhoseClockAloneStepsIsNotUnheard) {
+  wait(10s);
+  for (const Nanos step : {-9s, 9s}) {
+    world_.inject(
+        {.kind = FaultKind::clock_step, .start = world_.now(), .targets = {id_of("out")}, .amount = step});
+    wait(30s);
+    EXPECT_THAT(all(), Not(Contains(testing::AnyOf("unheard", "heard"))));
+  }
+}
+
 TEST_F(KeptLog, AFullDiskHoldsUpNoTakeAndLosesNoLine) {
   for (const char* replica : kReplicas) disk(replica).set_full(true);
   take("meanwhile", "cam1", "mon");
