@@ -221,7 +221,7 @@ class AsRunStore final : public as_run::Storage {
       Second through = unsealed_through_;
       std::set<std::pair<Second, std::uint64_t>> sightings;
       for (std::size_t bytes = 0; through >= 0 && bytes < kBytesSealedPerWrite;) {
-        const Second second = next_second(database, {0, through}).value_or(-1);
+        const Second second = last_indexed(database, through);
         const Second period = second / kPeriod;
         through = period * kPeriod - 1;
         if (second < 0 || is_sighted(database, period, kAllSighted)) continue;
@@ -236,6 +236,13 @@ class AsRunStore final : public as_run::Storage {
   } catch (const log::StorageError& error) {
     spdlog::warn("the older part of the as-run log stays slow to search: {}", error.what());
     unsealed_through_ = -1;
+  }
+
+  // It reads no block, so a start leaves the sealed part of the file alone. -1 if there is none.
+  static Second last_indexed(Database& database, Second through) {
+    Rows row =
+        database.query("SELECT second FROM blocks WHERE second <= ? ORDER BY second DESC", {number(through)});
+    return row.next() ? std::min(static_cast<Second>(row.number(0)), through) : -1;
   }
 
   // By their items, which have a checksum. Returns how many bytes it read.
