@@ -29,14 +29,6 @@ bool holds(const boost::json::value& figures, const Limit& limit) {
   return limit.at_most ? figure <= limit.value : figure >= limit.value;
 }
 
-// A stall spoils six times its length, so with more of them too little of the run would be left.
-bool holds_between_stalls(const boost::json::value& figures, const Limit& limit) {
-  constexpr double kMostStalled = 0.1;
-  const double stalled = figures.at("host").at("stalled_ms").to_number<double>() / 1e3;
-  return stalled <= kMostStalled * figures.at("seconds").to_number<double>() &&
-         holds(figures.at("but_for_stalls"), limit);
-}
-
 }  // namespace
 
 void add_violation(boost::json::object& report, const Violation& violation) {
@@ -54,7 +46,7 @@ void conclude(const Drill& drill, Leeway leeway, boost::json::object& report) {
   doubt(figures.at("unproven").at("salvos"), "salvos were split or refused, perhaps for want of a CPU");
 
   for (const Limit& limit : limits_of(drill, figures.at("simulated") == true)) {
-    if (holds(figures, limit) || (leeway == Leeway::any && holds_between_stalls(figures, limit))) continue;
+    if (holds(figures, limit)) continue;
     const auto* found = figure_of(figures, limit);
     const std::string what =
         fmt::format("is {}, and must be at {} {}", found != nullptr ? serialize(*found) : "absent",

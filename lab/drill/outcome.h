@@ -12,7 +12,7 @@ void add_violation(boost::json::object& report, const Violation& violation);
 enum class Leeway : std::uint8_t {
   none,
   stalls,  // if it holds in the report's `but_for_stalls`
-  any,     // and one that holds there is not missed, unless the host stalled for much of the run
+  any,
 };
 
 // Checks the limits, and adds `doubts` and `outcome`: "passed", "failed" or "inconclusive".

@@ -239,7 +239,8 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   boost::json::object report = report_head(plant, drill, !real);
   report["weather"] = weather;
   try {
-    const auto findings = conduct(whole, drill, script, *harness, judge, leeway != Leeway::none, cpus, !real);
+    const auto findings =
+        conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus, !real);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();

@@ -87,7 +87,7 @@ class FrameCheck {
     if (run.flaw < Flaw::marked) return 0;
     std::int64_t spoiled = 0;
     for (std::int64_t frame = first; frame < end; ++frame)
-      spoiled += hearing_.faults.spoils_figures(on_its_way(due_of(run, frame))) ? 1 : 0;
+      spoiled += hearing_.faults.host_spoiled(on_its_way(due_of(run, frame))) ? 1 : 0;
     return spoiled;
   }
 

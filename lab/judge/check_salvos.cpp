@@ -195,7 +195,7 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
   ++hearing.verdict.split_salvos;
   const Window cut{split.first_cut.from, split.first_cut.until + kLateAfter};
   const Window preparing{std::max(salvo.due, cut.from - kPreparation), cut.until};
-  hearing.verdict.spared.split_salvos += hearing.faults.spoils_figures(preparing) ? 0 : 1;
+  hearing.verdict.spared.split_salvos += hearing.faults.host_spoiled(preparing) ? 0 : 1;
   if (!hearing.options.strict &&
       !(hearing.options.hitless && hearing.faults.any({cut.from - kLately, cut.until})))
     return;

@@ -27,7 +27,7 @@ struct JudgeOptions {
   // stalled.
   bool hitless = false;
 
-  // Whether a real host is taken to have stalled at any time, whatever was seen of it.
+  // Whether nothing tells when a real host stalled, so that it may have done so at any time.
   bool host_unwatched = false;
   bool may_be_strained = false;  // work takes time
 

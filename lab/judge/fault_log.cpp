@@ -35,17 +35,15 @@ bool FaultLog::any(Window window, Kind kind, ProcessId process) const {
 }
 
 // After a stall there is a backlog to work off, and after a long one the clocks are measured again.
-void FaultLog::set_host_stalls(std::vector<Window> stalls, bool excuse) {
-  stalls_excuse_ = excuse;
+void FaultLog::set_host_stalls(std::vector<Window> stalls) {
   host_stalls_ = std::move(stalls);
   spoiled_.clear();
   for (const Window& stall : host_stalls_)
     add_window(spoiled_, {stall.from, stall.until + std::min<Nanos>(5 * (stall.until - stall.from), 2s)});
 }
 
-bool FaultLog::host_stalled(Window window) const { return stalls_excuse_ && meets(host_stalls_, window); }
-bool FaultLog::host_spoiled(Window window) const { return stalls_excuse_ && spoils_figures(window); }
-bool FaultLog::spoils_figures(Window window) const { return meets(spoiled_, window); }
+bool FaultLog::host_stalled(Window window) const { return meets(host_stalls_, window); }
+bool FaultLog::host_spoiled(Window window) const { return meets(spoiled_, window); }
 
 Nanos FaultLog::held_up_for(ProcessId node, Window window) const {
   std::vector<Window> parts;

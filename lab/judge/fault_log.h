@@ -40,14 +40,13 @@ class FaultLog {
   // How long in all the node or a replica was held up then.
   Nanos held_up_for(ProcessId node, Window window) const;
 
-  // In order, and apart. Unless they `excuse`, they bear only on the figures.
-  void set_host_stalls(std::vector<Window> stalls, bool excuse = true);
+  // In order, and apart.
+  void set_host_stalls(std::vector<Window> stalls);
   const std::vector<Window>& host_stalls() const { return host_stalls_; }
 
   // At any time in the window.
   bool host_stalled(Window window) const;
-  bool host_spoiled(Window window) const;    // it stalled, or the plant was still getting over that
-  bool spoils_figures(Window window) const;  // the same, whether or not that excuses anything
+  bool host_spoiled(Window window) const;  // it stalled, or the plant was still getting over that
   bool any(Window window) const;
   bool any(Window window, FaultNote::Kind kind, ProcessId process) const;
 
@@ -105,7 +104,6 @@ class FaultLog {
   std::vector<FaultNote> faults_;
   std::vector<Window> host_stalls_;
   std::vector<Window> spoiled_;
-  bool stalls_excuse_ = true;
   std::map<LinkId, Window> link_stays_;
   std::map<ProcessId, Window> process_stays_;
 

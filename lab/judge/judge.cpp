@@ -265,7 +265,7 @@ void Judge::note(const FaultNote& fault) {
 
 void Judge::note_host_stalls(std::vector<Window> stalls) {
   const std::lock_guard held(state_->mutex);
-  state_->faults.set_host_stalls(std::move(stalls), !state_->options.host_unwatched);
+  state_->faults.set_host_stalls(std::move(stalls));
 }
 
 void Judge::note_hold_ups(HoldUps hold_ups) {

@@ -129,7 +129,7 @@ void time_takes(Hearing& hearing) {
     if (salvo.asked_frame || salvo.cancel_sent) continue;
 
     const Timing timing = time_salvo(hearing, salvo);
-    const bool spoiled = hearing.faults.spoils_figures({salvo.due, salvo.due + kUnderWay});
+    const bool spoiled = hearing.faults.host_spoiled({salvo.due, salvo.due + kUnderWay});
     const auto add = [&](const char* name, double ms) {
       verdict.take_ms[name].push_back(ms);
       verdict.spared.take_ms[name].push_back(spoiled ? 0 : ms);

@@ -93,7 +93,7 @@ endfunction()
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
 sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
-# On real processes, where only what must always hold can fail. A run that misses a limit outside the host's stalls shows as skipped.
+# On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
 add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
 add_test(NAME drills.real-loss COMMAND ${must_fail} "P6 lost_frames" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
 add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/apply-after-restarts.toml --timing ignore)

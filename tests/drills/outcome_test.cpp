@@ -8,14 +8,12 @@ namespace {
 
 // Of 1,000 frames.
 std::string outcome_with(const std::string& limits, std::uint64_t lost, std::uint64_t in_stalls,
-                         Leeway leeway, std::uint64_t unchecked = 0, Nanos stalled = 0s) {
-  Verdict verdict{.frames = 1'000,
-                  .clean = 1'000 - lost,
-                  .unexcused = lost,
-                  .spared = {.clean = 1'000 - lost + in_stalls, .unexcused = lost - in_stalls},
-                  .unchecked_frames = unchecked};
-  verdict.seconds = 10;
-  verdict.host_stalled = stalled;
+                         Leeway leeway, std::uint64_t unchecked = 0) {
+  const Verdict verdict{.frames = 1'000,
+                        .clean = 1'000 - lost,
+                        .unexcused = lost,
+                        .spared = {.clean = 1'000 - lost + in_stalls, .unexcused = lost - in_stalls},
+                        .unchecked_frames = unchecked};
   boost::json::object report = to_json(verdict);
   report["simulated"] = false;
   conclude(parse_drill("plant = 'small'\n" + limits, "my.toml"), leeway, report);
@@ -30,13 +28,6 @@ TEST(Outcome, AMissedLimitFailsUnlessStallsAccountForAllOfIt) {
   EXPECT_EQ(outcome_with(limit, 5, 4, Leeway::stalls), "inconclusive");
   EXPECT_EQ(outcome_with(limit, 5, 0, Leeway::any), "inconclusive");
   EXPECT_EQ(outcome_with("at_least.clean_shore = 1", 0, 0, Leeway::any), "failed");
-}
-
-TEST(Outcome, ARunThatIgnoresTimingPassesIfItsLimitsHoldBetweenAFewStalls) {
-  const std::string limit = "at_least.clean_share = 1";
-  EXPECT_EQ(outcome_with(limit, 5, 5, Leeway::any, 0, 900ms), "passed");
-  EXPECT_EQ(outcome_with(limit, 5, 4, Leeway::any, 0, 900ms), "inconclusive");
-  EXPECT_EQ(outcome_with(limit, 5, 5, Leeway::any, 0, 1100ms), "inconclusive");
 }
 
 TEST(Outcome, ARealRunWithNoLimitsMustStillPlay) {

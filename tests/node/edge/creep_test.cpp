@@ -19,7 +19,7 @@ std::int64_t samples_crept(int ppm, Nanos time) {
   return scale_ceil((time * std::abs(ppm) / 1'000'000).count(), kSampleRate, kNanosPerSecond);
 }
 
-TEST(Creep, OfAPictureAloneMarksOneFrameOfSoundForEachSample) {
+void expect_creeping_picture_to_mark(int frames_a_sample) {
   for (const char* source : {"", kLocked, ", input_buffer = '40ms'", ", input_buffer = '800ms'"}) {
     for (const char* rate : {"25", "50"}) {
       for (const int ppm : {-100, -20, 3, 20, 100}) {
@@ -27,10 +27,17 @@ TEST(Creep, OfAPictureAloneMarksOneFrameOfSoundForEachSample) {
         Studio studio(source, rate);
         send_creeping(studio, ppm, 14s, 16s);
         studio.play(1800ms);
-        EXPECT_LE(expect_in_step_and_no_black(studio, 16s), samples_crept(ppm, 12s));
+        EXPECT_LE(expect_in_step_and_no_black(studio, 16s), frames_a_sample * samples_crept(ppm, 12s));
       }
     }
   }
+}
+
+TEST(Creep, OfAPictureAloneMarksOneFrameOfSoundForEachSample) { expect_creeping_picture_to_mark(1); }
+
+TEST(Creep, KnownIssueOfAPictureAloneMarksNothing) {
+  const test::KnownIssue issue("expect_in_step_and_no_black(studio, 16s)");
+  expect_creeping_picture_to_mark(0);
 }
 
 TEST(Creep, OfAnySpeedPlaysNothingOutOfStepAndAllPlaysSoonAfterIt) {
@@ -121,6 +128,38 @@ TEST(Creep, CostsNoPictureThatASlowerLegFills) {
   const std::int64_t lost = expect_in_step_and_no_black(studio, 6s);
   EXPECT_LE(lost, studio.count("edge_stream_slips"));
   EXPECT_NEAR(studio.count("edge_stream_slips"), 19, 1);
+}
+
+// The camera's crystal times its sound too, and PTP stamps both, so its content needs no move at all.
+std::vector<Played> play_free_running(const char* source, int one_in) {
+  Studio studio(source);
+  studio.both({.until = 60s});
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+    const std::int64_t rate = sent.first == Studio::kVideo ? kVideoClockRate : kSampleRate;
+    const std::uint32_t stamp = wire::get32(&sent.second[4]);
+    const auto first = static_cast<std::uint32_t>(scale_floor(epoch_ns(kBegin), rate, kNanosPerSecond));
+    wire::put32(&sent.second[4], stamp + wrapped_lead(stamp, first) / one_in);
+    studio.arrivals.insert({at + (at - kBegin) / one_in, std::move(sent)});
+  }
+  return studio.play(59s);
+}
+
+TEST(Creep, OfPictureAndSoundTogetherDoesNotPartThem) {
+  for (const char* source : {"", kLocked}) {
+    for (const int one_in : {-50'000, -20'000, 20'000, 50'000}) {
+      SCOPED_TRACE(testing::Message() << source << ' ' << one_in);
+      const std::vector<Played> frames = play_free_running(source, one_in);
+      int worst = 0;
+      for (const Played& frame : frames)
+        worst = std::max(worst, frame.clean() ? std::abs(frame.sync_error()) : 0);
+      EXPECT_LE(worst, 3);
+      EXPECT_LT(marked(frames), std::ssize(frames) / 8);
+    }
+  }
+}
+
+TEST(Creep, OfPictureAndSoundTogetherLeavesThemWithinASampleForAMinute) {
+  expect_nothing_wrong(play_free_running("", 20'000));
 }
 
 // In samples, for pictures that were captured on the grid of their crystal. A frame may begin between
@@ -281,14 +320,6 @@ TEST(Creep, KnownIssueIsFollowedThroughUnevenTimestamps) {
   expect_nothing_wrong(studio.play(6s));
 }
 
-TEST(Creep, KnownIssueOfAPictureAloneMarksNothing) {
-  const test::KnownIssue issue("expect_in_step_and_no_black(studio, 6s)");
-  Studio studio;
-  send_creeping(studio, 20, 6s, 6s);
-  studio.play(2s);
-  EXPECT_EQ(expect_in_step_and_no_black(studio, 6s), 0);
-}
-
 TEST(Creep, DoesNotInterruptSoundThatArrivalPlaces) {
   Studio studio(kByArrival);
   studio.video({.ppm = 50});
@@ -362,7 +393,7 @@ TEST(Drawn, FreeRunningCamerasStayInStepThroughLossOutagesAndSteps) {
   }
 }
 
-TEST(Creep, CostsDelayedSoundNoMoreThanAnyOther) {
+void expect_delayed_sound_to_lose(Nanos most) {
   Studio studio;
   send_creeping(studio, 100, 6s, 6s);
   edge::AudioDelay delay(*studio.edges.input(1), studio.plant.flows[1].format);
@@ -375,7 +406,16 @@ TEST(Creep, CostsDelayedSoundNoMoreThanAnyOther) {
     ASSERT_TRUE(time < kBegin + 3s ||
                 delay.cohort(time).is_in_step_with(studio.edges.input(0)->cohort(time)));
   }
-  EXPECT_LE(lost, samples_crept(100, 3s) * 41ms);
+  EXPECT_LE(lost, most);
+}
+
+TEST(Creep, CostsDelayedSoundNoMoreThanAnyOther) {
+  expect_delayed_sound_to_lose(samples_crept(100, 3s) * 41ms);
+}
+
+TEST(Creep, KnownIssueOfAPictureAloneLeavesDelayedSoundPlaying) {
+  const test::KnownIssue issue("(lost) <= (most)");
+  expect_delayed_sound_to_lose(0ns);
 }
 
 TEST(Phase, ThatMovesByLessThanRoundingIsFollowedWithNoBlack) {

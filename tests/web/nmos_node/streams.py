@@ -241,14 +241,20 @@ class LateSender(PlantTest):
 
     def activate(self, sender: str, body: Any) -> Any:
         """Nothing if it never acts. With such disks a busy host can give 504, which is then followed up."""
+        before = self.get(sender + "/active")["activation"]
+        self.plant.slow_down_disks(950, 0.9)  # if it lasted, a busy host's election would outlast requests
+        over = time.monotonic() + 0.9
         status, reply = request("PATCH", sender + "/staged", body)
+        time.sleep(max(0, over - time.monotonic()))  # or the next stall would add to this one
         self.assertIn(status, (200, 503, 504), reply)
         if status == 200:
             return reply
         if status == 503 or not self.was_stored(reply["error"]):
             return None
-        wait_until(lambda: self.get(sender + "/active")["master_enable"] == body["master_enable"], "it shows")
-        return self.get(sender + "/active")
+        wait_until(lambda: self.get(sender + "/active")["activation"] != before, "it shows")
+        active = self.get(sender + "/active")
+        self.assertEqual(active["master_enable"], body["master_enable"])
+        return active
 
     def start(self, sender: str) -> Any:
         wait_until(lambda: self.activate(sender, {"master_enable": False, "activation": NOW}), "it is off")
@@ -260,11 +266,11 @@ class LateSender(PlantTest):
 
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
-        self.plant.slow_down_disks(950, 200)
         tries = (self.start(sender) for _ in range(5))
         starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
         self.assertEqual(len(starts), 4)
         active = starts[-1]
+        self.plant.slow_down_disks(950, 200)
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
         self.restart("in")
         self.assertEqual(self.get(sender + "/active")["activation"], active["activation"])
