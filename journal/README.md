@@ -35,6 +35,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Clocks that step together](clock-testimony.md)
 - [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs)
 - [Long gaps, and first round trips on disk](clock-gaps.md)
+- [Crossing every link at every beat](every-beat.md)
 - [Keeping account of a link's two ways](link-symmetry.md)
 - [What no measurement can check](unmeasurable.md)
 - [Needless mutes](needless-mutes.md)

@@ -17,6 +17,7 @@
 #include "clock/peak_hold.h"
 #include "clock/round_trip_file.h"
 #include "clock/slewed_clock.h"
+#include "clock/stalls.h"
 #include "clock/stamp.h"
 #include "clock/witness.h"
 
@@ -220,6 +221,7 @@ class Clock {
   unsigned pass_;
   clock::Custody custody_;
   clock::Blips blips_;
+  clock::Stalls stalls_;
   clock::SlewedClock slewed_clock_;
   clock::Leaps leaps_;
   clock::ClockLog log_;

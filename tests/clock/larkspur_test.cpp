@@ -30,7 +30,7 @@ TEST_F(Larkspur, LocksQuicklyAndProvesEveryPairOfSources) {
   const Tally tally = network.run(10s);
   const std::uint64_t rate = (sent() - before) / 10;
   expect_clean(tally);
-  EXPECT_LT(rate, 62'000U);
+  EXPECT_LT(rate, 75'000U);
   EXPECT_EQ(network.total("clock_link_jumps"), 0U);
 
   const ClockState state = network.state("venue6-node1");
