@@ -14,7 +14,7 @@ The four rules are gone. A blip of 8 ms now meets two messages each way, in an o
 | | Before | After |
 |---|---|---|
 | real processes: 50 blips beside a reroute, and 120 in a source's stall | misaligned | none, in one run of each |
-| seeds of the `clocks` theme that fail, of 1,494 from 611,000,000,000 | 20 | FIGURE |
+| seeds of the `clocks` theme that fail, of 1,494 from 611,000,000,000 | 20 | 9 |
 
 Ten expected failures now pass, and are ordinary drills. More messages also move a seed's noise, so some may pass by chance: `noise-in-both-planes` and the two of a long link were not traced.
 
