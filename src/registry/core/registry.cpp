@@ -149,9 +149,9 @@ void Registry::fetch_holdings(LocalTime now) {
   replica_->fetch_holdings();
 }
 
-Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
+Salvaged Registry::held_routes(LocalTime now, const Restored* restored, bool preview) {
   replica_->wake(now);
-  return registry::held_routes(replica_->context, restored);
+  return registry::held_routes(replica_->context, restored, preview);
 }
 
 void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done,

@@ -99,7 +99,8 @@ class Registry {
   std::optional<ProcessId> fuller_replica() const;  // that it hears
   bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that
   bool is_of_another_life() const;  // than the nodes that it hears, so its log ranks last in a recovery
-  registry::Salvaged held_routes(LocalTime now, const registry::Restored* restored = nullptr);
+  registry::Salvaged held_routes(LocalTime now, const registry::Restored* restored = nullptr,
+                                 bool preview = false);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done,
                    log::Beginning beginning = log::Beginning::forced);
 

@@ -84,6 +84,18 @@ TEST_F(OtherFile, ATakeThatNeverPlayedKeepsItsFrame) {
   EXPECT_EQ(replaced(), before);
 }
 
+TEST_F(OtherFile, AnAllOrNothingCueThatLosesADestinationIsCancelledWhole) {
+  submit({.id = "whole",
+          .frame = frame_in(60s),
+          .require_all = true,
+          .routes = {route("mon1", "cam2"), route("mon2", "cam2")}});
+  submit({.id = "loose", .frame = frame_in(70s), .routes = {route("mon1", "cam3"), route("mon3", "cam3")}});
+  restart_with({kFewerMonitors});
+  EXPECT_EQ(lookup("whole")->routes.at(1).state, TakeState::cancelled);
+  EXPECT_THAT(lookup("whole")->routes.at(1).reason, HasSubstr("\"mon1\" was removed"));
+  EXPECT_EQ(lookup("loose")->routes.at(1).state, TakeState::accepted);
+}
+
 TEST_F(OtherFile, TheAsRunLogKeepsTheFramesAndTimesOfWhatHasPlayed) {
   await(take(leader(), "mon1", "cam2"));
   run(2s);

@@ -154,5 +154,27 @@ TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfThe
   EXPECT_FALSE(is_named());
 }
 
+class SilentCamera : public Apply {
+ protected:
+  SilentCamera()
+      : Apply(R"(
+          source = [{ name = "silent", audio = false }]
+          destination = [{ name = "mon1", node = "out1" }])") {}
+};
+
+// It stored a digest of the flows, and cleared a level that the source lacks.
+TEST_F(SilentCamera, AResendMatchesWhatRelease05Stored) {
+  RouteRequest as_then = route("mon1", "silent");
+  as_then.flows.push_back(kNoFlow);
+  ASSERT_EQ(submit({.id = "old", .routes = {as_then}})->outcome, Outcome::accepted);
+  const auto resend = [&](const char* key) {
+    const json::object route{{"destination", "mon1"}, {key, "silent"}};
+    return verdict(await(send(leader(), "POST", "/api/v1/salvos",
+                              json::object{{"id", "old"}, {"routes", json::array{route}}})));
+  };
+  EXPECT_EQ(resend("source"), "\"accepted\"");
+  EXPECT_THAT(resend("video"), testing::HasSubstr("already used"));
+}
+
 }  // namespace
 }  // namespace fabric::test
