@@ -14,4 +14,7 @@ Found on real processes by a model that tested the connectors, and had written n
 
 **What is left.** No packet names its sender. If both are already sending when the node starts, it cannot know which is which, and only a `source_ip` can tell it.
 
-**Test.** `nmos_node.NextSender`.
+**What the next tester found.** B's spare took A for its own while it heard nothing else, and kept that, so going back to A aired B. What has been silent for 0.2 s can now be replaced.
+A spare whose sender had never sent also took the newcomer. That now goes to the id that was connected last.
+
+**Tests.** `nmos_node.NextSender` and `EarlierSender`. `RenamedSender` shows the cost, and is expected to fail.

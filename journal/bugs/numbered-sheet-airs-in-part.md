@@ -11,6 +11,6 @@ At first a destination was enough, and the next tester had valid remarks refused
 So one name is enough if it stands in its own column under the header, as for rows above the header. A row in which no name is right is a remark.
 
 A later tester found two more. A short row had both its names under columns of remarks, and a mistyped row was swallowed between two ditto marks.
-Both are now judged by the same two rules as rows above the header.
+Both are now judged by the same two rules as rows above the header. That refused notes which list sources, so one name counts only in a row's first cell, or between ditto marks.
 
 **Test.** `Sheet.NamesTheCause`.

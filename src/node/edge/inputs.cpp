@@ -18,6 +18,7 @@ namespace {
 constexpr Nanos kLongestUnread = 15ms;
 
 constexpr Nanos kPortRetry = 1s;
+constexpr Nanos kSenderGone = 200ms;
 constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
@@ -138,7 +139,7 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
 
 void Inputs::name_sender(FlowId flow, const std::string& id) {
   Foreign& foreign = flows_.at(flow);
-  if (std::exchange(foreign.sender_id, id) != id) foreign.first_heard.clear();
+  if (std::exchange(foreign.sender_id, id) != id) foreign.own.clear();
 }
 
 void Inputs::set_stream(FlowId flow, StreamTag stream) {
@@ -267,7 +268,7 @@ void Inputs::unbind(Foreign& foreign) {
   rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
-  foreign.first_heard.clear();
+  foreign.own.clear();
   for (auto each = listeners_.begin(); each != listeners_.end();)
     each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
@@ -336,24 +337,32 @@ bool Inputs::is_plants_own(Bytes packet, EdgePeer from) const {
 
 // Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
 // was there first is the first id's. Only a spare with no id takes whatever comes.
-bool Inputs::is_for_another(EdgeSocket socket, const Listener& listener, Bytes packet, EdgePeer from) {
+bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
+                            EdgePeer from) {
   Foreign& foreign = *listener.foreign;
   if (foreign.sender_id.empty()) return !foreign.stream->flow().spare && is_plants_own(packet, from);
   if (is_plants_own(packet, from)) return true;
-  const auto [first, end] = listeners_.equal_range(socket);
-  if (foreign.stream->sender_check || (end - first == 1 && foreign.first_heard.contains(listener.leg)))
-    return false;
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
-  if (!parts) return false;
+  if (foreign.stream->sender_check || !parts) return false;
   const Identity sender{parts->header.ssrc, from};
-  const bool is_taken = std::any_of(first, end, [&](const auto& each) {
-    const Foreign& other = *each.second.foreign;
-    const auto heard = other.first_heard.find(each.second.leg);
-    return heard != other.first_heard.end() && heard->second == sender &&
-           other.sender_id != foreign.sender_id;
+  const auto owns_it = [&](const Listener& each) {
+    const auto own = each.foreign->own.find(each.leg);
+    return own != each.foreign->own.end() && own->second.sender == sender;
+  };
+  const auto lacks_one = [&](const Listener& each) {
+    const auto own = each.foreign->own.find(each.leg);
+    return own == each.foreign->own.end() || abs(now - own->second.last) > kSenderGone;
+  };
+  const auto [first, end] = listeners_.equal_range(socket);
+  const bool is_anothers = !owns_it(listener) && std::any_of(first, end, [&](const auto& each) {
+    const Listener& other = each.second;
+    if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
+        other.foreign->stream->sender_check || other.foreign->binding != foreign.binding)
+      return false;
+    return owns_it(other) || (&other > &listener && lacks_one(other));  // a newcomer is the latest id's
   });
-  if (!is_taken) foreign.first_heard.emplace(listener.leg, sender);
-  return is_taken;
+  if (!is_anothers && (owns_it(listener) || lacks_one(listener))) foreign.own[listener.leg] = {sender, now};
+  return is_anothers;
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.
@@ -379,7 +388,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if (is_for_another(socket, each->second, packet, from)) {
+    } else if (is_for_another(arrived, socket, each->second, packet, from)) {
       continue;
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);

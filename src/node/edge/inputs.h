@@ -68,6 +68,10 @@ class Inputs {
     bool shielded = false;
     bool leader_too = false;
   };
+  struct Heard {
+    Identity sender;
+    PlantTime last;
+  };
   struct Foreign {
     ForeignSource* source = nullptr;
     std::unique_ptr<ForeignStream> stream;
@@ -75,8 +79,8 @@ class Inputs {
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
     std::string sender_id;
-    std::map<std::uint8_t, Identity> first_heard;  // under that id, by leg
-    std::optional<Pairing> pairing;                // as it was asked for, if only with itself
+    std::map<std::uint8_t, Heard> own;  // what is taken for that sender, by leg
+    std::optional<Pairing> pairing;     // as it was asked for, if only with itself
   };
   struct Listener {
     Foreign* foreign = nullptr;
@@ -95,7 +99,8 @@ class Inputs {
   void find_patient();
   void note_own_senders(const Plant& plant, ProcessId self);
   bool is_plants_own(Bytes packet, EdgePeer from) const;
-  bool is_for_another(EdgeSocket socket, const Listener& listener, Bytes packet, EdgePeer from);
+  bool is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
+                      EdgePeer from);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;

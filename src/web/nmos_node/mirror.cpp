@@ -306,6 +306,10 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   const std::string group =
       kept_groups_.choose(plant(), end.flow, leg, holds ? legs[static_cast<int>(leg)].address() : "");
   usual.set_address(group.empty() ? address_in(end.planes[leg]) : group);
+  if (holds && group.empty()) {  // its receivers still listen there
+    const pb::Connection::Leg& held = legs[static_cast<int>(leg)];
+    if (held.automatic() && held.address() == usual.address()) usual.set_port(held.port());
+  }
   while (is_port_taken(end, usual)) usual.set_port(usual.port() + 4);
   return usual;
 }

@@ -100,12 +100,13 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
     const auto [index, column] = place;
     const bool is_one_word =
         table.rows[index][column].find_first_of(std::string{separator, '\r', '\n'}) == std::string::npos;
-    if (is_one_word && !text.starts_with('\r') && !text.starts_with('\n')) continue;
+    const bool in_dittos = text.starts_with('\r') || text.starts_with('\n');
+    if (is_one_word && !in_dittos) continue;
     std::vector<std::string> lines;
     boost::split(lines, text, boost::is_any_of("\r\n"));
     lines.front().insert(0, column, separator);
     const auto swallowed = [&](const std::string& line) {
-      return std::ranges::any_of(split_cells(line, separator).rows, is_row);
+      return std::ranges::any_of(split_cells(line, separator).rows, std::bind_front(is_row, in_dittos));
     };
     // The closing mark may have been part of a name, as in MON 55".
     if (table.ill_closed.contains(index) || std::ranges::any_of(lines, swallowed) ||
@@ -146,7 +147,9 @@ bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsNa
       Row cells;
       boost::split(cells, remark, [&](char each) { return each == other && other != separator; });
       for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \""));
-      if (cells.size() > 1 && is_route_under(keys, cells, is_destination, is_source)) return true;
+      if (&remark == remarks.data() && cells.size() > 1 &&
+          is_route_under(keys, cells, is_destination, is_source))
+        return true;
       std::erase(cells, "");
       if (cells.size() > 1 && (is_header(cells) || (std::ranges::any_of(cells, is_destination) &&
                                                     std::ranges::any_of(cells, is_source))))
@@ -161,8 +164,8 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
   const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
-  const auto is_row = [&](const Row& cells) {
-    return is_header(cells) || is_route_under(keys, cells, is_destination, is_source) ||
+  const auto is_row = [&](bool in_dittos, const Row& cells) {
+    return is_header(cells) || (in_dittos && is_route_under(keys, cells, is_destination, is_source)) ||
            (cells.size() > std::max<std::size_t>(named_in, 1) && !cells[named_in].empty() &&
             is_destination(cells[named_in]));
   };

@@ -264,7 +264,7 @@ class Moved(WithTwoRegistries, Applying):
         heard, sender = self.outside[0].heard, self.resource("senders", "small video")["id"]
 
         def calls() -> list[str]:
-            return [method for method, path, body in heard if sender in (body["data"]["id"] if body else path)]
+            return [verb for verb, path, body in heard if sender in (body["data"]["id"] if body else path)]
 
         wait_until(calls, "it is registered")
         heard.clear()

@@ -251,7 +251,9 @@ class PlantTest(unittest.TestCase):
             "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
         )
 
-    def add_sender(self, owner: str, url: str, label: str, group: str, active: bool = True, **more: Any) -> str:
+    def add_sender(
+        self, owner: str, url: str, label: str, group: str, active: bool = True, **more: Any
+    ) -> str:
         return self.register(
             "sender",
             label=label,

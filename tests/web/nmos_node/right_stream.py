@@ -6,6 +6,7 @@ from typing import Any
 
 from editions import Applying
 from keeping import Keeping
+from known_issue import known_issue
 from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, listener, packets, port_of, request, rtp
 from nmos_plant import sending, tone, with_file
 from running_plant import true_time, wait_until
@@ -76,7 +77,22 @@ class SharedPorts(Receiving):
         return self.ports_of(self.sender(name))[0]
 
     def test_two_senders_of_one_essence_get_ports_of_their_own(self) -> None:
-        self.assertEqual(len({self.enable(f"{name} audio") for name in ("cam1", "cam2", "small")}), 3)
+        ports = [self.enable(f"{name} audio") for name in ("cam1", "cam2", "small")]
+        self.assertEqual(len(set(ports)), 3)
+        self.patch(self.sender("cam2 audio"), {"master_enable": False, "activation": NOW})
+        self.assertEqual(self.enable("small audio"), ports[2], "it has left its receivers")
+
+    @known_issue("they share a port")
+    def test_two_that_are_enabled_together_do_too(self) -> None:
+        names, patch = ("cam1 video", "small video"), {"master_enable": True, "activation": NOW}
+        bulk = [{"id": self.resource("senders", name)["id"], "params": patch} for name in names]
+
+        def are_enabled() -> bool:
+            status, replies = request("POST", f"{self.url('in')}{CONNECTION}/bulk/senders", bulk)
+            return status == 200 and all(each["code"] == 200 for each in replies)
+
+        wait_until(are_enabled, "both are enabled")
+        self.assertEqual(len({self.ports_of(self.sender(name))[0] for name in names}), 2, "they share a port")
 
     def test_a_sender_keeps_off_the_port_of_another_nodes_output(self) -> None:
         sender = self.sender("cam2 video")
@@ -109,6 +125,34 @@ class NextSender(Receiving):
                 self.assertNotIn(0x11, self.heard())
                 self.patch(self.receiver("speaker audio"), back)
                 self.hear(0x11)
+
+
+class EarlierSender(Receiving):
+    def test_it_plays_again_though_its_successors_spare_had_heard_it_first(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        legs = [leg]
+        with sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([0x11]) * 1152), each) for each in legs]):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            legs.clear()
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.hear(0x22)
+                self.heard()
+                legs.append(leg)
+                self.join("speaker", leg, sdp)
+                self.hear(0x11)
+
+
+class RenamedSender(Receiving):
+    @known_issue("it is silent")
+    def test_it_plays_under_its_new_id_while_another_receiver_has_the_old(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.join("single", leg)
+            self.plant.wait_for("single", audio=self.spare_of("single"))
+            self.join("speaker", leg)
+            self.assertIn(0x11, self.heard() | self.heard(), "it is silent")
 
 
 class BarredSender(Receiving):

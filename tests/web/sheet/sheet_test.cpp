@@ -43,6 +43,11 @@ TEST(Sheet, ARemarkMayNameDestinations) {
             1U);
 }
 
+TEST(Sheet, ARemarkMayListSources) {
+  for (const std::string notes : {"\"Order:\ncam1, cam2, cam1\"", "\n,,standby: cam1; cam2"})
+    EXPECT_EQ(read_sheet("destination,source,notes\nmon1,cam2," + notes).routes.size(), 1U);
+}
+
 TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
   std::string little = "\xFF\xFE";
   std::string big = "\xFE\xFF";
