@@ -856,7 +856,7 @@ A model that had written none of them read every change to a test, judge, drill 
 |---|---|---|
 | `--timing ignore` passed a run whose limits held in `but_for_stalls`, if stalls took a tenth of it at most | **A real fault could pass**, by reading. One stall of 3 ms in the 0.5 s before a salvo hides its split, and one in a take's first 150 ms hides its failure. So stalls of 2% of a run hide them all. Such a run was never a failure, but it was no pass. | Inconclusive again. |
 | Ten expected failures became plain drills when clock messages grew denser | Seven were run with 47 other seeds for their noise. **Two had passed by chance**, and had left the known issues: `seed-8100008513` fails with 12 seeds, and `seed-2800004099` with one. Of the other three, `noise-in-both-planes` passed 178 seeds and the long link's events four, too few to show a fix. | `drills.KnownIssue.brief-reroute-*` and `venue-steps-beside-a-pause`. |
-| `Larkspur.LocksQuickly*` allows 75,000 datagrams a second | It allowed 62,000. | `Larkspur.KnownIssue*` has the old limit. |
+| `Larkspur.LocksQuickly*` allows 75,000 datagrams a second | It allowed 62,000. That is [the recorded cost](every-beat.md) of a fix for misalignment, which stays. | `Larkspur.KnownIssue*` has the old limit. |
 | A picture that creeps alone may mark its sound | One case of 40 kept the old demand, and delayed sound had none. | `Creep.KnownIssueOfAPictureAlone*` have all 40, and delayed sound. The tests of noise, a slower leg and a hand-over still allow those marks. |
 | A free-running camera played for 30 s, and was exact only after 3 s | The old tests asked for a minute, from the start. | Both are back, and pass. |
 
@@ -869,6 +869,7 @@ A model that had written none of them read every change to a test, judge, drill 
 | `SharedSound.IsMarkedThoughARow*`; `Drawn.Pairs`; `expect_nothing_wrong` | Stricter. The first had demanded that sound play 1 ms out. |
 | `LongSchedule.ACueIsStoppedWhole*` has no lock | Stricter: the cue must stop without one. |
 | The judge's `not_released`, `log_unread` and `not_healed`; a lifted lock excuses nothing | Stricter. The as-run audit ends when it did. |
+| `Ledger.AForeignStreamsCohort*` parts two ranks of family 15, where it used 31 | As strict. Family 31 now states a delay on UTC, and must still cost no bridge. |
 | New themes, and more events in `recovery` | Lower seeds keep their themes and their earlier events. |
 | `nmos_node.Streams`, `FreshPreview`, lasting refusals, `console.LongNames` | Stricter. |
 
@@ -881,4 +882,4 @@ Most new or tightened tests of real processes ran several at once on three CPUs,
 | `nmos_node.LateSender` | **3 of 39 runs failed.** In two, a stall cost the lead, and an election on such disks takes 4 s. In one, a stop that had got 504 passed for done, since the sender was off already. The disks now stall for the same 950 ms afresh at each request, and a 504 is followed until its own activation shows. 40 of 40 runs passed, with no 504, and 159 of their 160 starts were held up. No assertion was weakened, but it no longer meets a slow election by chance. |
 | `nmos_node.RestoredAndMoved` | One run of eight never saw `live` in its set-up, as is right while stalls go on. It is unchanged. |
 | The anchor's 20 ms | It does not depend on speed: each reading of the date lies between two of the monotonic clock. |
-| Lasting refusals (40 runs); `Streams`, `cli.Pipelining`, `cli.AsRun` and seven more (five or six each) | All passed. |
+| Lasting refusals (40 runs); `Streams`, `cli.Pipelining`, `cli.AsRun` and nine more (five or six each) | All passed. |
