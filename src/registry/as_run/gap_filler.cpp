@@ -41,6 +41,7 @@ void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Acc
   encode_accounts(accounts, *message.mutable_ask()->mutable_accounts());
   message.mutable_ask()->set_expired_before(ledger.expired_before());
   *message.mutable_ask()->mutable_rests() = ledger.rests();
+  message.mutable_ask()->set_watched_until(watched_until_);
   if (copy_again_at_ && now >= *copy_again_at_) {
     copy_again_at_.reset();
     copied_.clear();
@@ -57,9 +58,11 @@ bool GapFiller::do_most_lack(const Spans& times) const {
   for (const ProcessId replica : plant_.replicas) {
     const auto held = held_.find(replica);
     if (held == held_.end()) continue;
-    if (boost::icl::intersects(held->second, times)) return false;
-    // One that has nothing earlier may have lost its file.
-    if (boost::icl::intersects(held->second, Span(0, boost::icl::lower(times)))) ++lacking;
+    const auto& [covered, watched_until] = held->second;
+    if (boost::icl::intersects(covered, times)) return false;
+    // One that has lost its file may have served, and have copied the earlier times since.
+    const bool has_its_file = watched_until != 0 && watched_until < boost::icl::upper(times);
+    if (has_its_file && boost::icl::intersects(covered, Span(0, boost::icl::lower(times)))) ++lacking;
   }
   return 2 * lacking > plant_.replicas.size();
 }
@@ -77,7 +80,7 @@ void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& by
 }
 
 void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Spans& covered) {
-  held_[to] = decode_spans(ask.held());
+  held_[to] = {decode_spans(ask.held()), ask.watched_until()};
   if (!serving_.insert(to).second) return;
   scribe_.run([ask, doubted = Spans(Span(0, kForever)) -
                               covered](const Archive& archive) { return archive.answer(ask, doubted); },

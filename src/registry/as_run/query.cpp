@@ -107,7 +107,7 @@ class Inquiry {
   Items under_way() {
     if (!question_.since || question_.only_takes || question_.user || since_ > std::min(now_, until_))
       return {};
-    UnderWay outages(since_, view_.accounts);
+    UnderWay outages(since_, view_.accounts, view_.rests);
     const auto add_all = [&](const Items& items) {
       for (const Item& item : items) {
         if (is_shown(item)) outages.add(item);
@@ -115,13 +115,22 @@ class Inquiry {
     };
     for (const auto& batch : view_.waiting) add_all(batch->events);
     bool is_sound = true;
+    const auto add_found = [&](const Found& found) {
+      add_all(read(found));
+      is_sound &= !boost::icl::intersects(unreadable_, span_of(found.second));
+    };
     try {
       for (Search search : outages.searches(terms())) {
         while (const auto found = view_.storage->find(search)) {
-          add_all(read(*found));
-          is_sound &= !boost::icl::intersects(unreadable_, span_of(found->second));
+          add_found(*found);
           search.last = found->second - 1;
         }
+      }
+      for (Second first = 0; const auto search = outages.search_for_moves(first);) {
+        const auto found = view_.storage->find(*search);
+        if (!found) break;
+        add_found(*found);
+        first = found->second + 1;
       }
     } catch (const log::StorageError&) {
       is_sound = false;

@@ -270,6 +270,7 @@ void Recorder::load() {
                 on_stored(*ledger);
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
+                filler_.set_watched_until(ledger->unsettled().until());
                 was_stopped_ = ledger->stopped() != 0 && ledger->stopped() == ledger->unsettled().until();
                 reopen(*ledger);
               });
@@ -324,6 +325,7 @@ void Recorder::note_error(const std::string& error) {
 void Recorder::give_up_claims() {
   watch_.reset();
   unsettled_.reset();
+  filler_.set_watched_until(0);
   writing_ = {.doubted = writing_.doubted};
   next_ = {.doubted = next_.doubted, .unsettled = Span()};
   renew_accounts();
@@ -353,10 +355,12 @@ Spans Recorder::covered() const {
   return all - Span(first_lost_salvo(), kForever);
 }
 
+Spans Recorder::rests() const {
+  return stored_ ? decode_spans(stored_->rests()) + writing_.rests + next_.rests : Spans();
+}
+
 Spans Recorder::whole() const {
-  if (!stored_) return covered();
-  return with_rests(covered(),
-                    decode_spans(stored_->rests()) + writing_.rests + next_.rests - written_off(*stored_));
+  return stored_ ? with_rests(covered(), rests() - written_off(*stored_)) : covered();
 }
 
 View Recorder::view() {
@@ -366,6 +370,7 @@ View Recorder::view() {
             .catalog = state_.shared_catalog(),
             .waiting = waiting_,
             .covered = whole(),
+            .rests = rests(),
             .accounts = outages_.accounts(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
   if (stored_) view.ledger = *stored_;

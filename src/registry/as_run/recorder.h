@@ -68,6 +68,7 @@ class Recorder {
   void give_up_claims();
   void drop_waiting();
   Spans covered() const;
+  Spans rests() const;
   Spans whole() const;  // with the rests
 
   const registry::State& state_;

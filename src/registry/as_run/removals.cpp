@@ -18,6 +18,13 @@ std::optional<FlowId> played(const Timeline& timeline, int level, FrameNumber fr
   return flow;
 }
 
+bool has_aired_source(const Timeline& timeline) {
+  const auto has_source = [](const Take& take) {
+    return take.aired && std::ranges::any_of(take.flows, is_flow);
+  };
+  return std::ranges::any_of(timeline.base, is_flow) || std::ranges::any_of(timeline.takes, has_source);
+}
+
 }  // namespace
 
 // Up to format 3, each replica filed a removal by its own clock. A replay would now enter it a second time.
@@ -34,19 +41,15 @@ Removals::Removals(const pb::Entry& entry, registry::State& before)
       timelines_(before.freeze_timelines()) {}
 
 std::vector<bool> Removals::ended_in(const registry::State& after) const {
-  std::set<std::string_view> routed;
-  for (int id = 0; is_restart_ && id < after.catalog().destinations_size(); ++id) {
-    const Timeline& timeline = after.timeline(id);
-    const auto has_source = [](const Take& take) {
-      return take.aired && std::ranges::any_of(take.flows, is_flow);
-    };
-    if (std::ranges::any_of(timeline.base, is_flow) || std::ranges::any_of(timeline.takes, has_source))
-      routed.insert(after.catalog().destinations(id).name());
-  }
+  std::map<std::string_view, bool> routed;
+  for (int id = 0; is_restart_ && id < after.catalog().destinations_size(); ++id)
+    routed[after.catalog().destinations(id).name()] = has_aired_source(after.timeline(id));
   std::vector<bool> ended(catalog_->destinations_size());
-  for (int id = 0; id < catalog_->destinations_size(); ++id)
-    ended[id] = is_restart_ ? !routed.contains(catalog_->destinations(id).name())
+  for (int id = 0; id < catalog_->destinations_size(); ++id) {
+    const auto kept = routed.find(catalog_->destinations(id).name());
+    ended[id] = is_restart_ ? kept == routed.end() || (!kept->second && has_aired_source(*timelines_[id]))
                             : after.catalog().destinations(id).name().empty();
+  }
   return ended;
 }
 

@@ -47,6 +47,37 @@ TEST_F(RestedLog, NodesThatPlayOnTellWhatHappenedMeanwhile) {
   for (const char* replica : kReplicas) EXPECT_THAT(all(replica), ElementsAre("marked cam1", "clear cam1"));
 }
 
+TEST_F(RestedLog, APeriodDeepInItHasTheOutageUnderWay) {
+  begin_loss("cam1", 0, 150s);
+  wait(2s);
+  stop_registry();
+  wait(68s);
+  const auto second = world_.now().time_since_epoch() / 1s;
+  wait(70s);
+  start_registry();
+  for (const char* replica : kReplicas) {
+    EXPECT_THAT(lines(fmt::format("all=true&since={}:0&until={}:0", second, second + 3), replica),
+                ElementsAre("marked cam1"));
+  }
+}
+
+TEST_F(RestedLog, AReplicaThatLostItsFileCannotSayThatItDidNotServe) {
+  stop_cleanly("reg3");
+  wait(5s);
+  lose_signal(1s);
+  wait(6s);
+  for (const char* replica : {"reg1", "reg2"}) stop_cleanly(replica);
+  for (const char* node : {"in", "out", "aux"}) kill(node);
+  for (const char* replica : {"reg1", "reg2"}) disks_.erase(id_of(replica));
+  for (const char* node : {"in", "out", "aux"}) start(node);
+  start_registry();
+  for (const char* replica : {"reg2", "reg3"}) EXPECT_THAT(all(replica), Contains("missing"));
+  stop_cleanly("reg2");
+  start("reg2");
+  wait(20s);
+  for (const char* replica : {"reg2", "reg3"}) EXPECT_THAT(all(replica), Contains("missing"));
+}
+
 TEST_F(RestedLog, ItDoesNotCountTowardTheRetention) {
   take("before", "cam2");
   stop_registry();

@@ -72,6 +72,36 @@ TEST_F(OtherFile, TheAsRunLogHasTheEndOfWhatItDrops) {
   EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon3")), testing::Not(HasSubstr("removed")));
 }
 
+TEST_F(OtherFile, AnOutputThatItMovesOffADeadNodeIsInNoLaterOutage) {
+  keeps_as_run = true;
+  restart_with({});
+  for (const char* node : {"in", "out1"}) {
+    sim.kill(process(node), false);
+    run(4s);
+  }
+  restart_with({{"out1", "out0"}, {"out1", "out0"}, {"out1", "out0"}});
+  for (const Nanos time : {3s, 70s}) {
+    run(time);
+    const std::string since = get("/api/v1/plant").at("time").as_string().c_str();
+    EXPECT_EQ(serialize(get("/api/v1/as-run?all=true&destination=mon1&since=" + since)), "[]");
+  }
+}
+
+TEST_F(OtherFile, AnOutputWhoseFirstCueCameDueMeanwhileIsNotLoggedAsRemoved) {
+  keeps_as_run = true;
+  restart_with({});
+  const json::object off{{"destination", "mon1"}, {"source", nullptr}};
+  await(send(leader(), "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
+  run(10s);
+  submit({.id = "cue", .frame = frame_in(3s), .routes = {route("mon1", "cam2")}});
+  stop();
+  run(6s);
+  restart_with({kMoreCameras});
+  run(2s);
+  EXPECT_EQ(shown("mon1"), R"(live "cam2")");
+  EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon1")), testing::Not(HasSubstr("removed")));
+}
+
 TEST_F(OtherFile, ATakeThatNeverPlayedKeepsItsFrame) {
   const FrameNumber frame = frame_in(1s);
   for (const char* source : {"cam2", "cam3"})
