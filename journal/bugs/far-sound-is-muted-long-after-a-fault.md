@@ -7,4 +7,6 @@ Found by the seeded search, which a model ran after [sparing the nodes a pass ov
 **Cause.** Not traced, and no fix was tried. The seed passes without those changes. The same drill muted nothing of the kind on about 490 other seeds without them, and 310 with them.
 They touch no clock, so our guess is that they only shifted the network's random noise.
 
+Crossing clock links at every beat moved the noise again, and the seed passed by chance. Seeds 347 and 440 of the same drill then showed it, so the test uses the first.
+
 **Test.** `drills.KnownIssue.seed-77200000043`.

@@ -18,3 +18,5 @@ So each exchange is also timed by the two ends' plant times, and a gain counts o
 
 **Tests.** `RealLinks.AQueueOnTheWayBackRefusesNoTakeAndCostsNoProtection` and `RealLinks.AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed`.
 For the gain, `RealLinks.AQueueOnTheMediasWayCountsInFull` and `AQueueThatLastsIsNotCountedTwice`.
+
+**Still open.** A model that tested this on real processes found that the delay still counts as half on a source node's own links, or after the receiving router restarts. No fix was tried: `RealLinks.KnownIssueSoDoesOneOnTheSourcesOwnLink`.

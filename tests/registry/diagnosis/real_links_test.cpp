@@ -162,6 +162,15 @@ TEST(RealLinks, AQueueOnTheMediasWayCountsInFull) {
   EXPECT_THAT(why(rig).at(0).cause, HasSubstr("takes up to 6"));
 }
 
+TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
+  const test::KnownIssue issue("it is accepted");
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  delay(rig, "in", "venue", 45ms, 10s, true);
+  rig.run(3s);
+  ASSERT_EQ(rig.row("mon").status, Liveness::marked);
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected) << "it is accepted";
+}
+
 // Within minutes the clocks hide half of it, and lean by that half.
 TEST(RealLinks, AQueueThatLastsIsNotCountedTwice) {
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 28));
