@@ -304,6 +304,46 @@ TEST(Symmetry, KnownIssueAChangeWhileBothEndsRestartIsCancelledByTheOtherWay) {
   EXPECT_FALSE(misaligned);
 }
 
+TEST(Symmetry, KnownIssueAChangeWhileOneEndRestartsIsCancelledOnceTheLinkIsRerouted) {
+  bool misaligned = false;
+  for (const char* name : {"home", "away"}) {
+    OneLink link;
+    link.change(1ms, 1ms);
+    restart_of({name})(link, 1ms, 0ms);
+    link.pass(5s);
+    link.change(0ms, -1ms);
+    lengthen(link, 1ms, 1ms);
+    misaligned = link.run(10s).leaked > 0 || misaligned;
+  }
+  const KnownIssue issue("misaligned");
+  EXPECT_FALSE(misaligned);
+}
+
+TEST(Symmetry, KnownIssueAStepBetweenOppositeChangesCancelsThem) {
+  bool misaligned = false;
+  for (const Nanos step : {1ms, -1ms}) {
+    OneLink link;
+    link.change(1ms, 0ms);
+    link.step(step);
+    link.pass(4s);
+    lengthen(link, 0ms, -1ms);
+    misaligned = link.run(10s).leaked > 0 || misaligned;
+  }
+  const KnownIssue issue("misaligned");
+  EXPECT_FALSE(misaligned);
+}
+
+TEST(Symmetry, KnownIssueRestartsOfEachEndInTurnMuteALinkThatHasEvenedOut) {
+  OneLink link;
+  restart_of({"home"})(link, 1ms, 0ms);
+  link.pass(5s);
+  link.change(0ms, 1ms);
+  link["away"].start(link.now());
+  const bool plays = link.plays();
+  const KnownIssue issue("plays");
+  EXPECT_TRUE(plays);
+}
+
 // A step of 560 us, as the other way grows, gives the same stamps.
 TEST(Symmetry, LimitAChangeInAStepIsTakenToBeInTheWayThatThenFalls) {
   const auto step = [](OneLink& link, Nanos there, Nanos back) {
