@@ -138,8 +138,10 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
-  if (const std::optional<Nanos> reported = reported_.origin())
+  if (const std::optional<Nanos> reported = reported_.origin()) {
     numbering.set_reported_origin(reported->count());
+    numbering.set_reported_at(epoch_ns(reported_.last_arrival()));
+  }
 }
 
 // It has seen none of the earlier steps.
@@ -158,7 +160,9 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
   doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
   has_stepped_ = old.has_stepped();
-  if (old.has_reported_origin() && !reported_.origin()) reported_.add(now, Nanos{old.reported_origin()});
+  const PlantTime reported_at = old.has_reported_at() ? PlantTime{Nanos{old.reported_at()}} : now;
+  if (old.has_reported_origin() && !reported_.origin())
+    reported_.add(reported_at, Nanos{old.reported_origin()});
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -193,6 +197,13 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   sync.set_disputed(disputed_);
   sync.set_two_clocks(two_clocks_);
   sync.set_usual(usual_.count());
+  if (!jumps_) return;
+  pb::InputHandOver::LipSync::Jumps& jumps = *sync.mutable_jumps();
+  jumps.set_misfit(jumps_->misfit.count());
+  jumps.set_bridged(jumps_->bridged.count());
+  jumps.set_believed(jumps_->believed.count());
+  jumps.set_counted_to(epoch_ns(jumps_->counted_to));
+  jumps.set_any(jumps_->any);
 }
 
 void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -203,6 +214,10 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
   shared_ = Nanos{old.lip_sync().shared()};
   shared_at_ = now;
   disputed_ = old.lip_sync().disputed();
+  if (!old.lip_sync().has_jumps()) return;
+  const pb::InputHandOver::LipSync::Jumps& jumps = old.lip_sync().jumps();
+  jumps_ = {Nanos{jumps.misfit()}, Nanos{jumps.bridged()}, Nanos{jumps.believed()},
+            PlantTime{Nanos{jumps.counted_to()}}, jumps.any()};
 }
 
 void ForeignSource::write_hand_over(const ForeignStream& stream, pb::InputHandOver& out) const {

@@ -141,11 +141,12 @@ void ForeignStream::forget_content() {
 }
 
 // Sound that is stamped from the epoch waits for whole frames, as a picture does, so that it can play beside
-// one.
+// one. It gives up only a little of its buffer for that.
 PlantTime ForeignStream::first_origin(PlantTime arrived) const {
   const Rate rate = flow_.format.rate;
+  const Nanos spared = std::min(frame() / 2, flow_.input_buffer / 6);
   for (const PlantTime stamped : {stamped_origin(), stamped_origin() + kTaiMinusUtc}) {
-    const FrameNumber frames = frame_at(PlantTime{arrived - stamped} + frame() / 2, rate);
+    const FrameNumber frames = frame_at(PlantTime{arrived - stamped} + frame() - spared, rate);
     if (!framed() && !is_open_spare && frames.value >= 0 && frames.value < Cohort::kDelays)
       return stamped + frame_start(frames, rate).time_since_epoch();
   }

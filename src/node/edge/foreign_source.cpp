@@ -134,6 +134,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   if (!flow.locked_within) {
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
     stream.set_reported(sync.is_by_reports());
+    if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
     if (sync.is_disputed()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.

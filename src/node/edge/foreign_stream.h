@@ -112,6 +112,7 @@ class ForeignStream final : public Input {
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
   bool on_trial() const { return steps_.on_trial(); }
   void set_reported(bool reported) { steps_.set_reported(reported); }
+  void settle_jump() { steps_.settle_jump(); }
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 

@@ -261,7 +261,10 @@ Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& lea
     if (!stream.reported().reported_after(disturbed) || !leader.reported().reported_after(disturbed))
       return 0ns;
     const Nanos shown = change - jumps_->misfit;
+    // A report leads its packets, so it may be from the other side of a wobble.
+    const bool wobbles = stream.last_step().value_or(Step{}).wobbles;
     for (const Nanos each : {stream.bridged() - leader.bridged() - jumps_->bridged, -jumps_->believed}) {
+      if (wobbles && abs(each) <= kSmallJump) continue;
       if (abs(each) <= kLongestJoin && abs(shown - each) < abs(shown - move) / 2) move = each;
     }
   }

@@ -173,9 +173,17 @@ bool StepBridge::runs_on(const Piece& piece) const {
   return sequence_.is_next(piece.place.sequence) || piece.punctual_origin > arrival_origin_;
 }
 
-bool StepBridge::believes(std::int64_t jump) const {
-  const Nanos unmeasured = std::clamp(2 * std::max(scatter_, window_.scatter()), kSmallJump, kLongestJoin);
+Nanos StepBridge::usual_scatter() const {
+  return scatters_.front() == Nanos::max() ? window_.scatter() : std::ranges::min(scatters_);
+}
+
+bool StepBridge::believes(std::int64_t jump, Nanos scatter) const {
+  const Nanos unmeasured = std::clamp(2 * scatter, kSmallJump, kLongestJoin);
   return reported_ && !framed() && abs(time_of(jump)) <= unmeasured;
+}
+
+bool StepBridge::wobbles(const Piece& piece, std::int64_t jump) const {
+  return last_step_ && piece.time - last_step_->at < kFarJump && is_part_of_a_packet(piece, jump);
 }
 
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
@@ -187,12 +195,12 @@ bool StepBridge::is_step(const Piece& piece) const {
     // Only the clips of a playlist overlap. One sample is rounding.
     if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
       return false;
-    if (believes(piece.jump)) return false;
-    if (reported_ && jump < 0ns && -jump <= kLongestJoin) return piece.earliness < jump / 2;
     // Timestamps that wobble must be taken off both ways, or their errors would add up.
-    const bool wobbles =
-        !sequence_.is_next(piece.place.sequence) || (last_step_ && piece.time - last_step_->at < kFarJump);
-    return jump < kLeastPause || (wobbles && is_part_of_a_packet(piece, piece.jump)) ||
+    if (wobbles(piece, piece.jump)) return true;
+    if (believes(piece.jump, usual_scatter())) return false;
+    if (reported_ && jump < 0ns && -jump <= kLongestJoin) return piece.earliness < jump / 2;
+    return jump < kLeastPause ||
+           (!sequence_.is_next(piece.place.sequence) && is_part_of_a_packet(piece, piece.jump)) ||
            piece.earliness > jump / 2;
   }
   // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
@@ -238,6 +246,7 @@ std::optional<Piece> StepBridge::confirmed_by(const Piece& piece) const {
 void StepBridge::take_off(std::int64_t step) {
   first_timestamp_ += static_cast<std::uint32_t>(step);
   bridged_ += step;
+  believed_ = 0;
 }
 
 bool StepBridge::bridge(const Piece& piece) {
@@ -249,16 +258,17 @@ bool StepBridge::bridge(const Piece& piece) {
                        piece.time - last_step_->at < kFarJump && !piece.counted;
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
-  // A small pause that another jump follows so soon was a wobble too.
-  const bool wobbled = trial_ && trial_->pause != 0 && is_part_of_a_packet(piece, trial_->pause);
-  if (wobbled) take_off(trial_->pause);
+  // A small pause or overlap that another jump follows so soon was a wobble too.
+  const std::int64_t before = trial_ ? trial_->pause : wobbles(piece, step) ? believed_ : 0;
+  const bool wobbled = before != 0 && is_part_of_a_packet(piece, before);
+  if (wobbled) take_off(before);
   trial_.reset();
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
   take_off(step);
   if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
-  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
+  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step)};
   Piece first = piece;
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.
@@ -278,7 +288,7 @@ bool StepBridge::try_step(Piece& piece) {
   const std::int64_t pause = trial_->pause;
   const std::int64_t missed = pause != 0 ? pause : -last_bridged_;
   if (reported_ && !framed()) window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
-  if (pause != 0 && believes(pause)) {
+  if (pause != 0 && believes(pause, std::max(usual_scatter(), window_.scatter()))) {
     trial_.reset();
     return false;
   }
@@ -331,7 +341,10 @@ bool StepBridge::follow(Piece& piece) {
                                              : early || !locked() || jump <= kSmallJump);
   try_pause(piece);
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
-  if (overlaps || leaps) last_step_ = {piece.time, jump};
+  if (overlaps || leaps) {
+    last_step_ = {piece.time, jump};
+    believed_ = believes(piece.jump, 0ns) ? piece.jump : 0;
+  }
   const bool rephased = framed() && follow_phase(piece);
   if (rephased && !on_trial()) trial_.reset();
   if (rephased) locate(piece);
@@ -448,7 +461,7 @@ void StepBridge::close_window() {
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
   skew_ = window.skew;
-  scatter_ = window.scatter();
+  scatters_ = {window.scatter(), scatters_[0], scatters_[1]};
   const PlantTime last =
       window.last_of_second_field != PlantTime::max() ? window.last_of_second_field : window.last_packet;
   if (last != PlantTime::max()) spread_ = last - window.any_packet;

@@ -1,6 +1,7 @@
 // Reads one sender's timestamps: tells a step of them from loss, reordering or a pause, and takes it off.
 #pragma once
 
+#include <array>
 #include <utility>
 
 #include "node/edge/arrival.h"
@@ -33,6 +34,7 @@ struct Step {
   Nanos size{0};
   Nanos taken_off{0};     // all of it, or none if it was taken for a pause or a new phase
   bool measured = false;  // by the sequence numbers
+  bool wobbles = false;
 };
 
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
@@ -72,6 +74,7 @@ class StepBridge {
   // Its reports will show a step of its timestamps. So a jump that arrival cannot measure is believed until
   // then.
   void set_reported(bool reported) { reported_ = reported; }
+  void settle_jump() { believed_ = 0; }  // it has been moved, by them or with its picture
 
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
@@ -142,7 +145,9 @@ class StepBridge {
     std::int64_t ticks = 0;
   };
 
-  bool believes(std::int64_t jump) const;
+  bool believes(std::int64_t jump, Nanos scatter) const;
+  Nanos usual_scatter() const;
+  bool wobbles(const Piece& piece, std::int64_t jump) const;
   bool runs_on(const Piece& piece) const;
   bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
@@ -187,8 +192,10 @@ class StepBridge {
   std::optional<PlantTime> usual_origin_;  // by the beginnings of frames alone
   Nanos spread_{0};
   Nanos skew_{0};
-  Nanos scatter_{0};  // of arrivals
+  // Of arrivals, in the last windows. One hiccup can reach two.
+  std::array<Nanos, 3> scatters_{Nanos::max(), Nanos::max(), Nanos::max()};
   bool reported_ = false;
+  std::int64_t believed_ = 0;  // the last jump, while it may yet prove to be a wobble
 };
 
 }  // namespace fabric::edge

@@ -93,6 +93,68 @@ TEST(Playlist, IsNotFoundInAStepOfBothStreams) {
   }
 }
 
+TEST(Playlist, IsNotFoundInABigStepAfterOneHiccup) {
+  for (const Nanos step : {-80ms, 80ms}) {
+    for (Nanos hiccup = 1400ms; hiccup < 1950ms; hiccup += 45ms) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << ' ' << hiccup / 1ms);
+      Studio studio;
+      send_reported_step(studio, step);
+      decltype(studio.arrivals) held_up;
+      for (const auto& [at, packet] : studio.arrivals)
+        held_up.emplace(at < kBegin + hiccup ? at : std::max(at, kBegin + hiccup + 50ms), packet);
+      studio.arrivals = held_up;
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(6s);
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 2);
+    }
+  }
+}
+
+// The first jump alone is the known issue below. Reports come between any two, and lead their packets.
+TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
+  for (const Nanos wobble : {-250us, 250us}) {
+    for (const Nanos from : {2300ms, 2800ms, 3605ms, 4605ms, 4800ms}) {
+      SCOPED_TRACE(testing::Message() << wobble / 1us << ' ' << from / 1ms);
+      const auto off = [&](Nanos at) { return (at - from) / 500ms % 2 == 0 ? wobble : 0ns; };
+      Studio studio;
+      send_picture_and_reports(studio, off(5110ms));
+      studio.audio({.until = from, .clock = 330s});
+      for (Nanos at = from; at < 8s; at += 500ms)
+        studio.audio({.from = at, .until = at + 500ms, .clock = 330s + off(at)});
+      studio.play(from + 800ms);
+      const std::vector<Played> frames = studio.play(from + 3s);
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 5);
+    }
+  }
+}
+
+// As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
+TEST(RoundedSound, KnownIssuePlaysUnmarked) {
+  const test::KnownIssue issue("marked(frames)");
+  Studio studio;
+  studio.video({});
+  for (Nanos at = 0s; at < 4s; at += 21ms)
+    studio.audio({.from = at, .until = at + 21ms, .offset = static_cast<std::uint32_t>(at / 21ms % 3 * 16)});
+  studio.play(2s);
+  const std::vector<Played> frames = studio.play(3s);
+  ASSERT_TRUE(frames.back().picture);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(SoundAlone, KeepsMostOfAShortBufferWhateverItsPath) {
+  for (Nanos path = 0ms; path < 40ms; path += 3ms) {
+    SCOPED_TRACE(path / 1ms);
+    Studio studio(", input_buffer = '40ms'");
+    studio.audio({.until = 2s, .delay = path});
+    for (Nanos at = 2s; at < 4s; at += 1ms)
+      studio.audio({.from = at, .until = at + 1ms, .delay = path + 30ms - at % 30ms});
+    studio.play(1s);
+    EXPECT_EQ(std::ranges::count_if(studio.play(3500ms), [](const Played& each) { return !each.sound; }), 0);
+  }
+}
+
 TEST(Playlist, KnownIssueIsToldFromASmallStepAtOnce) {
   const test::KnownIssue issue("sync_error()");
   Studio studio;
