@@ -344,6 +344,16 @@ TEST(Symmetry, KnownIssueRestartsOfEachEndInTurnMuteALinkThatHasEvenedOut) {
   EXPECT_TRUE(plays);
 }
 
+TEST(Symmetry, KnownIssueAQueueThatMovesAndIsThenMatchedMutes) {
+  OneLink link;
+  link.change(1ms, 0ms);
+  link.change(-1ms, 1ms);
+  link.change(1ms, 0ms);
+  const bool plays = link.plays();
+  const KnownIssue issue("plays");
+  EXPECT_TRUE(plays);
+}
+
 // A step of 560 us, as the other way grows, gives the same stamps.
 TEST(Symmetry, LimitAChangeInAStepIsTakenToBeInTheWayThatThenFalls) {
   const auto step = [](OneLink& link, Nanos there, Nanos back) {
