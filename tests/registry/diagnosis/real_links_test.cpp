@@ -165,7 +165,12 @@ TEST(RealLinks, AQueueOnTheMediasWayCountsInFull) {
 TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
   const test::KnownIssue issue("it is accepted");
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
-  delay(rig, "in", "venue", 45ms, 10s, true);
+  rig.sim.inject({.kind = FaultKind::link_impair,
+                  .start = rig.sim.now(),
+                  .targets = {rig.process("in")},
+                  .peers = {rig.process("venue-red"), rig.process("venue-blue")},
+                  .one_way = true,
+                  .impairment = {.delay = 45ms}});
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
   EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected) << "it is accepted";
