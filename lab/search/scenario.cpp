@@ -251,10 +251,7 @@ class Author : Pen {
 
 Scenario make_scenario(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
-  Scenario scenario = theme.author != nullptr ? theme.author(seed) : Author(seed).write();
-  if (theme.heals && seed >= kFirstHealedSeed)
-    scenario.drill.insert(scenario.drill.find("seed = "), "heals = true\n");
-  return scenario;
+  return theme.author != nullptr ? theme.author(seed) : Author(seed).write();
 }
 
 }  // namespace fabric::lab

@@ -27,8 +27,6 @@ class Silences {
     Spans inexact;  // where stretches have been dropped, so that every item stands
   };
 
-  static Edges edges_of(const Account& account, const Spans& watched);
-
   std::map<std::string, Edges> nodes_;
 };
 

@@ -98,7 +98,7 @@ class Panel final : private AgentWatcher {
   struct Stream {
     edge::Binding binding;
     StreamTag tag = kUntagged;
-    std::string sender_id;
+    bool is_third_partys = false;  // it names its sender, which is not the plant's
   };
   struct Spare {
     Stream stored;
