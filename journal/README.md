@@ -20,7 +20,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
 - [Merging legs before timing, and knowing a sender at a new address](merged-legs.md)
 - [A foreign stream plays beside another level only on evidence](pairs-need-evidence.md)
-- [Sound follows a creeping picture by single samples](sound-follows-a-creep.md)
+- [Sound follows a creep, and each move is marked](sound-follows-a-creep.md)
 - [A route names its stream](stream-tags.md)
 - [Keeping to what an SDP declares](pacing.md)
 - [The real runtime](runtime.md)
@@ -35,6 +35,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Clocks that step together](clock-testimony.md)
 - [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs)
 - [Long gaps, and first round trips on disk](clock-gaps.md)
+- [Crossing every link at every beat](every-beat.md)
 - [Keeping account of a link's two ways](link-symmetry.md)
 - [What no measurement can check](unmeasurable.md)
 - [Needless mutes](needless-mutes.md)
@@ -131,6 +132,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trials for the kinds of bug that it missed](independent-trials.md)
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
+- [Loosened tests, and what stands for each now](restored-tests.md)
 - [Unsteady tests of NMOS and the console](unsteady-web-tests.md)
 - [Making the whole check steady](steady-tests.md)
 - [The work that was set aside after 0.7.0](set-aside-work.md)

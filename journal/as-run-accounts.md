@@ -32,7 +32,7 @@ Items of 0.7.0 name no node, and are shown as they were.
 
 A node tells when it stopped an output, and on what. It tells that output's runs again too, with the name, levels and rate, which the replicas' edition no longer has.
 
-A node that is dead, or is itself removed, says nothing. So the edition's entry also gives a `removed` item, and the accounts say whether that is shown. Each stretch has the node's latest
+A node that is dead or cut off says nothing. So the edition's entry also gives a `removed` item, and the accounts say whether that is shown. Each stretch has the node's latest
 edition. The item is hidden once a process that ran before the change has reported under that edition.
 
 | Option | Against |

@@ -832,7 +832,54 @@ A model that had written none of these changes read them, and ran nothing.
 | The judge's ground for refusing a flood | Looser than the product's rule. It now has the same rate, and holds only where work takes time. |
 | A drill of a known issue could try several seeds | A retry. It was removed. |
 | `ShortPowerCut` asks from 500 ms before the cut | Its assertion is stricter, but an export that begins inside the outage was dropped. That is now an expected failure of its own. |
-| `Drawn.Pairs` allows pairs that RTCP relates 144 samples, where it allowed one | **Looser**, though it is the 3 ms that the manual promises. It has not been put back. |
+| `Drawn.Pairs` allows pairs that RTCP relates 144 samples, where it allowed one | **Looser**, though it is the 3 ms that the manual promises. It has [since been put back](bugs/reports-excuse-three-milliseconds.md). |
 | About twenty tests of `nmos_registry.EndToEnd.Waiting` | An edit cut them out by mistake. The linter's unused import showed that, and they are back unchanged. |
 
 These came after the reading, and have had none. The `StoredLog` fixture's items name a node. Two cases of `SetBackBy`, which was new, are expected failures, since their fix aired a cue early.
+
+## Creep and reports
+
+| Change | Why |
+|---|---|
+| `expect_nothing_wrong` allows no sample between two clean frames, where it allowed one | Stricter. |
+| Four `Creep` tests and `HandOver.KeepsLipSyncWhileThePhaseCreeps` allow a marked frame for each sample that a picture alone creeps, where they allowed none | **Looser in marks.** They required samples to be cut unmarked. `Creep.KnownIssueOfAPictureAlone` keeps the old demand. |
+| `Creep.OfPictureAndSoundTogether*` allows 1 sample and no marks after 3 s, where it allowed 3 samples and one frame in eight | Stricter, on more cameras, for 30 s in place of 60. |
+| `SharedSound.IsMarkedThoughARowOfNearTimingsLiesBetween` | It required sound that was 1 ms out to play. That one is now in step, and the one 2 ms out must be marked. |
+
+## The twenty-sixth reading
+
+A model that had written none of them read every change to a test, judge, drill or theme since b2d49fba, and compared the tests' names. None was lost by mistake.
+
+### Looser, and put back
+
+| Change | Verdict | Now |
+|---|---|---|
+| `--timing ignore` passed a run whose limits held in `but_for_stalls`, if stalls took a tenth of it at most | **A real fault could pass**, by reading. One stall of 3 ms in the 0.5 s before a salvo hides its split, and one in a take's first 150 ms hides its failure. So stalls of 2% of a run hide them all. Such a run was never a failure, but it was no pass. | Inconclusive again. |
+| Ten expected failures became plain drills when clock messages grew denser | Seven were run with 47 other seeds for their noise. **Two had passed by chance**, and had left the known issues: `seed-8100008513` fails with 12 seeds, and `seed-2800004099` with one. Of the other three, `noise-in-both-planes` passed 178 seeds and the long link's events four, too few to show a fix. | `drills.KnownIssue.brief-reroute-*` and `venue-steps-beside-a-pause`. |
+| `Larkspur.LocksQuickly*` allows 75,000 datagrams a second | It allowed 62,000. That is [the recorded cost](every-beat.md) of a fix for misalignment, which stays. | `Larkspur.KnownIssue*` has the old limit. |
+| A picture that creeps alone may mark its sound | One case of 40 kept the old demand, and delayed sound had none. | `Creep.KnownIssueOfAPictureAlone*` have all 40, and delayed sound. The tests of noise, a slower leg and a hand-over still allow those marks. |
+| A free-running camera played for 30 s, and was exact only after 3 s | The old tests asked for a minute, from the start. | Both are back, and pass. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Other expected failures that became plain tests; two drills that left `limits` | The same demands, or more. The pipelined change is now asked of a real plant, by `cli.Pipelining`. |
+| `drills.Limit.frame-is-due` has new timings; `Twins.Limit` stalls both ends | The old timings must now pass, and so must a blip in a source's stall. |
+| `SharedSound.IsMarkedThoughARow*`; `Drawn.Pairs`; `expect_nothing_wrong` | Stricter. The first had demanded that sound play 1 ms out. |
+| `LongSchedule.ACueIsStoppedWhole*` has no lock | Stricter: the cue must stop without one. |
+| The judge's `not_released`, `log_unread` and `not_healed`; a lifted lock excuses nothing | Stricter. The as-run audit ends when it did. |
+| `Ledger.AForeignStreamsCohort*` parts two ranks of family 15, where it used 31 | As strict. Family 31 now states a delay on UTC, and must still cost no bridge. |
+| New themes, and more events in `recovery` | Lower seeds keep their themes and their earlier events. |
+| `nmos_node.Streams`, `FreshPreview`, lasting refusals, `console.LongNames` | Stricter. |
+
+### Tests that could fail by chance
+
+Most new or tightened tests of real processes ran several at once on three CPUs, while their processes were stopped for up to 150 ms about once a second. Most also ran three times under the sanitizers.
+
+| Test | Result |
+|---|---|
+| `nmos_node.LateSender` | **3 of 39 runs failed.** In two, a stall cost the lead, and an election on such disks takes 4 s. In one, a stop that had got 504 passed for done, since the sender was off already. The disks now stall for the same 950 ms afresh at each request, and a 504 is followed until its own activation shows. 40 of 40 runs passed, with no 504, and 159 of their 160 starts were held up. No assertion was weakened, but it no longer meets a slow election by chance. |
+| `nmos_node.RestoredAndMoved` | One run of eight never saw `live` in its set-up, as is right while stalls go on. It is unchanged. |
+| The anchor's 20 ms | It does not depend on speed: each reading of the date lies between two of the monotonic clock. |
+| Lasting refusals (40 runs); `Streams`, `cli.Pipelining`, `cli.AsRun` and nine more (five or six each) | All passed. |

@@ -1,19 +1,24 @@
-# Sound follows a creeping picture by single samples
+# Sound follows a creep, and each move is marked
 
-Pictures play on the plant's frames. If a camera's phase of capture creeps against its own timestamps, its sound must move as much to stay within a sample.
-At 20 ppm that is one sample a second, for as long as the camera runs.
+A stream **creeps** if a crystal times its content and another clock, such as PTP, stamps it. Pictures play on the plant's frames, and sound as a count of its samples.
+So each stream has a phase: how far its timestamps have left that count. The sound's place is due from the difference of the two phases, and it moves only when it is over a sample from there.
+
+**One crystal for both** is the usual camera. The phases cancel, so nothing moves and nothing is marked. That needs each phase to a part of its unit:
+whole ticks and whole samples wander by 1.5 samples against each other, and the sound would be moved to and fro. Each is therefore interpolated by its pace, or fitted by a line if it is noisy.
+
+**Two crystals** part by a sample a second at 20 ppm, and something has to give.
 
 | Choice | Result at 20 ppm |
 |---|---|
 | Move once the error reaches 1 ms, as 0.7.0 did | Up to 48 samples out, unmarked, and a black frame every 50 s |
-| Mark a frame for each move, as for any other | A frame of silence every second |
+| Repeat or drop one sample, as we first did | In step, but cut with no mark. A tone ticks, and coded sound such as Dolby E is damaged |
 | Resample | Every sample is altered |
-| **Repeat or drop one sample** | In step, with nothing marked |
+| **Mark a frame for each move, as for any other** | A frame of silence every second |
 
-**What it costs.** This is the one place where a foreign stream's sound is cut without a mark. A steady tone may tick, and coded sound such as Dolby E is damaged.
-`edge_samples_nudged` counts each. A sender whose pictures keep to the grid of its own timestamps is never nudged, however its clock drifts against the plant's.
+Only the last keeps the promise that what plays unmarked is in step and whole. It is the hardest on a listener, and the remedy is to genlock the camera.
 
-**Noise is no creep.** Timestamps that turn round twice in 64 periods count as noisy for the next 1,024. Only the mean of about four is then followed, once it is over two ticks out,
-and a picture may lie six ticks (3 samples) off the phase. To treat them as rounded would have let a noisy camera creep 1 ms out, unmarked.
+**Noise is no creep.** Pictures' timestamps that turn round twice in 64 periods count as noisy for the next 1,024. A line through about 64 is followed if its slope is five standard errors from none.
+Otherwise the mean of about four is, once it is over two ticks out. A picture may then lie six ticks (3 samples) off the phase.
+Sound's first jump of one sample may be rounding, so it only excuses a move. A second the same way shows a creep.
 
-The phase is measured as a picture arrives, and the sound moves when that picture plays, so a long input buffer adds no error.
+A phase is measured as content arrives, and counts from when that content plays, so a long input buffer adds no error.

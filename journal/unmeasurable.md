@@ -29,11 +29,11 @@ A stamp is an oscillator's reading as a message leaves or arrives, and a process
 
 | The sound history | The misaligned one | Why no stamp differs | Test |
 |---|---|---|---|
-| A source stalls for 4 ms, as on any busy host. | Its oscillator steps and comes back in the stall, while it captures. | No message leaves or arrives meanwhile. | `Twins.Limit`, which compares every byte sent, and `drills.Limit.source-blips-as-it-stalls` |
-| A venue's uplink grows by x each way, at the venue's end, just after a message has left it. | It grows a few ms sooner, further along, and the venue is x ahead from before that message leaves until the next has come in. | The one out is x longer and stamped x later, so it looks old. The one in took the old path and is stamped x later, so it looks new. | `drills.Limit.venue-blips-by-its-reroute` |
+| A source and its routers stall together, as on any busy host. | Its oscillator steps and comes back in the stall, while it captures. | No message leaves or arrives meanwhile. | `Twins.Limit`, which compares every byte sent |
+| The way back gains x as the far clock steps by s + x, and later loses x. | The way there gains x as that clock steps by s, and later the way back loses x. | Messages there are stamped s + x later in both, and those back s sooner. | `Symmetry.LimitAChangeInAStep` |
 | A venue with one uplink steps by x, and turns back to the plant's time. | The way there gains x as the way back loses x. The venue turns by as much, and is then x out. | Each message in is stamped x later, and each one out seems x quicker. Nothing changes within the venue. | `Asymmetry.LimitThatKeepsTheRoundTrip` |
 | One plane is cut, and on the other noise makes the last message before a frame is due late by 2x. | The path grows by x each way, and the venue steps by x, just before that message. | The message in is 2x late in both, and those out are on time in both. The second late one comes after the frame is due. | `drills.Limit.frame-is-due-before-a-masked-step-shows` |
 | The way in creeps by c(t) up to x, and then suddenly loses x. | The way out creeps by c(t) while the far oscillators wander back by c(t). The way in then loses x. | Outward, c less c is nothing. Inward, nothing and c is c. Wander of 20 ppb/s makes 60 us in 80 s. | `Symmetry.LimitACreep` |
 
-To mute both would cost two-clock sound in every stall, some frames of it at every reroute, and all of it after a site's step or a slow queue until somebody vouched for the link.
+To mute both would cost two-clock sound in every stall, and all of it after a site's step or a slow queue until somebody vouched for the link.
 A tight route would also lose a frame of it every few seconds while one plane is down.

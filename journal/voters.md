@@ -66,4 +66,4 @@ took the log for another plant's. It now fetches the edition, as `--join` does.
 ## Five replicas
 
 A follower of three commits by itself, since it and the leader are a majority. The leader now says so in each message, by its own latest voters: a follower that judged by its own could be
-two changes behind. With five it waits for the leader's word, and its reads for the leader's own round trip. On the drill's plant, with 6 ms round trips, the median salvo took 24 ms with three replicas, and 25 to 28 ms over runs that had five for a third of the time.
+two changes behind. With five it waits for [another follower's word](bugs/commit-of-five-waits-for-an-election.md) or the leader's, and its reads for the leader's own round trip. On the drill's plant, with 6 ms round trips, the median salvo took 24 ms with three replicas, and 25 to 28 ms over runs that had five for a third of the time.

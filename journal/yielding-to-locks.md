@@ -76,4 +76,7 @@ Another model's 3,250 fresh seeds of `saved` gave three failures, and the plant 
 | a cancelled route shows that the cancel was in time | one that yields ends `cancelled` by itself |
 
 With faults planted, the judge caught a take that did not yield, a false `done`, and an unlock that released a take after its frame. It did not catch an unlock
-that released nothing. Only the registry's own tests hold that.
+that released nothing, until it gained `not_released`.
+
+A fourth is open. A cut-off node fires a take that the lock has cancelled, and then the yielding one, which puts the locked source back. Its record truly says that it cut,
+and the judge calls that `cut_through_lock`. `drills.KnownIssue.seed-77000001766` is expected to fail.

@@ -6,6 +6,7 @@ Found by a model that tested the as-run log on real processes, and had written n
 
 **Cause.** The line had the time at which the entry was made.
 
-**Fix.** [The node says](../as-run-accounts.md#removals) when it stopped. A node that is removed with its outputs reports no more, so their lines can still be early.
+**Fix.** [The node says](../as-run-accounts.md#removals) when it stopped. A node that is removed with its outputs stops them at once, where it used to write frames for 2 s more.
+Until it exits it sends a `Farewell`, which names it, since the replicas' edition no longer does.
 
-**Test.** `LoggedEdition.ARemovalFollowsWhatPlayedWhileItsEntryWaited`. What is left is `KnownIssueARemovalWithItsNodeIsEarlyIfItsEntryWaits`.
+**Test.** `LoggedEdition.ARemovalFollowsWhatPlayedWhileItsEntryWaited` and `SoDoesARemovalWithItsNode`.

@@ -8,6 +8,9 @@ The manual stated it as a limit. A model that listed the broken promises counted
 
 **Fix.** The 5 s begin when most replicas have taken in the report. A hand-over passes on starts as well as runs.
 
-**Cost.** A node keeps about 1,000 old runs, shared between its outputs, so that its reports stay small. Past that the earliest go, and their time is still within `unheard`.
+That first fix kept 1,000 runs, so that reports stayed small. The rest now wait, and each replica gets them 1,000 to a report. The node's account is extended only by the last page.
 
-**Test.** `KeptLog.HasTheRunsOfALongCut`.
+**Cost.** Up to about 50 MB, for 500,000 runs, and a page more in each report while it is cut off. Past that, runs are dropped, and their time is within `unheard`.
+A node that is removed before it has told them sends only the first page.
+
+**Test.** `KeptLog.HasTheRunsOfALongCut` and `LoggedEdition.ACutOffNodeKeepsThousandsOfRuns`.

@@ -1,6 +1,6 @@
 # A room's short blip plays misaligned just after a reroute
 
-Found in simulation by a model that tested the clock fixes and had written none of them. It is older than those fixes, and part of it is **open**.
+Found in simulation by a model that tested the clock fixes and had written none of them. It is older than those fixes.
 
 **How it shows.** A room's uplinks grow by 1 ms both ways. 6 ms later the room steps for 9 ms, and a frame plays misaligned and unmarked.
 Steps of 300 us, 2 ms and -2 ms show it. Steps of 1.5 and 3 ms did not.
@@ -30,5 +30,7 @@ Then we drew 500 runs with four blips of 9 to 12 ms each, from 12 ms before a re
 
 44 runs played a frame misaligned before, and 11 do now. 150 runs with the reroutes alone mute 294 frames, as before.
 
-**Open.** We traced four of the 11. Each blip was just as large as the change, and overlapped its start. Every message then fits the old path or the new, as if one direction had changed a few ms before the other, which a real reroute may do.
-That is [now a slip](one-late-message-passes-for-noise.md) where the messages show it. `drills.Limit.venue-blips-by-its-reroute` is expected to fail.
+**The rest.** We traced four of the 11. Each blip was just as large as the change, and overlapped its start. Every message then fits the old path or the new, as if one direction had changed a few ms before the other, which a real reroute may do.
+That is [now a slip](one-late-message-passes-for-noise.md) where the messages show it. They show it only if the blip meets an inward message before an outward one,
+which every blip of 8 ms does now that links are crossed [at every beat](../every-beat.md). One more case was left: a way took the new path, the old, and the new again, and the old was taken for the reroute's end.
+That is now a slip too. The tests are `drills.venue-blips-by-its-reroute` and `venue-blips-just-after-its-reroute`.

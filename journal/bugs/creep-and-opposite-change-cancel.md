@@ -25,6 +25,6 @@ The first row's "before" is with the course switched off. One of the 1,200 had a
 **What failed.** At first any sign of a step of 3 us ended the course. In 5 us of jitter that happened all the time, and 7 of 60 runs still misaligned. Such a sign now only adds to the error, up to 8 us.
 A line was also not replaced for 3 s after a step, and 4 of 60 runs misaligned in that time.
 
-**What is left.** A creep that is as slow as wander [has a twin](../unmeasurable.md#two-histories). And a change during a restart, a step or jitter is still taken to be in the way that later undoes it.
+**What is left.** A creep that is as slow as wander [has a twin](../unmeasurable.md#two-histories). A change during a restart, a step or jitter has [its own page](unseen-change-and-its-opposite.md).
 
 **Tests.** `Symmetry.ACreepAndAnOpposite`, `DrawnCreeps`, `AnUnseenFall`, `AQueueThatMovesToTheOtherWayInALongCut` and `LimitACreep`.

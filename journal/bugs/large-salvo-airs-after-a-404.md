@@ -1,6 +1,6 @@
 # A large salvo aired after a 404
 
-Found by a model that checked a record of clients' requests, and had written none of the code. Part of it is **open**.
+Found by a model that checked a record of clients' requests, and had written none of the code.
 
 **How it showed.** A salvo of 269 kB was sent to a frozen follower. A cancel and a look-up at the leader both got 404. The follower woke, and the salvo cut, 5.7 s after it was sent.
 
@@ -13,8 +13,9 @@ Any later bytes on the connection made a small request look new too.
 
 **Rejected.** Counting from the first bytes refuses a slow upload. Asking the kernel after the first read races with the bytes that this read lets in, and misses a freeze in the middle of a body.
 
-**What is left.** A change that is pipelined behind another request is not read until that one is answered. A look-up on another connection can get 404 meanwhile, and the change then acts if it is under 2.5 s old.
-Refusing pipelined changes would refuse valid work. The cure is for a process to tell the replicas that it holds unread requests, which was not tried.
+**Pipelined changes.** One that is sent behind another request is not read until that one is answered. A look-up on another connection got 404 meanwhile, and the change then acted.
+Refusing them all would refuse valid work. So a process's reports now say that it holds unread requests, and a 404 waits for those as for any other, up to 2.5 s.
+For that to be enough, such a change must not look younger than it is. Its age counts from when its socket was last emptied, so a client that keeps a connection backed up for 2.5 s gets 503.
 
-**Tests.** `http.Server.CountsAFreezeAgainstAChangeWhoseConnectionGotBytesLater`, `DoesNotCountASlowUploadAgainstAChange` and `http.HoldUps.*`.
-`http.Server.KnownIssueAPipelinedChangeActsAfterA404` is expected to fail. It has the real server, but a handler in place of the registry.
+**Tests.** `http.Server.CountsAFreezeAgainstAChangeWhoseConnectionGotBytesLater`, `DoesNotCountASlowUploadAgainstAChange`, `*Pipelined*` and `http.HoldUps.*`.
+The expected failure had a handler in place of the registry, which no fix in the registry could pass. `cli.Pipelining` has the same steps on a real plant.

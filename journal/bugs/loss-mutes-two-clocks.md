@@ -20,3 +20,5 @@ The last three do not differ. The first two of them failed `TwoPlanes.LossOnEver
 **Open.** The first loss, and several in a row, still leave such a gap. `drills.KnownIssue.one-lossy-plane` is expected to fail.
 
 **Tests.** `LossOnEveryLink.SeldomMutesWhateverTheSeed`.
+
+**Still open on two planes.** With 1% loss on every link, 17 of 100 seeds mute 2 or 4 pairs of frames in 30 s. No further fix was tried. `LossOnEveryLink.KnownIssueMutesWithSomeSeeds` is expected to fail.

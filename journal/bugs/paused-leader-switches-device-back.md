@@ -17,6 +17,11 @@ The earlier source still plays until then, which no controller of IS-05 can prev
 
 At first this also aired a take that the device had never played, through a later lock. The next tester found that. The device must now have said that it played the take.
 
+**Third fix.** The second was called done without a rerun of the finder's script, which still showed the bug: its device serves no `/active`.
+For a device that does not say how it was activated, the evidence is now the sender that it registers. At each change of leader, every replica notes the takes that were being handed over.
+A return to one of their senders within 10 minutes is put right, once. That can overturn another controller which chooses that very sender then, and nothing in such a device's messages tells the two apart.
+Also, a try used to count though no call was made, so the fabric gave up if the right sender was unregistered for 10 s.
+
 **Rejected.** Having the paused leader tell its successor fails if it then dies, or if the network held the request. Counting any earlier instant as stale would overturn a controller that gives UTC for TAI.
 
 **Tests.** `Calls.DoNotLeaveOnceTheLeadIsInDoubt` in `tests/web/nmos_registry/orders_test.cpp`, and `nmos_registry.EndToEnd.StaleRequests`.

@@ -12,8 +12,11 @@ rejected a take that was scheduled an hour ahead, even a forced one.
 which direction changed. A drift or a step moves no figure, so it counts for nothing. Each end floods what its way in is **spared**.
 A route that is too late only as measured is now treated like one with no path: it is rejected unless it is forced, and then has a warning.
 
-**What is left.** The direction that gained is still planned with half, so a take there can be accepted and play black, as in 0.6.0. Counting it whole is right at first. But by the flywheel's rules, a clock that has no
+**The direction that gained** was at first still planned with half, so a take there could be accepted and play black. Counting it whole is right at first. But by the flywheel's rules, a clock that has no
 other path moves to the middle of its bound within minutes, and leans by the other half. Valid takes would then be refused for good.
+So each exchange is also timed by the two ends' plant times, and a gain counts only as far as both measures show it. It is flooded as a negative `spared`.
 
 **Tests.** `RealLinks.AQueueOnTheWayBackRefusesNoTakeAndCostsNoProtection` and `RealLinks.AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed`.
-What is left is `RealLinks.KnownIssueAQueueOnTheMediasWayCountsInFull`.
+For the gain, `RealLinks.AQueueOnTheMediasWayCountsInFull` and `AQueueThatLastsIsNotCountedTwice`.
+
+**Still open.** A model that tested this on real processes found that the delay still counts as half on a source node's own links, or after the receiving router restarts. No fix was tried: `RealLinks.KnownIssueSoDoesOneOnTheSourcesOwnLink`.

@@ -10,4 +10,5 @@ A lock on a second destination then stopped only its own route, and the rest sta
 **Fix.** The leader waits until it knows the time, as it must before it gives any node a route. The first catalog removes nothing, and does not wait. Having the lock look at the salvo's
 time instead would have left the record vague, and changed how stored locks replay.
 
-**Test.** `LongSchedule.ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt`.
+**Tests.** `LongSchedule.ACueIsStoppedWholeIfAnotherFileRemovesPartOfIt` needs the date. The restart [now cancels the cue itself](forced-apply-splits-a-cue.md),
+so `Stored.ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt` tries the lock after an older entry.

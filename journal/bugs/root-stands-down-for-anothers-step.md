@@ -20,7 +20,12 @@ The same fault passed on 39 other seeds. No fix was tried.
 In 2600710037 four clocks step while a router is paused, and `both` is late too. So it is in 2800020041, after two reroutes; that seed passed before the clock fixes of the last pass.
 In 2800004099 a venue steps while a core router is paused, and one frame is muted. These three were not traced.
 
-**Tests.** `drills.KnownIssue.seed-8100008513`, `seed-2600710037`, `seed-2800004099` and `seed-8300028755` are expected to fail. The first is like 2400115289, and the last, a late mute after a far venue's blip, was not traced.
+**Tests.** `drills.seed-8100008513`, `seed-2600710037`, `seed-2800004099` and `seed-8300028755` were expected to fail. The first is like 2400115289, and the last, a late mute after a far venue's blip, was not traced.
 Seeds 900002279 and 2400115289 pass since their plants take longer to start, which moved their noise. Nothing was fixed for them.
 
 Seed 8300028755 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
+With one other seed of six for its noise, the first fails as it did. That is `drills.reroute-ends-as-a-venue-steps`.
+
+**Later.** The drills that were expected to fail here pass since links are crossed [at every beat](../every-beat.md), unless they are still named `KnownIssue`.
+Two of them pass by chance. With 47 other seeds for its noise, 8100008513 fails with 12, where it failed with 14, and 2800004099 with one.
+Those are **open**, as `drills.KnownIssue.brief-reroute-*` and `venue-steps-beside-a-pause`. Seed 2600710037 passed with all 47.

@@ -5,8 +5,8 @@ Each such salvo is rescheduled, and its record gives the frame on which it cut. 
 
 | How it shows | Cause | Test |
 |---|---|---|
-| With five replicas, 5 of 40 big salvos missed when the leader froze within 8 ms of them, and none of 40 when it was killed. | A follower and the leader are no majority, so only the leader knows of the commit. The entry then waits for an election. | `drills.KnownIssue.leader-of-five-freezes` |
 | Cold takes miss for 1 to 1.5 s after a venue's links grow by 100 ms. | The frame is named from the delays that were last measured. | `drills.KnownIssue.salvo-as-a-link-grows` |
 | With some node stalling for 20 to 200 ms every second, 4 of 50 big salvos failed on one seed, and 16 of 100 on another. | A margin covers only stalls that have become a habit, and two frames at most. | `drills.KnownIssue.salvo-as-a-source-stalls` |
 
-Followers that told each other what they hold would mend the first. Naming the frame only once the nodes have the media would mend the second, and stalls that begin before that. [Neither was built](../time-to-mend.md).
+Naming the frame only once the nodes have the media would mend the first, and stalls that begin before that. [It was not built](../time-to-mend.md).
+A third cause, [with five replicas](commit-of-five-waits-for-an-election.md), is fixed.

@@ -13,3 +13,5 @@ spdlog's own asynchronous logger was not used: it joins its thread at exit, and 
 **Cost.** One thread and up to 512 KiB a process. SIGKILL loses what is queued. The C library still writes a failed assertion itself, and `main` the cause of a failed start, so a process that is already dying can wait there for its reader.
 
 **Tests.** `launch.LineQueue.*` and `launch.ProcessLogDeathTest.*`.
+
+The last line of a process that ended on an error still went straight to standard error, so it could wait there for good. It now takes the same queue: `cli.StalledReader`.

@@ -15,4 +15,8 @@ put three messages in a blip, but takes more wake-ups in every router.
 
 **Guessed wrongly.** That the three were independent, so that only trusting the word would help. And the first test for a queue compared arrival times, which a switch's correction can put out of order.
 
-**Tests.** `drills.noise-on-a-long-link`. `drills.KnownIssue.late-pair-on-a-long-link` is expected to fail.
+**Tests.** `drills.noise-on-a-long-link`. `drills.late-pair-on-a-long-link` is expected to fail.
+
+With seed 9 the same drill mutes as `clock_unconfirmed`. That was not traced, and `drills.unconfirmed-on-a-long-link` is expected to fail.
+
+**Later.** The drills that were expected to fail here pass since links are crossed [at every beat](../every-beat.md), unless they are still named `KnownIssue`.

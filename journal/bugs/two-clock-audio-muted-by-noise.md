@@ -32,7 +32,7 @@ then played misaligned (`drills.room-blips-far-out`).
 a router's step. The 600 of 8 to 20 ms misaligned nothing, before or after. The 600 shorter ones misaligned 28 frames before and 16 after, since long links are crossed more often.
 
 **What is left** is **open**. A stall of the other plane [still mutes beside a router's step](router-step-mutes-on-a-busy-host.md), as does noise as large as the step.
-So can noise in both planes at once, on a link offset with no slot to spare (`drills.KnownIssue.noise-in-both-planes`). The search found that as seed 610073669, and 4 of 500 runs of 14 s on its plant show it.
+So can noise in both planes at once, on a link offset with no slot to spare (`drills.noise-in-both-planes`). The search found that as seed 610073669, and 4 of 500 runs of 14 s on its plant show it.
 We see no safe fix. When the frame is due, the latest exchange in each plane was late, which is also all that a step in the source would have shown by then. To wait longer makes the frame late,
 and to admit only routes with a slot to spare refuses some that play. A link offset one slot longer avoids it.
 
@@ -42,3 +42,5 @@ and to admit only routes with a slot to spare refuses some that play. A link off
 The same faults passed on all of 100 other seeds, so we take it for a coincidence of noise.
 
 Seed 1310002175 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
+
+**Later.** The drills that were expected to fail here pass since links are crossed [at every beat](../every-beat.md), unless they are still named `KnownIssue`.

@@ -6,6 +6,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "host/faults/json_fields.h"
+#include "lab/drill/steps.h"
 #include "lab/judge/as_run_log.h"
 
 namespace fabric::lab {
@@ -17,13 +18,16 @@ constexpr Nanos kTimeToAgree = 30s;  // a replica that has long been back asks o
 
 class LogReader {
  public:
-  LogReader(const Plant& plant, Harness& harness) : plant_(plant), harness_(harness) {
-    for (const ProcessId replica : plant.replicas) {
+  LogReader(const Plant& plant, Harness& harness) : plant_(plant), harness_(harness) {}
+
+  bool find_replicas() {
+    for (const ProcessId replica : plant_.replicas) {
       const auto clock = get(replica, "/api/v1/plant", false);
       if (!clock || !get(replica, "/api/v1/as-run?limit=1")) continue;
       if (until_.empty()) until_ = parse_json(*clock).at("time").as_string();
       replicas_.push_back(replica);
     }
+    return !replicas_.empty();
   }
 
   // Those that the drill has left with a quorum.
@@ -47,16 +51,10 @@ class LogReader {
 
  private:
   std::optional<std::string> get(ProcessId replica, const std::string& target, bool confirmed = true) {
-    bool is_answered = false;
-    std::optional<std::string> body;
-    harness_.request(replica, {"GET", target}, [&](std::optional<web::Response> response) {
-      is_answered = true;
-      if (response && response->status == 200 &&
-          (!confirmed || response->headers["fabric-confirmed"] == "true"))
-        body = std::move(response->body);
-    });
-    while (!is_answered) harness_.run_until(harness_.now() + 1ms);
-    return body;
+    auto reply = await_reply(harness_, replica, {"GET", target});
+    if (!reply || reply->status != 200 || (confirmed && reply->headers["fabric-confirmed"] != "true"))
+      return std::nullopt;
+    return std::move(reply->body);
   }
 
   const Plant& plant_;
@@ -87,15 +85,20 @@ std::string difference(const LogAsRead& first, const LogAsRead& second) {
 
 }  // namespace
 
-std::vector<Violation> audit_as_run(const Plant& plant, Harness& harness, Judge& judge, bool wipe) {
-  const TrueTime until = harness.now() - kTimeToReport;
+std::vector<Violation> audit_as_run(const Plant& plant, Harness& harness, Judge& judge, TrueTime end,
+                                    bool wipe) {
+  const TrueTime until = end - kTimeToReport;
   LogReader reader(plant, harness);
-  if (reader.replicas().empty()) return {};
   std::vector<Violation> violations;
   const auto check = [&](const char* kind, const std::function<std::string()>& fault) {
     if (const std::string what = reader.await(fault); !what.empty())
       violations.push_back({"P1", kind, "the as-run log", 0, what});
   };
+  if (!reader.find_replicas()) {
+    for (const ProcessId replica : plant.replicas) harness.start(replica);  // if the drill has left it dead
+    check("log_unread", [&] { return reader.find_replicas() ? "" : "no replica with a quorum gave it"; });
+  }
+  if (!violations.empty()) return violations;
   LogAsRead log;
   check("logs_differ", [&] {
     log = reader.read(reader.replicas().front());

@@ -6,6 +6,7 @@
 namespace fabric::lab {
 
 // After the judge has finished. With `wipe`, one replica then loses its disk, and must get the same log back.
-std::vector<Violation> audit_as_run(const Plant& plant, Harness& harness, Judge& judge, bool wipe);
+std::vector<Violation> audit_as_run(const Plant& plant, Harness& harness, Judge& judge, TrueTime end,
+                                    bool wipe);
 
 }  // namespace fabric::lab

@@ -93,6 +93,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
   drill.keeps_editions = fields.flag("keeps_editions");
+  drill.heals = fields.flag("heals");
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);

@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request", "apply"};
 constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",   "start",
                                          "pause", "resume",     "save_disk", "hand_over"};
-constexpr std::string_view kDisks[] = {"old", "empty", "corrupt"};
+constexpr std::string_view kDisks[] = {"old", "empty", "corrupt", "worn"};
 
 std::optional<std::size_t> position(std::span<const std::string_view> words, std::string_view word) {
   const auto found = std::ranges::find(words, word);
@@ -95,7 +95,7 @@ ProcessChange read_change(const Plant& plant, JsonFields& fields, ProcessChange:
   }
   if (const auto disk = kind <= ProcessChange::Kind::start ? fields.text("disk") : std::nullopt) {
     const auto found = position(kDisks, *disk);
-    if (!found) throw std::invalid_argument("\"disk\" must be old, empty or corrupt");
+    if (!found) throw std::invalid_argument("\"disk\" must be old, empty, corrupt or worn");
     change.disk = static_cast<DiskChange>(*found + 1);
   }
   if (kind == ProcessChange::Kind::hand_over) {

@@ -11,6 +11,7 @@
 #include "host/faults/json_fields.h"
 #include "host/runtime/pin.h"
 #include "lab/drill/as_run_audit.h"
+#include "lab/drill/healing.h"
 #include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
@@ -77,6 +78,17 @@ std::optional<Nanos> await_live(Harness& harness, Clients& clients, const Judge&
 }
 
 }  // namespace
+
+std::optional<web::Response> await_reply(Harness& harness, ProcessId to, web::Request request) {
+  bool is_answered = false;
+  std::optional<web::Response> reply;
+  harness.request(to, std::move(request), [&](std::optional<web::Response> response) {
+    is_answered = true;
+    reply = std::move(response);
+  });
+  while (!is_answered) harness.run_until(harness.now() + 1ms);
+  return reply;
+}
 
 std::size_t ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) {
   const auto await_replies = [&](TrueTime give_up) {
@@ -152,6 +164,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
       await_live(harness, clients, judge, drill.cpus ? kLongestSqueezedStart : kLongestStart);
   if (watch_host) harness.watch_host();
   harness.run_until(harness.now() + drill.warm_up);
+  std::optional<Healing> healing;
+  if (audits && drill.heals) healing.emplace(plant, drill, harness);
 
   const Usage before = harness.usage();
   const TrueTime begin = harness.now();
@@ -186,7 +200,9 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
   if (!audits) return report;
   // Here, since it lets time pass, and the clients still have timers.
-  for (const Violation& violation : audit_as_run(plant, harness, judge, drill.seed % kSeedsPerWipe == 0))
+  for (const Violation& violation : healing ? healing->await() : std::vector<Violation>())
+    add_violation(report, violation);
+  for (const Violation& violation : audit_as_run(plant, harness, judge, end, drill.seed % kSeedsPerWipe == 0))
     add_violation(report, violation);
   return report;
 }

@@ -15,4 +15,7 @@ boost::json::object report_head(const Plant& plant, const Drill& drill, bool sim
 boost::json::object report_findings(const Verdict& verdict, const Usage& spent, Nanos length,
                                     std::size_t unasked);
 
+// Lets time pass until the request is answered, or has timed out.
+std::optional<web::Response> await_reply(Harness& harness, ProcessId to, web::Request request);
+
 }  // namespace fabric::lab

@@ -13,6 +13,7 @@ enum class DiskChange : std::uint8_t {
   old,
   empty,
   corrupt,
+  worn,  // only the as-run log is damaged
 };
 
 struct Usage {

@@ -132,6 +132,7 @@ void PlantProcesses::change_disk(ProcessId replica, DiskChange change) {
   const std::string& name = plant_.processes[replica].name;
   const fs::path disk = runtime::data_path(dir_, name);
   const fs::path saved = dir_ / ("saved-" + name);
+  if (change == DiskChange::worn) throw std::invalid_argument("only a simulated disk can be worn");
   if (change == DiskChange::corrupt) return scribble_on(disk);
   fs::remove_all(change == DiskChange::save ? saved : disk);
   if (change == DiskChange::old && fs::exists(saved)) fs::copy(saved, disk, fs::copy_options::recursive);

@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kLaunchSpread = 20ms;
 constexpr Nanos kTimeToStart = 100ms;
 constexpr Nanos kTimeToStop = 2s;
+constexpr Nanos kHungWrite = 5s;  // a disk that is so slow holds up the as-run log too
 
 class SimulatedPlant final : public Harness {
  public:
@@ -19,6 +20,7 @@ class SimulatedPlant final : public Harness {
       : world_(plant, seed, start,
                [this](const Plant& own, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
                  options.as_run.storage = as_run_disk(id);
+                 options.as_run.writer = as_run_writer(id);
                  return start_role(own, id, io, at, options);
                }) {
     world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
@@ -47,6 +49,7 @@ class SimulatedPlant final : public Harness {
 
   void inject(const Fault& fault) override {
     world_.inject(fault);
+    if (fault.kind == FaultKind::disk_slow && fault.amount >= kHungWrite) hangs_.push_back(fault);
     if (fault.kind != FaultKind::disk_full) return;
     for (const ProcessId id : fault.targets) {
       at(std::max(now(), fault.start), [this, id] { as_run_disk(id)->set_full(true); });
@@ -63,7 +66,10 @@ class SimulatedPlant final : public Harness {
   }
   HoldUps hold_ups() override { return hold_ups_; }
   void start(ProcessId process) override { world_.start(process); }
-  void kill(ProcessId process, bool power_loss) override { world_.kill(process, power_loss); }
+  void kill(ProcessId process, bool power_loss) override {
+    as_run_work_.erase(process);
+    world_.kill(process, power_loss);
+  }
   void set_paused(ProcessId process, bool paused) override { world_.set_paused(process, paused); }
 
   void hand_over(ProcessId node, std::optional<Nanos> life) override {
@@ -81,6 +87,7 @@ class SimulatedPlant final : public Harness {
     if (change == DiskChange::save) saved_as_run_[replica] = as_run;
     if (change == DiskChange::old) as_run = saved_as_run_[replica];
     if (change == DiskChange::empty) as_run = {};
+    if (change == DiskChange::worn) as_run.damage_latest();
   }
 
   void take_edition(const Plant& edition) override {
@@ -102,6 +109,22 @@ class SimulatedPlant final : public Harness {
     return as_run_disks_.try_emplace(id, std::make_shared<as_run::MemoryStorage>()).first->second;
   }
 
+  as_run::Options::Thread as_run_writer(ProcessId id) {
+    const std::weak_ptr life = as_run_work_[id] = std::make_shared<TrueTime>();
+    return [this, id, life](const std::function<void()>& work) {
+      const auto done = life.lock();
+      if (!done) return;
+      for (const Fault& hang : hangs_) {
+        if (hang.active(now()) && std::ranges::count(hang.targets, id) != 0)
+          *done = std::max(*done, now() + hang.amount);
+      }
+      if (*done < now()) return work();
+      at(*done, [life, work] { life.expired() ? void() : work(); });
+    };
+  }
+
+  std::vector<Fault> hangs_;
+  std::map<ProcessId, std::shared_ptr<TrueTime>> as_run_work_;  // when each living process's is done
   std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> as_run_disks_;
   std::map<ProcessId, as_run::MemoryStorage> saved_as_run_;
   Simulation world_;

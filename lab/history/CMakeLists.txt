@@ -1,1 +1,1 @@
-fabric_library(history fabric_faults Boost::url)
+fabric_library(history fabric_faults fabric_judge Boost::url)

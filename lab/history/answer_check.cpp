@@ -6,6 +6,7 @@
 #include <boost/url/pct_string_view.hpp>
 
 #include "host/faults/json_fields.h"
+#include "lab/judge/ledger.h"
 #include "lab/judge/reading.h"
 
 namespace fabric::lab {
@@ -37,14 +38,9 @@ void AnswerCheck::record(const Exchange& exchange, bool confirmed) {
   const auto answer = [&] { return Answer{exchange.due, exchange.answered, parse_json(exchange.reply)}; };
   if (exchange.target == "/api/v1/destinations" && confirmed) lists_.push_back(answer());
   const bool posted = exchange.method == "POST";
-  if (posted && exchange.target == "/api/v1/locks") {
-    first_lock_ = std::min(first_lock_, exchange.due);
-    const auto lock = parse_json(exchange.body);
-    for (const auto& name : reading::items(field(lock, "destinations"))) {
-      TrueTime& first = first_lock_of_.try_emplace(text(name), exchange.due).first->second;
-      first = std::min(first, exchange.due);
-    }
-  }
+  const bool locks = posted && exchange.target == "/api/v1/locks";
+  if (locks) first_lock_ = std::min(first_lock_, exchange.due);
+  if (locks || exchange.target == "/api/v1/unlock") holds_.record(exchange, parse_or_null(exchange.reply));
   if (!exchange.target.starts_with(kSalvos) && exchange.target != "/api/v1/undo") return;
   if (posted && exchange.status == 400) return;
 
@@ -111,9 +107,8 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
   // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it on its
   // frame.
   TrueTime wanted_by = std::max(due + kClockSlack, first.until);
-  const auto locked = first_lock_of_.find(destination.name);
   if (field(first.json, "action") == "fire" && field(salvo.request, "override") != true &&
-      locked != first_lock_of_.end() && locked->second < wanted_by) {
+      holds_.lock(id).may_be_on({salvo.sent, wanted_by})) {
     const auto played = std::ranges::find(
         salvo.accepted, true, [&](const Answer& answer) { return has_played(answer.json, route); });
     if (played != salvo.accepted.end() && field(played->json.at("routes").at(route), "renamed") != true)

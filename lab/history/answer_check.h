@@ -6,6 +6,7 @@
 
 #include "lab/history/linearize.h"
 #include "lab/judge/evidence.h"
+#include "lab/judge/holds.h"
 #include "lab/judge/verdict.h"
 
 namespace fabric::lab {
@@ -47,8 +48,8 @@ class AnswerCheck {
   const Plant& plant_;
   std::map<std::string, Salvo> salvos_;
   std::vector<Answer> lists_;
-  TrueTime first_lock_ = TrueTime::max();          // a lock cancels takes too
-  std::map<std::string, TrueTime> first_lock_of_;  // by destination
+  TrueTime first_lock_ = TrueTime::max();  // a lock cancels takes too
+  Holds holds_{plant_};
 };
 
 }  // namespace fabric::lab

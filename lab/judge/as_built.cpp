@@ -70,7 +70,10 @@ Paths paths_as_built(const Plant& plant) {
   for (ProcessId id = 0; id < unsure.size(); ++id) {
     const Process& process = plant.processes[id];
     const Nanos lean = lean_of(unsure[id]);
-    paths.set_lean(id, {process.flows.empty() ? 0ns : lean, process.destinations.empty() ? 0ns : lean});
+    // A plant that is being drawn has no destinations yet, and any node may be given some.
+    const bool outputs =
+        plant.destinations.empty() ? process.role == Role::node : !process.destinations.empty();
+    paths.set_lean(id, {process.flows.empty() ? 0ns : lean, outputs ? lean : 0ns});
   }
   return paths;
 }

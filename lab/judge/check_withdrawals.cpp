@@ -71,6 +71,20 @@ void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
   }
 }
 
+// An unlock binds as soon as a take could cut, which allows for the last commits that a fault has slowed.
+void check_release(Hearing& hearing, const Take& take, const std::string& where) {
+  const Salvo& salvo = *take.salvo;
+  if (!salvo.saved || !salvo.asked_frame || !(take.unchanged || take.kept_out)) return;
+  const TrueTime due = hearing.tapes[*take.destination].due(take.named.back());
+  const Window ever{TrueTime::min(), due};
+  const Nanos notice = 150ms + 3 * hearing.reach + hearing.faults.clock_error(ever) +
+                       (hearing.faults.any(ever) || !hearing.options.strict ? 5s : 0s);
+  // One that is asked for later can still meet a take that is not known to have cut.
+  if (hearing.ledger.holds.lock(*take.destination).may_be_on({due - notice, TrueTime::max()})) return;
+  hearing.accuse("P2", "not_released", where, due,
+                 fmt::format("salvo {} yielded to a lock that had been lifted in good time", salvo.id));
+}
+
 // When the first cancel or lock that may have met the take was sent.
 TrueTime first_stop(const Hearing& hearing, const Take& take) {
   TrueTime first = take.salvo->cancel_sent.value_or(TrueTime::max());
@@ -130,6 +144,7 @@ void check_withdrawals(Hearing& hearing) {
       if (!take.destination || take.named.empty()) continue;
       const std::string& where = hearing.plant.destinations[*take.destination].name;
       check_lock(hearing, take, where);
+      check_release(hearing, take, where);
       if (take.stopped && take.fired && !take.withdrawn()) {
         hearing.accuse("P2", "false_stop", where, salvo.due,
                        fmt::format("a lock said that it had stopped salvo {}, which cut", salvo.id));

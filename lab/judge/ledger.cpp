@@ -341,6 +341,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     take.state = std::max(take.state, state);
     take.replaced |= field(routes[i], "replaced") == true;
     take.unchanged |= field(routes[i], "unchanged") == true;
+    take.kept_out |= text(field(routes[i], "reason")).find("would have put other") != std::string_view::npos;
     take.said_cut |= std::ranges::any_of(items(field(routes[i], "levels")), [](const json::value& level) {
       return number(field(level, "frame")).has_value();
     });

@@ -31,6 +31,7 @@ struct Take {
   bool at_start = false;              // that was as its node started again, which shows nothing of its frame
   bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
   bool unchanged = false;             // an answer said that a lock left it no cut to make
+  bool kept_out = false;              // or that a lock had it skipped on its frame
   bool said_cut = false;              // an answer gave the frame on which a level cut
   bool stopped = false;               // an answer said that it was cancelled, with no doubt
   bool stray_level = false;           // the request names one that the destination lacks

@@ -65,6 +65,20 @@ void add_cues(Pen& pen, int recovered, int doomed) {
   }
 }
 
+// It requires a route at each node.
+void add_whole_cue(Pen& pen, int recovered) {
+  const int sent = pen.roll(100, 2200);
+  const int first = pen.roll(1, 2);
+  const int second = pen.roll(3, 4);
+  pen.begin("salvo", at_ms(sent));
+  pen.add(R"(id = "s{}", require = "all", scheduled_in_ms = {})", ++pen.salvos,
+          pen.roll(300, recovered + 3000 - sent));
+  pen.add(R"(routes = [{{ destination = "mon{0}", source = "cam{2}" }}, )"
+          R"({{ destination = "mon{1}", source = "cam{2}" }}])",
+          first, second, pen.roll(1, 4));
+  pen.end();
+}
+
 }  // namespace
 
 // One process is away over the change. Takes go on, of the new source too, and none is refused in the end.
@@ -183,6 +197,11 @@ void write_recovery(Pen& pen) {
   post(pen, at_ms(10'500), "unlock", R"(id = "unlock", destinations = ["mon1", "mon2", "mon3", "mon4"])");
   add_takes(pen, 11'000, 11'500, kMustPass);
   pen.longest = 10s;
+  // These come last, so that each seed keeps what it drew before.
+  if (!restores && pen.dice.chance(0.5)) add_whole_cue(pen, kRecovered);
+  const int monitor = pen.roll(1, 4);
+  if (pen.dice.chance(0.3)) add_lock(pen, at_ms(pen.roll(400, 2200)), "lifted", monitor + monitor % 2);
+  if (pen.dice.chance(0.3)) add_lock(pen, at_ms(kRecovered + pen.roll(0, 1500)), "soon", monitor);
 }
 
 }  // namespace fabric::lab

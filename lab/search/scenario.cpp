@@ -251,7 +251,10 @@ class Author : Pen {
 
 Scenario make_scenario(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
-  return theme.author != nullptr ? theme.author(seed) : Author(seed).write();
+  Scenario scenario = theme.author != nullptr ? theme.author(seed) : Author(seed).write();
+  if (theme.heals && seed >= kFirstHealedSeed)
+    scenario.drill.insert(scenario.drill.find("seed = "), "heals = true\n");
+  return scenario;
 }
 
 }  // namespace fabric::lab

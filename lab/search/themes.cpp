@@ -2,6 +2,7 @@
 
 #include "lab/search/clock_scenario.h"
 #include "lab/search/cue_themes.h"
+#include "lab/search/disk_themes.h"
 #include "lab/search/edition_themes.h"
 #include "lab/search/log_themes.h"
 #include "lab/search/phrases.h"
@@ -286,7 +287,7 @@ constexpr Theme kThemes[] = {
     {"dead-node", write_dead_node},
     {"absences", write_absences},
     {"lossy-plane", write_lossy_plane},
-    {.name = "old-disks", .write = write_old_disks, .alone = true},
+    {.name = "old-disks", .write = write_old_disks, .alone = true, .heals = false},
     {"hostile", write_hostile},
     {"weather", write_weather},
     {"far-venue", write_nothing, 100},
@@ -300,11 +301,15 @@ constexpr Theme kThemes[] = {
     {.name = "full-links", .write = write_full_links, .alone = true, .capacity = "2.4Mbit/s"},
     {.name = "missed-apply", .write = write_missed_apply, .alone = true},
     {.name = "recovery", .write = write_recovery, .alone = true},
-    {.name = "absent-and-lossy", .author = make_repair_scenario},
+    {.name = "absent-and-lossy", .author = make_repair_scenario, .heals = false},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
     {"rolling-restart", write_rolling_restart},
     {.name = "full-disks", .write = write_full_disks, .alone = true},
     {.name = "removal", .write = write_removal, .alone = true},
+    {"bad-disks", write_bad_disks},
+    {"power-cuts", write_power_cuts},
+    {.name = "full-restore", .write = write_full_restore, .alone = true, .capacity = "2.4Mbit/s"},
+    {.name = "long-history", .write = write_long_history, .alone = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -315,11 +320,12 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-  const std::size_t choices = seed < 500'000'000       ? 13
-                              : seed < 1'000'000'000   ? 20
-                              : seed < 2'000'000'000   ? 23
-                              : seed < 100'000'000'000 ? 24
-                                                       : std::size(kThemes) - 2;
+  const std::size_t choices = seed < 500'000'000        ? 13
+                              : seed < 1'000'000'000    ? 20
+                              : seed < 2'000'000'000    ? 23
+                              : seed < 100'000'000'000  ? 24
+                              : seed < kFirstHealedSeed ? 27
+                                                        : std::size(kThemes) - 2;
   Dice dice(seed, 4);
   return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }

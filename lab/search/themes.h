@@ -18,7 +18,10 @@ struct Theme {
   bool crowded = false;    // a fault may leave too many salvos under way at once to try all their orders
   bool half_rate = false;  // its sources and destinations have one frame for two of the house's
   bool keeps_editions = false;
+  bool heals = true;  // to two sound planes, with no help from an operator
 };
+
+inline constexpr std::uint64_t kFirstHealedSeed = 900'000'000'000;
 
 std::span<const Theme> themes();
 const Theme& theme_of(std::uint64_t seed);

@@ -8,7 +8,7 @@ namespace {
 
 // Between one link's exchanges.
 constexpr Nanos kWarmingPeriod = 8ms;
-constexpr Nanos kInnerPeriod = kShortestBlip - 300us;  // at most, with a late wake-up to spare
+constexpr Nanos kInnerPeriod = kShortestBlip - 300us;  // at most, at a source that is joined to no other
 constexpr Nanos kOuterPeriod = 40ms;                   // on a link that no two sources' clocks depend on
 constexpr Nanos kTightPeriod = 2500us;
 
@@ -42,7 +42,10 @@ bool leads_to_outputs(const Plant& plant, ProcessId self, const Port& port) {
 }  // namespace
 
 Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed)
-    : duty_(duty_of(plant.processes[self])), tick_(assumed.tick), beats_(beats_of(plant, self)) {
+    : duty_(duty_of(plant.processes[self])),
+      tick_(assumed.tick),
+      beats_(beats_of(plant, self)),
+      several_sources_(std::ranges::count(plant.processes, Duty::source, duty_of) > 1) {
   const std::vector<Port>& ports = plant.processes[self].ports;
   for (PortId port = 0; port < ports.size(); ++port) {
     if (!joins_sources(plant, ranking, plant.links[ports[port].link])) continue;
@@ -50,9 +53,6 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
     if (is_brisk(plant, ranking, plant.links[ports[port].link])) tight_ = brisk_ |= std::uint64_t{1} << port;
     if (duty_ != Duty::router || plant.processes[ports[port].peer].role != Role::router) continue;
     if (leads_to_outputs(plant, self, ports[port])) gated_ |= std::uint64_t{1} << port;
-    const Link& link = plant.links[ports[port].link];
-    if (link.a_to_b.steady + link.b_to_a.steady >= kShortTrip || borders_a_site(plant, ranking, link))
-      dense_ |= ~brisk_ & std::uint64_t{1} << port;
   }
   if (duty_ != Duty::source && watched_ == 0) return;
   rates_ = {plant.house_rate};
@@ -62,50 +62,40 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
 }
 
 void Asker::carry_on(const Asker& other, std::uint64_t ports) {
-  for (const auto mask : {&Asker::watched_, &Asker::gated_, &Asker::brisk_, &Asker::dense_})
+  for (const auto mask : {&Asker::watched_, &Asker::gated_, &Asker::brisk_})
     this->*mask |= other.*mask & ports;
   if (rates_.empty() && watched_ != 0) rates_ = other.rates_;
 }
 
 void Asker::close(PortId port) {
-  for (std::uint64_t* mask : {&watched_, &gated_, &brisk_, &dense_, &tight_, &wary_})
-    *mask &= ~(std::uint64_t{1} << port);
+  for (std::uint64_t* mask : {&watched_, &gated_, &brisk_, &tight_}) *mask &= ~(std::uint64_t{1} << port);
 }
 
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
   const Nanos since_end = since_part_end(time, duty_ == Duty::source && awaits_middles_ ? 2 : 1);
   if (duty_ == Duty::source) ask_parents(now, since_end, neighbours, hurry);
-  const Nanos to_beat = watched_ != 0 ? until_beat(time) : tick_;
-  // At a source's usual pace one lost Sync leaves a gap that could hide a blip, and one each way mutes. While
-  // one link loses them, the sound often rests on the other alone.
-  const bool lossy = duty_ == Duty::source && std::ranges::any_of(neighbours, [now](const Neighbour& each) {
-                       return each.is_lossy(now);
-                     });
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Neighbour& neighbour = neighbours[port];
     const bool watched = (watched_ >> port & 1) != 0;
     neighbour.set_watched(watched);
     const Nanos since = abs(now - neighbour.asked());
-    const bool last_beat =
-        since + tick_ > kInnerPeriod && since + std::max(to_beat, tick_ / 2) > kInnerPeriod;
-    const bool each_beat =
-        (lossy || ((brisk_ | dense_ | wary_) >> port & 1) != 0) && since + tick_ / 2 >= kTightPeriod;
+    const bool on_beat =
+        watched && several_sources_ ? since + tick_ / 2 >= kTightPeriod : since + tick_ > kInnerPeriod;
     if (neighbour.answers()) {
-      // A source that steps back asks late, and it is the answers that would show the step.
-      if (neighbour.is_source() && last_beat && abs(now - neighbour.heard()) < kLinkTimeout)
+      // A source that stalls or steps back asks late, and it is the answers that would show a step.
+      if (neighbour.is_source() && on_beat && abs(now - neighbour.heard()) < kLinkTimeout)
         neighbour.send_sync(now);
     } else if ((tight_ >> port & 1) != 0) {
       // Twice after a frame's end, and again after its middle, in case noise spoils one.
       const Nanos period = since_end < 2 * kToRead ? kToRead * 3 / 4 : kTightPeriod;
-      if (!neighbour.followed_up() || since >= period || each_beat ||
-          is_before_end(now, since_end, neighbour))
+      if (!neighbour.followed_up() || since >= period || on_beat || is_before_end(now, since_end, neighbour))
         neighbour.send_sync(now, Neighbour::Haste::follow_up);
     } else if (watched && duty_ == Duty::router && is_before_end(now, since_end, neighbour)) {
       // Confirmation of the frame goes no further until this has agreed.
       neighbour.send_sync(now,
                           (gated_ >> port & 1) != 0 ? Neighbour::Haste::follow_up : Neighbour::Haste::none);
     } else if (watched || duty_ == Duty::source
-                   ? last_beat || each_beat
+                   ? on_beat
                    : due(now, neighbour.asked(), outer_period(now, neighbour, hurry))) {
       neighbour.send_sync(now);
     }
@@ -155,18 +145,6 @@ Nanos Asker::outer_period(LocalTime now, const Neighbour& neighbour, bool hurry)
   const bool warming = (!link.ready() || link.slipping()) && abs(now - neighbour.heard()) < kLinkTimeout;
   if (warming || hurry) return kWarmingPeriod;
   return duty_ == Duty::router && neighbour.holds_advert() ? kOuterPeriod / 2 : kOuterPeriod;
-}
-
-// A router answers its sources at every beat. Links between routers need fewer.
-Nanos Asker::until_due(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours) const {
-  PlantTime due = PlantTime::max();
-  for (const Rate rate : rates_)
-    due = std::min(due, beats_.next_after(frame_start(frame_at(time - kPastEnd, rate) + 1, rate) + kPastEnd));
-  for (PortId port = 0; port < neighbours.size(); ++port) {
-    if ((watched_ >> port & 1) != 0)
-      due = std::min(due, beats_.latest_by(time - abs(now - neighbours[port].asked()) + kInnerPeriod));
-  }
-  return std::max((tight_ | dense_ | wary_) != 0 ? time : due, beats_.next_after(time)) - time;
 }
 
 // An end counts once it has plainly passed.

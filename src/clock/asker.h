@@ -26,21 +26,10 @@ class Asker {
   // At a source, while a hurried picture waits for confirmation of its middle, and not of the frame's end.
   void await_middles(bool on) { awaits_middles_ = on; }
 
-  // While one plane objects, a gap in the other mutes. So links that join sources are crossed at every beat,
-  // which leaves a late wake-up most of the shortest blip.
-  void set_wary(bool on) { wary_ = on ? watched_ : 0; }
-
   Nanos until_beat(PlantTime time) const { return beats_.next_after(time) - time; }
-
-  // Until the next beat at which a router with no sources of its own must ask.
-  Nanos until_due(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours) const;
 
   Duty duty() const { return duty_; }
   bool has_brisk_link() const { return brisk_ != 0; }
-
-  // A long link is crossed at every beat, so that a late message can be told from a step without a round
-  // trip. So is one that borders a site, since the way out may be cut just when a blip needs it.
-  bool is_dense(PortId port) const { return (dense_ >> port & 1) != 0; }
 
   // Whether the end or the middle of a frame lies between the two.
   bool is_awaited(PlantTime before, PlantTime time) const;
@@ -48,7 +37,8 @@ class Asker {
   // Until the links should next be asked or read, to show a step as soon after a frame's end as they can.
   Nanos until_frame_end(PlantTime time) const;
 
-  // The ports whose links join sources.
+  // The ports whose links join sources. They are crossed at every beat, so that the shortest blip meets two
+  // messages each way, and a late wake-up leaves no gap that could hide one.
   std::uint64_t watched() const { return watched_; }
 
  private:
@@ -61,12 +51,11 @@ class Asker {
   Duty duty_;
   Nanos tick_;
   Grid beats_;
+  bool several_sources_;  // with one source node, no route has two clocks
   std::uint64_t watched_ = 0;
   std::uint64_t gated_ = 0;  // of those, where the far end holds media's confirmation back
   std::uint64_t brisk_ = 0;  // of those, which are always tight
-  std::uint64_t dense_ = 0;  // and of the others, which are crossed at every beat
   std::uint64_t tight_ = 0;
-  std::uint64_t wary_ = 0;
   bool awaits_middles_ = false;
   std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs
   LocalTime asked_;

@@ -133,6 +133,13 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     note_slip(now, port, *waver);
     witness_.allow_no_excuse(port);
   }
+  if (const auto late = neighbour.take_late(); late && asker_.duty() == Duty::source) {
+    const auto [came, excess] = *late;
+    if (const auto other = stalls_.on_late({port, came, excess}, neighbour.link().tolerance())) {
+      for (const PortId each : {port, *other})
+        neighbours_[each].note_outage(came - kShortestBlip - to_nanos(excess), now);
+    }
+  }
   // It may have been excused for looking like a reroute at first.
   if (const auto run = neighbour.take_late_run(); run && judges_lateness(neighbour) && locked())
     witness_.on_slip(now, port, plant_time(run->from), run->lateness, false);
@@ -193,7 +200,8 @@ bool Clock::judges_lateness(const Neighbour& neighbour) const {
 void Clock::note_lateness(LocalTime now, PortId port) {
   const Neighbour& neighbour = neighbours_[port];
   if (!judges_lateness(neighbour) || !neighbour.link().ready()) return;
-  if (const auto late = neighbour.step_detector().steadily_late(neighbour.link(), asker_.is_dense(port)))
+  const bool dense = (asker_.watched() >> port & 1) != 0;
+  if (const auto late = neighbour.step_detector().steadily_late(neighbour.link(), dense))
     note_slip(now, port, *late, false);
 }
 
@@ -235,6 +243,17 @@ void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
   neighbours_.at(port).on_sent(token, left);
 }
 
+std::optional<clock::Exchange> Clock::take_round_trip(PortId port) {
+  std::optional<clock::Exchange> exchange = neighbours_[port].take_round_trip();
+  if (!exchange || !locked()) return exchange;
+  const auto [here, there] = exchange->in;
+  if (const clock::Timescale* theirs = neighbours_[port].timescale(here)) {
+    const PlantTime sent = theirs->slew.apply(theirs->base.value_at(there));
+    exchange->seeming_tilt = plant_time(here) - sent - exchange->round_trip / 2;
+  }
+  return exchange;
+}
+
 void Clock::set_rank(LocalTime /*now*/, std::uint8_t priority, bool insist) {
   follower_.election().set_rank(priority, insist);
 }
@@ -245,8 +264,6 @@ void Clock::poll(LocalTime now) {
   if (measured_) leaps_.explain(custody_.through());
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (due || news_) update(now, due);
-  asker_.set_wary(2 * assumed_.longest_link >= kShortTrip &&
-                  partitions_.least_slip_heard(now - kMending).has_value());
   asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns || asks_often_);
   testify(now);
 }
@@ -264,8 +281,7 @@ void Clock::update(LocalTime now, bool due) {
 }
 
 std::optional<Nanos> Clock::until_due(LocalTime now, PlantTime time) const {
-  if (keeps_beat(now)) return asker_.until_beat(time);
-  return asker_.watched() != 0 ? std::optional(asker_.until_due(now, time, neighbours_)) : std::nullopt;
+  return asker_.watched() != 0 || keeps_beat(now) ? std::optional(asker_.until_beat(time)) : std::nullopt;
 }
 
 bool Clock::keeps_beat(LocalTime now) const {
@@ -283,6 +299,7 @@ void Clock::watch(LocalTime now) {
   leaps_.on_wake(now, now - before);
   if (now - before > (asker_.has_brisk_link() ? leaps_.planned() + kBriskGap : leaps_.usual()))
     gap_ = {before, now};
+  stalls_.on_wake(before, now, tick_);
   if (now < before - tick_) on_own_step(true);
   if (now < before - kPlainStep) ++pass_;
   if (now > before + kLeap) leapt_ = {now, now - before};

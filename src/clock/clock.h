@@ -17,6 +17,7 @@
 #include "clock/peak_hold.h"
 #include "clock/round_trip_file.h"
 #include "clock/slewed_clock.h"
+#include "clock/stalls.h"
 #include "clock/stamp.h"
 #include "clock/witness.h"
 
@@ -53,7 +54,7 @@ class Clock {
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
   // Of the port's latest exchange, queues included. Each is given out once.
-  std::optional<clock::Exchange> take_round_trip(PortId port) { return neighbours_[port].take_round_trip(); }
+  std::optional<clock::Exchange> take_round_trip(PortId port);
 
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);
@@ -220,6 +221,7 @@ class Clock {
   unsigned pass_;
   clock::Custody custody_;
   clock::Blips blips_;
+  clock::Stalls stalls_;
   clock::SlewedClock slewed_clock_;
   clock::Leaps leaps_;
   clock::ClockLog log_;

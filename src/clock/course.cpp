@@ -66,6 +66,8 @@ void Course::compare(const Look& look) {
 
 bool Course::is_at_rest(const Reading& reading) const {
   if (!start_) return true;
+  // On a long link a blip can be in the latest look alone, and in one way, if the other was cut.
+  if (looks_.back().in + looks_.back().out - rest_.in - rest_.out > kSmallStep) return false;
   const double stray = reading.trip.value - start_->trip.value - rest_.in - rest_.out;
   // Nothing is lost by replacing a line that a step has spoilt, or a rough one of a path that has not moved.
   const bool rough = rest_.at == start_->line.at && reading.line.rate_error < 0.75 * start_->line.rate_error;

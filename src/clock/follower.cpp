@@ -160,8 +160,10 @@ double Follower::error_within(LocalTime now, std::span<const Neighbour> neighbou
       continue;
     const Advert* advert = neighbour.advert(now);
     if (advert == nullptr) continue;
-    least = std::min(least.value_or(kUnknown),
-                     neighbour.link().estimate(now).error + advert->error_within[static_cast<int>(plane)]);
+    // Enough exchanges narrow any link's interval, but one that could hide a step still confirms no sound.
+    const LinkFilter& link = neighbour.link();
+    const double error = std::max(link.estimate(now).error, link.sharp() ? 0 : link.blind_spot());
+    least = std::min(least.value_or(kUnknown), error + advert->error_within[static_cast<int>(plane)]);
   }
   return least.value_or(0);
 }

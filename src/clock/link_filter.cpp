@@ -192,7 +192,10 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
   if (disagreement_++ == 0) {
     disagreeing_since_ = in.here;
     settled_ = opposed_ = skewed_ = 0;
+    first_levels_ = {};
   }
+  first_levels_[0].add(in.here, excess_in, tolerance_);
+  first_levels_[1].add(out.here, excess_out, tolerance_);
   // Exchanges straddle the change for a round trip, or for as long as a step back makes readings repeat.
   const bool straddles = out.here < disagreeing_since_ && in.here >= disagreeing_since_;
   const bool alike = std::abs(excess_in - excess_out) < tolerance_;
@@ -209,7 +212,7 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     near_least_ = settled_ == 0 || under < -near ? 1 : near_least_ + (over < near ? 1 : 0);
     least_in = settled_ == 0 ? excess_in : std::min(least_in, excess_in);
     least_out = settled_ == 0 ? excess_out : std::min(least_out, excess_out);
-    ++settled_;
+    if (settled_++ == 0) settled_since_ = in.here;
   }
   last_excess_in_ = excess_in;
   // On a path that has just grown, a step makes neither way early.
@@ -226,10 +229,27 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
   }
   // What a queue held comes at once, with corrections that date it earlier and earlier. That is no span, and
   // other links would have had no time to clear this clock.
-  if (disagreement_ >= kJumpCount && settled_ >= kJumpCount / 2 && in.here - disagreeing_since_ >= kJumpSpan)
-    return conclude();
+  const bool lasts = disagreement_ >= kJumpCount && in.here - disagreeing_since_ >= kJumpSpan;
+  // On a long link that time is over before any has settled, and in jitter the least of a few is far out.
+  const bool has_least =
+      !long_ || near_least_ >= kJumpCount / 2 || abs(in.here - settled_since_) >= kJumpSpan;
+  const bool measured = settled_ >= kJumpCount / 2 && has_least;
+  if (lasts && measured) return conclude();
   if (early) return Verdict::slipped;
   return alike && excess_in < -tolerance_ ? Verdict::shifted : Verdict::discarded;
+}
+
+void LinkFilter::FirstLevel::add(LocalTime at, double excess, double tolerance) {
+  if (std::exchange(latest_at, at) == at) return;
+  const bool steady = std::abs(excess - std::exchange(latest, excess)) < tolerance;
+  if (!level && steady && std::abs(excess) > 2 * tolerance) level = excess;
+}
+
+// Each way first moved by that much, so whatever parted them afterwards kept the round trip, as a step does.
+bool LinkFilter::first_shifted_by(double each_way) const {
+  return std::ranges::all_of(first_levels_, [&](const FirstLevel& way) {
+    return way.level && std::abs(*way.level - each_way) < to_double(kAgreement);
+  });
 }
 
 LinkFilter::Verdict LinkFilter::conclude() {
@@ -241,7 +261,12 @@ LinkFilter::Verdict LinkFilter::conclude() {
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
   if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
     // Another change may come before the link is measured, and the two together could pass for a step.
-    if (first_trip().now && 2 * near_least_ > settled_) symmetry_.on_jump(reading(confirmed_), by_in, by_out);
+    const double mean = (first_levels_[0].latest + first_levels_[1].latest) / 2;
+    if (first_trip().now && first_shifted_by(mean)) {
+      symmetry_.on_jump(reading(confirmed_), mean, mean);
+    } else if (first_trip().now && 2 * near_least_ > settled_) {
+      symmetry_.on_jump(reading(confirmed_), by_in, by_out);
+    }
     return stepped ? Verdict::stepped : Verdict::rerouted;
   }
   symmetry_.on_shift(reading(confirmed_), least + most);
@@ -262,6 +287,7 @@ void LinkFilter::follow_shift(double by_in, double by_out) {
   for (Sample& sample : inward_) sample.transit += by_in + kDelayDeadband / 2;
   for (double& trip : round_trips_) trip += by_in + by_out;
   floor_ += by_in + by_out;
+  held_floor_ += by_in + by_out;
   long_ = long_ || floor_ > kLongRoundTrip;
   block_size_ = 0;
   disagreement_ = 0;
@@ -363,6 +389,12 @@ void LinkFilter::measure_noise() {
   slack_ = to_double(kStampSlack) + spread * (0.5 + 12.0 / static_cast<double>(held));
   tolerance_ = std::max(to_double(kAgreement), 2 * (usual_round_trip() - floor_));
   noise_ = (round_trip(best_) - lowest_round_trip()) / 2;
+
+  // In noise, a block from across a step can become the floor.
+  const bool holds = !sharp() && blocks_seen_ > warm_blocks_ && blocks_seen_ < held_since_ + kBlocks;
+  if (holds && floor_ - slack_ < held_floor_) return;
+  held_floor_ = floor_ - slack_;
+  held_since_ = blocks_seen_;
 }
 
 double LinkFilter::usual_round_trip() const {
@@ -401,9 +433,14 @@ RoundTrip LinkFilter::delay() const {
   return {ceiling, std::max(slack_ + ceiling - floor_, kDelayDeadband)};
 }
 
-// A best pair that is under the floor has its two ways from different paths, and its line is out by as much.
-Reading LinkFilter::reading(LocalTime now) const {
-  return {delay(), line(now, std::max(floor_ - slack_ - round_trip(best_), 0.0))};
+// A best pair that is under the floor has its two ways from different paths, or from the two sides of a step
+// that noise has hidden. Its line is out by half as much.
+double LinkFilter::shortfall(double floor) const { return std::max(floor - round_trip(best_), 0.0); }
+
+Reading LinkFilter::reading(LocalTime now) const { return {delay(), line(now, shortfall(floor_ - slack_))}; }
+
+Estimate<LocalTime> LinkFilter::estimate(LocalTime now) const {
+  return line(now, hidden_asymmetry() + (ready() ? shortfall(held_floor_) : 0));
 }
 
 void LinkFilter::measure_afresh() {
@@ -438,7 +475,21 @@ void LinkFilter::compare_delay(LocalTime now) {
   }
   if (is_creeping()) symmetry_.forget_line();
   symmetry_.add(latest, round_trip(best_) - floor_ < slack_ + kDelayDeadband);
-  path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : symmetry_.asymmetry(latest.trip);
+  path_change_ = SABOTAGED("clock-ignores-path-change")
+                     ? 0
+                     : std::max(symmetry_.asymmetry(latest.trip), asymmetry_told(latest.trip));
+}
+
+// The other end may have seen which way changed while this one was down. If it knows of a shorter way than
+// this end ever has, the round trip counts from that.
+double LinkFilter::asymmetry_told(const RoundTrip& trip) {
+  const FirstTrip& own = first_trip();
+  if (!own.now) return 0;
+  shortest_known_ = std::min(shortest_known_, own.to_tell()->value);
+  if (!told_.now || told_.survey != own.survey) return 0;
+  const RoundTrip theirs{told_.now->value * (1 + rate_), told_.now->doubt};
+  const bool shorter = shortest_known_ - theirs.value > std::max(kPlainChange, own.now->doubt);
+  return shorter && !Symmetry::same(theirs, trip) ? trip.value - theirs.value : 0;
 }
 
 // The most that the two directions can differ.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -80,7 +81,7 @@ class LinkFilter {
   bool sharp() const { return blind_spot() * kSampleRate < kNanosPerSecond; }
 
   // The neighbour's oscillator.
-  Estimate<LocalTime> estimate(LocalTime now) const { return line(now, hidden_asymmetry()); }
+  Estimate<LocalTime> estimate(LocalTime now) const;
 
  private:
   static constexpr std::size_t kWarmBlocks = 8;
@@ -95,6 +96,14 @@ class LinkFilter {
   struct Pair {
     Sample in;
     Sample out;
+  };
+  // The first excess that two of one way's messages in a row have had, since the link began to disagree.
+  struct FirstLevel {
+    std::optional<double> level;
+    double latest = 0;
+    LocalTime latest_at;
+
+    void add(LocalTime at, double excess, double tolerance);
   };
   struct RateLimits {
     double low = -kAnyRate;
@@ -117,9 +126,11 @@ class LinkFilter {
 
   bool is_noise(LocalTime now, double excess_in, double excess_out) const;
   Verdict disagree(const Crossing& in, const Crossing& out, double excess_in, double excess_out);
+  bool first_shifted_by(double each_way) const;
   Verdict conclude();
   void follow_shift(double by_in, double by_out);
   double hidden_asymmetry() const;
+  double shortfall(double floor) const;
   Estimate<LocalTime> line(LocalTime now, double asymmetry) const;
   Reading reading(LocalTime now) const;
   std::optional<Pair> contemporary(const Pair& pair);
@@ -139,6 +150,7 @@ class LinkFilter {
   RoundTrip delay() const;
   void heed_other_end(const RoundTrip& delay);
   void compare_delay(LocalTime now);
+  double asymmetry_told(const RoundTrip& trip);
 
   double asymmetry_;
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
@@ -148,6 +160,7 @@ class LinkFilter {
   Symmetry symmetry_;
   FirstTrip told_;         // by the other end, in every Sync
   bool compared_ = false;  // with the first round trip, since this process started
+  double shortest_known_ = std::numeric_limits<double>::max();  // that this end has told of, likewise
 
   bool left_out_ = false;  // the last block
 
@@ -168,8 +181,10 @@ class LinkFilter {
   double rate_ = 0;
   double rate_error_ = 0;
   double rate_at_ = 0;
-  double floor_ = 0;  // the best block's round trip
-  double slack_ = 0;  // how far below that an undelayed one may be
+  double floor_ = 0;            // the best block's round trip
+  double slack_ = 0;            // how far below that an undelayed one may be
+  double held_floor_ = 0;       // that lowest round trip, before noise may have hidden a step
+  std::size_t held_since_ = 0;  // in blocks
   double noise_ = 0;
   double tolerance_ = 0;
   double path_change_ = 0;
@@ -178,6 +193,7 @@ class LinkFilter {
   LocalTime confirmed_;
   LocalTime checked_;
   LocalTime disagreeing_since_;
+  LocalTime settled_since_;
   LocalTime agreed_at_;
   LocalTime slipped_at_;
   Nanos slip_{0};
@@ -192,6 +208,7 @@ class LinkFilter {
   int settled_ = 0;     // of those, wholly after the change
   int near_least_ = 0;  // of those, about as late as the least both ways
   Pair least_excess_;
+  std::array<FirstLevel, 2> first_levels_;  // in and out
 };
 
 }  // namespace fabric::clock

@@ -20,9 +20,6 @@ constexpr Nanos kSilence = 60ms;
 // Likewise on a link that joins none, which is crossed a fifth as often.
 constexpr Nanos kOuterSilence = 5 * kSilence;
 
-// A link that loses one message in a thousand still counts as lossy for most of the time.
-constexpr Nanos kLossMemory = 10s;
-
 constexpr Nanos kLateAnswer = 3ms;
 
 // A shorter gap between Syncs is common on a busy host, and would often meet a lossy link's losses.
@@ -141,7 +138,6 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   if (answers_) send_sync(now);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
-  if (syncs_skipped(next_sync_) == 1 || syncs_skipped(sync) == 1) stray_loss_ = now;
   peer_watches_ = sync.watches;
   const bool watched = captures_ || (peer_watches_ && next_sync_.watches);
   unwatched_at_ = watched ? std::min(unwatched_at_, now) : now;
@@ -242,7 +238,10 @@ bool Neighbour::had_long_gap(LocalTime now) const {
          (asked_ > unwatched_at_ && now - asked_ > kLongestGap);
 }
 
-bool Neighbour::is_lossy(LocalTime now) const { return stray_loss_ && abs(now - *stray_loss_) < kLossMemory; }
+std::optional<std::pair<LocalTime, double>> Neighbour::take_late() {
+  if (!std::exchange(late_is_news_, false)) return std::nullopt;
+  return std::pair(late_.here, link_.excess_in(late_));
+}
 
 bool Neighbour::missed_both_ways(LocalTime now) const {
   const Nanos lately = answer_time_ + 3 * kShortestBlip;
@@ -264,7 +263,10 @@ std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped
   if (!arrived) return std::nullopt;
   const Crossing in{*arrived, sent.time};
   step_detector_.on_inward(now, link_, in);
-  if (step_detector_.is_plainly_late(StepDetector::inward, link_)) late_ = in;
+  if (step_detector_.is_plainly_late(StepDetector::inward, link_)) {
+    late_ = in;
+    late_is_news_ = true;
+  }
   return in;
 }
 
@@ -273,7 +275,7 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
-  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2};
+  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2, *in};
   return link_.add(*in, out_);
 }
 

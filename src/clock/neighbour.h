@@ -14,6 +14,8 @@ namespace fabric::clock {
 struct Exchange {
   Nanos round_trip;
   Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
+  Crossing in;
+  Nanos seeming_tilt{0};  // the same by the two ends' plant times, where both have one
 };
 
 // A link that has agreed on nothing for this long is measured afresh.
@@ -68,9 +70,6 @@ class Neighbour {
   // Its latest Sync showed that what was sent to it after this time may have been lost. Given out once.
   std::optional<LocalTime> take_loss() { return std::exchange(lost_after_, std::nullopt); }
 
-  // Lately a single Sync was lost, either way. A cut loses more.
-  bool is_lossy(LocalTime now) const;
-
   // Lately its messages had a gap, and those to it were lost. So neither end may have seen a blip.
   bool missed_both_ways(LocalTime now) const;
 
@@ -113,6 +112,12 @@ class Neighbour {
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
 
+  // When an inward message came that was plainly late, and by how much. Each is given out once.
+  std::optional<std::pair<LocalTime, double>> take_late();
+
+  // It confirms nothing of that time.
+  void note_outage(LocalTime from, LocalTime now);
+
   std::optional<Nanos> take_waver() { return step_detector_.take_waver(); }
   std::optional<StepDetector::LateRun> take_late_run() { return step_detector_.take_late_run(); }
 
@@ -145,7 +150,6 @@ class Neighbour {
   void look_for_outage(LocalTime now, const ptp::Sync& sync, bool follows_loss);
   void look_beside_cut(LocalTime now, const ptp::Sync& sync, bool follows_loss);
   void look_at_late_message(LocalTime now, const ptp::Sync& sync, bool follows_loss);
-  void note_outage(LocalTime from, LocalTime now);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
@@ -210,12 +214,12 @@ class Neighbour {
   bool unanswered_ = false;  // a Sync that should have reached it has not
   std::optional<LocalTime> lost_after_;
   LocalTime loss_seen_;
-  std::optional<LocalTime> stray_loss_;
 
   LocalTime asked_;
   LocalTime resumed_;  // the end of the latest gap in this end's Syncs
   LocalTime paused_;   // and its start
   Crossing late_;      // the latest inward one that a blip may have made late
+  bool late_is_news_ = false;
   LocalTime heard_;
   LocalTime sync_heard_;
   LocalTime unheard_at_;      // when a Sync last showed that this end's had been lost

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace fabric::clock {
 
@@ -11,9 +12,15 @@ void RerouteWatch::add(std::size_t way, const Message& message, const LinkFilter
   if (on_time && !link.disagrees()) {
     seen.clear();
     shift_.reset();
+    came_back_ = {};
   }
   // Once both ways have changed, one that is on time shows the path coming back.
   if (on_time && !shift_) on_old_path_[way] = message.left;
+  if (on_time && shift_) came_back_[way] = true;
+  // But not if it then takes the new path again.
+  if (shift_ && std::abs(message.excess - *shift_) < link.tolerance() &&
+      std::exchange(came_back_[way], false))
+    wavered_ = true;
   const auto is_like = [&](const Message& each) {
     return std::abs(each.excess - message.excess) < link.tolerance() / 2;
   };
@@ -25,7 +32,8 @@ void RerouteWatch::add(std::size_t way, const Message& message, const LinkFilter
 std::optional<Nanos> RerouteWatch::take_blip(const LinkFilter& link, double least) {
   if (!shift_) return std::nullopt;
   std::optional<double> size = mirrored(link, least);
-  if (!size && took_old_path_after_new(link)) size = std::abs(*shift_);
+  const bool wavered = std::exchange(wavered_, false);
+  if (!size && (wavered || took_old_path_after_new(link))) size = std::abs(*shift_);
   if (!size) return std::nullopt;
   unlike_ = {};
   return to_nanos(*size);

@@ -36,6 +36,8 @@ class RerouteWatch {
   std::array<boost::container::static_vector<Message, 8>, 2> unlike_;
   std::array<LocalTime, 2> on_old_path_;  // when each way's latest left that was on time
   std::optional<double> shift_;
+  std::array<bool, 2> came_back_{};  // to the old path, since both ways had left it
+  bool wavered_ = false;
 };
 
 }  // namespace fabric::clock

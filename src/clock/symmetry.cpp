@@ -5,10 +5,6 @@
 namespace fabric::clock {
 namespace {
 
-// A host's load moves a round trip by less than this, and there and back in no order that could be followed.
-// Such a change counts only while it lasts. Two of them, in opposite ways, move a clock by as much at most.
-constexpr double kPlainChange = 12'000;
-
 // A line that may be further out than this says too little of which way has changed.
 constexpr double kSharpLine = 8000;
 
@@ -41,6 +37,9 @@ void Symmetry::on_jump(const Reading& last, double by_in, double by_out) {
   before_->trip.doubt += kDelayDeadband;
   before_->line.value += to_nanos((by_out - by_in) / 2);
   on_seen_change(last, *before_);
+  // Such a change is a jump only if a step came with it, and the course may take the two for one way's
+  // growth.
+  if (by_in == by_out) apart_at_rest_.reset();
   on_change();
 }
 
@@ -131,15 +130,17 @@ void Symmetry::audit(const Reading& reading) {
 
 void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
   const Estimate<LocalTime> line = before.line.moved_to(after.line.at, wander_);
-  if (line.error > 2 * kSharpLine) return;
   const double grown = after.trip.value - before.trip.value;
   const double skew = 2 * to_double(after.line.value - line.value);  // the way out less the way in
   const double error = line.error + after.line.error;
+  // A line from before long jitter still shows a large change that is all in one way.
+  const bool one_way = std::abs(grown) > 8 * error && std::abs(std::abs(skew) - std::abs(grown)) < 2 * error;
+  if (line.error > 2 * kSharpLine && !one_way) return;
   PathChange& since = first_.since;
   // A step leaves the round trip as it was. So does a queue that moves to the other way, as its end will
   // show.
   if (std::abs(grown) < kPlainChange && std::abs(skew) > std::max(2 * kPlainChange, 4 * error) &&
-      since.in != since.out) {
+      std::abs(skew + 2 * (since.out - since.in + since.swung)) < kPlainChange + 2 * error) {
     since.swung += skew;
     since.in_part = true;
   }
@@ -169,7 +170,8 @@ void Symmetry::on_seen_change(const Reading& before, const Reading& after) {
     since.out += (grown + skew) / 2;
   }
   const double apart = since.out - since.in;
-  if (since.unseen_fall == 0 && std::min(std::abs(apart), std::abs(apart + since.swung)) < slight) {
+  const bool moved_queue_ends = std::abs(apart + since.swung) < slight && !alike && grown < 0;
+  if (since.unseen_fall == 0 && (std::abs(apart) < slight || moved_queue_ends)) {
     follow(crept == 0 ? after.trip : expected());
     if (crept > kPlainChange) since = {.lowest = crept, .may_mislead = true};
   } else if (alike && std::abs(apart) < slight && same(*first_.now, after.trip)) {

@@ -6,6 +6,10 @@
 
 namespace fabric::clock {
 
+// A host's load moves a round trip by less than this, and there and back in no order that could be followed.
+// Such a change counts only while it lasts. Two of them, in opposite ways, move a clock by as much at most.
+inline constexpr double kPlainChange = 12'000;
+
 // A round trip alone proves nothing, since a queue in one way can make any that is longer. So each sudden
 // change is set against the line of the two oscillators from before it, which says how much was in each way.
 class Symmetry {

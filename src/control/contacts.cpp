@@ -107,8 +107,8 @@ void Contacts::set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& re
 }
 
 // The run before this one may have passed some on.
-Nanos Contacts::open_for(std::optional<SteadyTime> oldest) const {
-  if (clock_.uptime() < timing::kRequestLife) return timing::kRequestLife;
+Nanos Contacts::open_for(const Io& io, std::optional<SteadyTime> oldest) const {
+  if (clock_.uptime() < timing::kRequestLife || io.holds_requests()) return timing::kRequestLife;
   return clock_.now() - oldest.value_or(clock_.now());
 }
 

@@ -2,6 +2,7 @@
 // measure age on their own clocks, and a delayed message proves only what it proved when it was made.
 #pragma once
 
+#include "base/io/io.h"
 #include "base/time/stalls.h"
 #include "control/steady.h"
 #include "control/version.h"
@@ -77,7 +78,7 @@ class Contacts {
   void set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& request) const;
 
   // For a report. `oldest` is when its oldest unanswered request came.
-  Nanos open_for(std::optional<SteadyTime> oldest) const;
+  Nanos open_for(const Io& io, std::optional<SteadyTime> oldest) const;
 
   std::uint64_t held_by_most() const;  // the latest report that a majority of the replicas have taken in
 

@@ -87,6 +87,7 @@ inline Nanos frame_age(Rate rate) {
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
 inline constexpr Nanos kBlemishesKept = 5s;  // by a node, for replicas that have not heard of them
+inline constexpr Nanos kRunReminder = 1min;  // a node tells of a run again at each multiple that it spans
 
 inline constexpr Nanos kTimeToTakeUp = 2s;  // an edition: a node that has not done so by then may never
 

@@ -62,16 +62,21 @@ void LinkMeter::take_edition(const Plant& plant) {
 }
 
 // A step spoils the exchanges that are under way, so a window lasts a round trip at least.
-void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt) {
-  auto& [stated, deviation] = links_[port];
+void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt,
+                                Nanos seeming_tilt) {
+  auto& [stated, deviation, seeming] = links_[port];
   const Nanos usual = stated + 2 * deviation.value().value_or(0ns);
   deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual), tilt);
+  seeming.add(now, seeming_tilt, std::max(kMeterWindow, usual));
 }
 
+// A gain counts only as far as the clocks show it. Those that cannot go round the link come to hide it, and
+// then lean by as much.
 std::optional<Nanos> LinkMeter::spared(PortId port) const {
   const SettledFigure& deviation = links_[port].deviation;
   if (!deviation.value()) return std::nullopt;
-  return in_steps(std::max(-deviation.tilt(), 0ns));
+  const Nanos gained = std::min(deviation.tilt(), links_[port].seeming_tilt.value().value_or(0ns));
+  return gained > kFigureStep ? -in_steps(gained) : in_steps(std::max(-deviation.tilt(), 0ns));
 }
 
 void LinkMeter::note_lean(LocalTime now, Lean lean) {

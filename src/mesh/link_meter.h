@@ -50,7 +50,8 @@ class LinkMeter {
 
   void take_edition(const Plant& plant);
 
-  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt);  // of one clock exchange
+  // As in clock::Exchange.
+  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt, Nanos seeming_tilt = 0ns);
   void note_lean(LocalTime now, Lean lean);
 
   // As in Port. A round trip cannot tell the two ways apart, so each is given half.
@@ -65,6 +66,7 @@ class LinkMeter {
   struct Metered {
     Nanos stated{0};  // its round trip
     SettledFigure deviation;
+    SettledFigure seeming_tilt;
   };
 
   ProcessId self_;

@@ -75,7 +75,7 @@ void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arri
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
   if (const auto exchange = clock_.take_round_trip(port)) {
-    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt);
+    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt, exchange->seeming_tilt);
     if (const auto unstated = meter_.least_deviation(port))
       queues_.note(now, port, exchange->round_trip - 2 * std::max(*unstated, 0ns));
   }

@@ -45,11 +45,17 @@ void Paths::take_edition(const Plant& plant) {
   ++version_;
 }
 
+// A removed link's row is blank, and flows cross it until it is set down.
+void Paths::note_change(LinkId link) {
+  const Link& spec = plant_->links[link];
+  ++(!spec.removed && (is_replica(spec.a) || is_replica(spec.b)) ? replica_changes_ : version_);
+}
+
 void Paths::set_link_up(LinkId link, bool up) {
   if (up_[link] == up || (up && plant_->links[link].removed)) return;
   up_[link] = up;
   const PlaneSet was = std::exchange(usable_[link], up ? media_planes(plant_->links[link]) : kNeither);
-  ++version_;
+  note_change(link);
   for (ProcessId node = 0; node < plant_->processes.size(); ++node) {
     for (const Plane plane : kPlanes) {
       if (was.has(plane) || usable(link, plane)) toward_[slot(node, plane)].hops.clear();
@@ -67,15 +73,15 @@ void Paths::set_drained(ProcessId process, bool drained) {
 }
 
 void Paths::set_deviation(LinkId link, Nanos deviation) {
-  if (std::exchange(measured_.deviations[link], deviation) != deviation) ++version_;
+  if (std::exchange(measured_.deviations[link], deviation) != deviation) note_change(link);
 }
 
 void Paths::set_spared(std::size_t way, Nanos spared) {
-  if (std::exchange(measured_.spared[way], spared) != spared) ++version_;
+  if (std::exchange(measured_.spared[way], spared) != spared) note_change(way / 2);
 }
 
 void Paths::set_lean(ProcessId node, Lean lean) {
-  if (std::exchange(measured_.leans[node], lean) != lean) ++version_;
+  if (std::exchange(measured_.leans[node], lean) != lean) ++(is_replica(node) ? replica_changes_ : version_);
 }
 
 void Paths::set_measurements(const Measurements& all) {
@@ -90,7 +96,8 @@ void Paths::set_measurements(const Measurements& all) {
 Port Paths::inlet(ProcessId at, const Port& port) const {
   Port found = measured(port);
   found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
-  if (found.deviation > 0ns) found.skew -= std::clamp(measured_.spared[way_in(port)], 0ns, found.deviation);
+  if (found.deviation > 0ns)
+    found.skew -= std::clamp(measured_.spared[way_in(port)], -found.deviation, found.deviation);
   return found;
 }
 

@@ -25,9 +25,8 @@ struct Measurements {
   std::vector<Nanos> deviations;  // by link, as in Port
   std::vector<Lean> leans;        // by process
 
-  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction. That
-  // direction is not planned as longer for it, since clocks that cannot go round such a link end up leaning
-  // by the same amount.
+  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction.
+  // Negative for the direction that gained.
   std::vector<Nanos> spared;
 };
 
@@ -82,7 +81,10 @@ class Paths {
   }
   Port inlet(ProcessId at, const Port& port) const;
 
-  std::uint64_t version() const { return version_; }  // grows whenever a link or a measurement changes
+  // Grows whenever a link or a measurement changes, unless it is a replica's. No media goes by those, and a
+  // pass over its flows holds up a node's frames.
+  std::uint64_t version() const { return version_; }
+  std::uint64_t control_version() const { return version_ + replica_changes_; }  // which counts those too
 
   ProcessId origin(FlowId flow) const { return origins_[flow].node; }
 
@@ -116,6 +118,8 @@ class Paths {
     bool via : 1;
   };
 
+  bool is_replica(ProcessId process) const { return plant_->processes[process].role == Role::registry; }
+  void note_change(LinkId link);
   Toward& toward(ProcessId node, Plane plane) const;
   bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
   Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
@@ -131,6 +135,7 @@ class Paths {
   std::vector<ProcessId> crowded_;
   std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
+  std::uint64_t replica_changes_ = 0;
   std::vector<Origin> origins_;                               // by flow
   mutable std::vector<Toward> toward_;                        // by node and plane
   mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane

@@ -236,7 +236,8 @@ struct Plant {
   std::vector<Source> sources;
   Rows<Flow> flows;  // a router or node keeps less of these two: see prune.h
   Rows<Destination> destinations;
-  std::vector<SourceId> flow_sources;  // by flow
+  std::optional<std::vector<EdgeAddress>> pruned_outputs;  // see outputs_of
+  std::vector<SourceId> flow_sources;                      // by flow
   SourceLevels source_levels;
 
   std::unordered_map<std::string, ProcessId> process_ids;

@@ -49,9 +49,22 @@ void prune_destinations(Plant& plant, ProcessId self) {
 
 }  // namespace
 
+std::vector<EdgeAddress> outputs_of(const Plant& plant) {
+  if (plant.pruned_outputs) return *plant.pruned_outputs;
+  std::vector<EdgeAddress> outputs;
+  for (const DestinationId id : present(plant.destinations)) {
+    for (const Level& level : plant.destinations[id].levels) {
+      if (level.output) outputs.push_back(*level.output);
+      if (level.second_output) outputs.push_back(*level.second_output);
+    }
+  }
+  return outputs;
+}
+
 void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog) {
   plant.edition.first_catalog = first_catalog;
   plant.edition.first_fingerprint = fingerprint(plant);
+  plant.pruned_outputs = outputs_of(plant);
   prune_destinations(plant, self);
   share_flows(plant);
 }

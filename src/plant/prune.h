@@ -13,4 +13,7 @@ void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog);
 // The part of that which loses nothing, and so can make room before the rest is worked out.
 void share_flows(Plant& plant);
 
+// Where all destinations send plain RTP, pruned or not.
+std::vector<EdgeAddress> outputs_of(const Plant& plant);
+
 }  // namespace fabric

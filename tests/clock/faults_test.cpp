@@ -1,4 +1,5 @@
 #include "tests/clock/plants.h"
+#include "tests/known_issue.h"
 
 namespace fabric::test {
 namespace {
@@ -200,18 +201,26 @@ TEST_F(TwoPlanes, LossOnEveryLinkMutesNothing) {
   expect_clean(network.run(30s));
 }
 
+std::uint64_t muted_by_loss_on_every_link(std::uint64_t seed) {
+  Network network(two_planes(seed), seed);
+  settle(network);
+  for (ProcessId id = 0; id < network.plant().processes.size(); ++id) {
+    for (Host::Way& way : network[id].ways) way.impairment.loss = 0.01;
+  }
+  return network.run(30s).muted;
+}
+
 // At their usual pace, sources would have about 90 pairs of frames muted.
 TEST(LossOnEveryLink, SeldomMutesWhateverTheSeed) {
   std::uint64_t muted = 0;
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
-    Network network(two_planes(seed), seed);
-    settle(network);
-    for (ProcessId id = 0; id < network.plant().processes.size(); ++id) {
-      for (Host::Way& way : network[id].ways) way.impairment.loss = 0.01;
-    }
-    muted += network.run(30s).muted;
-  }
+  for (std::uint64_t seed = 0; seed < 10; ++seed) muted += muted_by_loss_on_every_link(seed);
   EXPECT_LE(muted, 20U);
+}
+
+TEST(LossOnEveryLink, KnownIssueMutesWithSomeSeeds) {
+  const test::KnownIssue issue("frames were muted");
+  for (std::uint64_t seed = 0; seed < 100; ++seed)
+    ASSERT_EQ(muted_by_loss_on_every_link(seed), 0U) << "frames were muted with seed " << seed;
 }
 
 TEST_F(TwoPlanes, TheBoundGrowsInHoldoverAndStaysTrue) {

@@ -236,13 +236,13 @@ TEST_F(Ledger, AForeignStreamsCohortCostsItNoBridge) {
   };
   const Fields later = next_tenure(good(0), 47, 1us);
   span({later});
-  for (const Cohort cohort : {Cohort{}, Cohort{1, 0}, Cohort{31, 15}}) {
+  for (const Cohort cohort : {Cohort{}, Cohort{1, 0}, Cohort{15, 15}, Cohort{31, 15}}) {
     const StampSpan stamps = foreign(0, later, cohort);
     EXPECT_EQ(judge(stamps, span({good(1)})), assumed);
     EXPECT_EQ(judge(span({good(1)}), stamps), assumed);
-    EXPECT_EQ(stamps.is_out_of_step_with(foreign(0, good(0), {31, 14})), cohort.family == 31);
+    EXPECT_EQ(stamps.is_out_of_step_with(foreign(0, good(0), {15, 14})), cohort.family == 15);
     EXPECT_FALSE(stamps.is_out_of_step_with(foreign(0, good(0), cohort)));
-    EXPECT_FALSE(stamps.is_out_of_step_with(foreign(1, good(0), {31, 14})));
+    EXPECT_FALSE(stamps.is_out_of_step_with(foreign(1, good(0), {15, 14})));
   }
 }
 

@@ -66,6 +66,20 @@ TEST(Jitter, HidesNoStep) {
   }
 }
 
+// One end may be measured afresh, and confirm, while the other still has its line from across the step.
+TEST(Jitter, ThatEndsJustAfterAStepHidesNothing) {
+  for (std::uint64_t seed = 520; seed < 560; ++seed) {
+    SCOPED_TRACE(seed);
+    OneLink link(seed);
+    Dice dice(seed, 5);
+    const Nanos jitter = dice.between(8us, 80us);
+    link.jitter(jitter, dice.between(1s, 4s));
+    link.step((seed % 2 == 0 ? 1 : -1) * dice.between(jitter / 2, 3 * jitter));
+    link.pass(dice.between(0ms, 700ms));
+    link.jitter(0us, 2s);
+  }
+}
+
 TEST(Jitter, AfterARerouteLeavesNoMute) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     OneLink link(seed);
@@ -162,6 +176,32 @@ TEST(Symmetry, WhatIsKnownOutlastsALostFileAndAStep) {
   EXPECT_FALSE(link.plays());
 }
 
+TEST(Symmetry, AnEndThatLosesItsFileBetweenOppositeChangesStaysMuted) {
+  for (const char* loses : {"home", "away"}) {
+    OneLink link;
+    link.change(1ms, 1ms);
+    link.change(1ms, 0ms);
+    link[loses].disk.clear();
+    link[loses].start(link.now());
+    link.pass(5s);
+    link.change(0ms, -1ms);
+    EXPECT_FALSE(link.plays()) << loses;
+  }
+}
+
+TEST(Symmetry, AStepOnALopsidedLinkDoesNotEvenItOut) {
+  for (const Nanos step : {30us, -30us, 60us, -60us}) {
+    for (const auto& [there, back] : {std::pair{500us, 500us}, {-30us, -30us}, {60us, 0us}}) {
+      OneLink link;
+      link.change(60us, 0us, 5s);
+      link.step(step);
+      link.pass(5s);
+      link.change(there, back);
+      EXPECT_FALSE(link.plays()) << step / 1us << " us, and then " << there / 1us;
+    }
+  }
+}
+
 TEST(Symmetry, AQueueThatMovesToTheOtherWayLeavesNoMute) {
   for (const Nanos queue : {50us, 1000us}) {
     for (const Nanos gap : {-300ms, -50ms, 0ms, 50ms, 300ms}) {
@@ -185,6 +225,142 @@ TEST(Symmetry, ACreepAndAnOppositeChangeInTheOtherWayDoNotCancel) {
     link.restart();
     EXPECT_FALSE(link.plays());
   }
+}
+
+using Cover = std::function<void(OneLink&, Nanos there, Nanos back)>;
+
+// One way grows, and the other then loses as much. One of the two changes is made under cover.
+bool opposite_changes_cancel(const Cover& covered, Nanos by, bool covers_first) {
+  OneLink link;
+  covers_first ? covered(link, by, 0us) : lengthen(link, by, 0us);
+  EXPECT_FALSE(link.plays());
+  covers_first ? lengthen(link, 0us, -by) : covered(link, 0us, -by);
+  return link.run(10s).leaked > 0;
+}
+
+Cover restart_of(const std::vector<const char*>& names) {
+  return [names](OneLink& link, Nanos there, Nanos back) {
+    lengthen(link, there, back);
+    for (const char* name : names) link[name].start(link.now());
+  };
+}
+
+Cover jitter_for(Nanos span) {
+  return [span](OneLink& link, Nanos there, Nanos back) {
+    link.jitter(2ms, span / 2);
+    link.change(there, back, span / 2);
+    link.jitter(0ms, 0s);
+  };
+}
+
+TEST(Symmetry, AChangeWhileOneEndRestartsIsNotCancelledByTheOtherWay) {
+  for (const char* name : {"home", "away"}) {
+    for (const bool first : {true, false})
+      EXPECT_FALSE(opposite_changes_cancel(restart_of({name}), 60us, first)) << name << ", " << first;
+  }
+}
+
+TEST(Symmetry, AChangeInHeavyJitterIsNotCancelledByTheOtherWay) {
+  for (const bool first : {true, false}) {
+    EXPECT_FALSE(opposite_changes_cancel(jitter_for(8s), 60us, first)) << first;
+    EXPECT_FALSE(opposite_changes_cancel(jitter_for(40s), 1ms, first)) << first;
+  }
+}
+
+TEST(Symmetry, OppositeChangesInHeavyJitterLeaveNoMuteOnceUndone) {
+  OneLink link;
+  jitter_for(40s)(link, 1ms, 0ms);
+  link.pass(8s);
+  link.change(0ms, -1ms);
+  link.change(-1ms, 0ms);
+  link.change(0ms, 1ms);
+  EXPECT_TRUE(link.plays());
+}
+
+TEST(Symmetry, AStepJustAfterAnEqualRerouteLeavesNoMute) {
+  for (const Nanos step : {30us, -30us, 700us}) {
+    for (const Nanos after : {20ms, 50ms, 90ms}) {
+      OneLink link;
+      link.change(abs(step), abs(step), after);
+      link.step(step);
+      EXPECT_TRUE(link.plays()) << step / 1us << " us, after " << after / 1ms << " ms";
+    }
+  }
+}
+
+// One way that grows by twice as much gives the same stamps, and must be muted.
+TEST(Symmetry, KnownIssueAStepAtTheInstantOfAnEqualRerouteMutes) {
+  OneLink link;
+  link.change(100us, 100us, 0s);
+  link.step(100us);
+  const bool plays = link.plays();
+  const KnownIssue issue("plays");
+  EXPECT_TRUE(plays);
+}
+
+TEST(Symmetry, KnownIssueAChangeWhileBothEndsRestartIsCancelledByTheOtherWay) {
+  const bool misaligned = opposite_changes_cancel(restart_of({"home", "away"}), 60us, true);
+  const KnownIssue issue("misaligned");
+  EXPECT_FALSE(misaligned);
+}
+
+TEST(Symmetry, KnownIssueAChangeWhileOneEndRestartsIsCancelledOnceTheLinkIsRerouted) {
+  bool misaligned = false;
+  for (const char* name : {"home", "away"}) {
+    OneLink link;
+    link.change(1ms, 1ms);
+    restart_of({name})(link, 1ms, 0ms);
+    link.pass(5s);
+    link.change(0ms, -1ms);
+    lengthen(link, 1ms, 1ms);
+    misaligned = link.run(10s).leaked > 0 || misaligned;
+  }
+  const KnownIssue issue("misaligned");
+  EXPECT_FALSE(misaligned);
+}
+
+TEST(Symmetry, KnownIssueAStepBetweenOppositeChangesCancelsThem) {
+  bool misaligned = false;
+  for (const Nanos step : {1ms, -1ms}) {
+    OneLink link;
+    link.change(1ms, 0ms);
+    link.step(step);
+    link.pass(4s);
+    lengthen(link, 0ms, -1ms);
+    misaligned = link.run(10s).leaked > 0 || misaligned;
+  }
+  const KnownIssue issue("misaligned");
+  EXPECT_FALSE(misaligned);
+}
+
+TEST(Symmetry, KnownIssueRestartsOfEachEndInTurnMuteALinkThatHasEvenedOut) {
+  OneLink link;
+  restart_of({"home"})(link, 1ms, 0ms);
+  link.pass(5s);
+  link.change(0ms, 1ms);
+  link["away"].start(link.now());
+  const bool plays = link.plays();
+  const KnownIssue issue("plays");
+  EXPECT_TRUE(plays);
+}
+
+TEST(Symmetry, KnownIssueAQueueThatMovesAndIsThenMatchedMutes) {
+  OneLink link;
+  link.change(1ms, 0ms);
+  link.change(-1ms, 1ms);
+  link.change(1ms, 0ms);
+  const bool plays = link.plays();
+  const KnownIssue issue("plays");
+  EXPECT_TRUE(plays);
+}
+
+// A step of 560 us, as the other way grows, gives the same stamps.
+TEST(Symmetry, LimitAChangeInAStepIsTakenToBeInTheWayThatThenFalls) {
+  const auto step = [](OneLink& link, Nanos there, Nanos back) {
+    lengthen(link, there, back);
+    link.step(500us);
+  };
+  EXPECT_TRUE(opposite_changes_cancel(step, 60us, true));
 }
 
 // Over four minutes, oscillators within their stated wander could make either way seem the one that crept.

@@ -25,21 +25,15 @@ void blip(Network& network, const char* name, Nanos after, Nanos length) {
   oscillator.step(network.now() + after + length, -700us);
 }
 
-// Its router goes on sending, and those are stamped as they arrive, so the blip must fall between two.
-TEST(Twins, LimitABlipWithinAStallCanChangeNoMessage) {
-  const auto stall = [](Network& network) { network["camera"].paused_until = network.now() + 12ms; };
-  const auto sound = messages_of(stall);
-  int unseen = 0;
-  int seen = 0;
-  for (Nanos after = 0ms; after < 8ms; after += 1ms) {
-    const auto misaligned = messages_of([&](Network& network) {
-      stall(network);
-      blip(network, "camera", after, 4ms);
-    });
-    ++(misaligned == sound ? unseen : seen);
-  }
-  EXPECT_GT(unseen, 0);
-  EXPECT_GT(seen, 0);
+// A router that went on sending would show it, since messages are stamped as they arrive.
+TEST(Twins, LimitABlipWhileBothEndsStallChangesNoMessage) {
+  const auto stall = [](Network& network) {
+    for (const char* name : {"camera", "away"}) network[name].paused_until = network.now() + 12ms;
+  };
+  EXPECT_EQ(messages_of(stall), messages_of([&](Network& network) {
+              stall(network);
+              blip(network, "camera", 2ms, 8ms);
+            }));
 }
 
 }  // namespace

@@ -51,10 +51,18 @@ add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --se
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)
 add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000000000 --seeds 12 --jobs 1 --theme kept-editions)
 add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
+add_test(NAME drills.search-disks COMMAND fabric-lab search --first 900000000000 --seeds 24 --jobs 1 --theme bad-disks power-cuts full-restore)
+add_test(NAME drills.search-long-history COMMAND fabric-lab search --first 900000000000 --seeds 2 --jobs 1 --theme long-history)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
+endforeach()
+
+# These have long links of unstated delay.
+foreach(seed 10000 10030)
+  add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
+  add_test(NAME drills.drawn-breakaways-${seed} COMMAND fabric-lab drill ${here}/drawn/breakaways.toml --seed ${seed} --simulate)
 endforeach()
 
 foreach(seed 3 5)
@@ -83,6 +91,7 @@ function(sabotaged name defence violation)
   set_tests_properties(drills.${name} PROPERTIES ENVIRONMENT FABRIC_SABOTAGE=${defence})
 endfunction()
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
+sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
 # On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
 add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)

@@ -31,6 +31,21 @@ TEST(Drill, ASeedReplaysExactly) {
   EXPECT_EQ(replay(), replay());
 }
 
+TEST(Drill, FailsIfNoReplicaGivesTheAsRunLog) {
+  const auto report = run(R"(
+    seconds = 0.5
+    event = [{ kind = "pause", target = "role:registry" }])");
+  EXPECT_THAT(kinds(report), testing::ElementsAre("log_unread"));
+}
+
+TEST(Drill, FailsIfItMustHealAndDoesNot) {
+  const auto report = run(R"(
+    seconds = 0.5
+    heals = true
+    event = [{ kind = "kill", target = "role:node" }])");
+  EXPECT_THAT(kinds(report), testing::ElementsAre("not_healed"));
+}
+
 TEST(Drill, FailsOnAMissedLimitOrExpectation) {
   const auto report = run(R"(
     seconds = 0.5

@@ -126,6 +126,36 @@ def write_folder(options: argparse.Namespace, folder: Path) -> None:
         kill(plant)
 
 
+def write_cue(options: argparse.Namespace, folder: Path) -> None:
+    """A folder with a scheduled salvo, whose plant is killed before its frame."""
+    plant = started(options.old, folder, options)
+    try:
+        request = salvo("cue", "room1-mon3", "venue1-cam4", frame=now() // FRAME + SOON)
+        said = {"request": request, "cue": api(plant, "POST", "salvos", request)}
+        (folder / "said.json").write_text(json.dumps(said))
+    finally:
+        kill(plant)
+
+
+def check_cue(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    """Its frame is past, unless this host's date is earlier than the one on which it was stored."""
+    plant = started(options.fabric, folder, options)
+
+    def plays_once_due() -> bool:
+        plays = api(plant, "GET", "destinations/room1-mon3")["active"]["video"] == "venue1-cam4"
+        return bool(plays == (said["request"]["frame"] * FRAME < now()))
+
+    try:
+        results["every destination is live"] = all_live(plant)
+        results["a scheduled salvo plays once it is due"] = wait_for(plays_once_due, 60)
+        again = api(plant, "POST", "salvos", said["request"])
+        results["a resend is known"] = again.get("resent", False)
+        results["its record keeps its frame"] = again["frame"] == said["cue"]["frame"]
+        results["its route stands"] = again["routes"][0]["state"] == "accepted"
+    finally:
+        plant.stop()
+
+
 def store(folder: Path, path: Path) -> None:
     with tarfile.open(path, "x:xz") as archive:
         for each in folder.iterdir():
@@ -196,6 +226,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.independent.upgrade", description=__doc__)
     parser.add_argument("old", type=Path, help="the earlier build's fabric, or a folder that was stored")
     parser.add_argument("--store", type=Path, help="only write the folder, to this new .tar.xz")
+    parser.add_argument("--cue", action="store_true", help="the folder holds just a scheduled salvo")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
     options = parser.parse_args()
@@ -204,14 +235,19 @@ def main() -> int:
         folder = Path(root, "upgraded")
         if options.old.suffix == ".xz":
             shutil.unpack_archive(options.old, folder)
+        elif options.cue:
+            write_cue(options, folder)
         else:
             write_folder(options, folder)
         if options.store:
             store(folder, options.store)
             return 0
         said = json.loads((folder / "said.json").read_text())
-        check_folder(options, folder, said, results)
-        check_restore(options, Path(root, "restored"), said, results)
+        if "cue" in said:
+            check_cue(options, folder, said, results)
+        else:
+            check_folder(options, folder, said, results)
+            check_restore(options, Path(root, "restored"), said, results)
     for statement, held in results.items():
         print(f"{'held' if held else 'BROKEN':8}{statement}")
     return int(not all(results.values()))

@@ -34,6 +34,21 @@ link = [{ a = "r1", b = "{in,out}" }, { a = "r2", b = "{in,r3}", plane = "red" }
   EXPECT_EQ(walk(plant, paths, 0), "r1 in ");
 }
 
+TEST(Paths, LosingAReplicaMakesNobodyGoOverItsFlows) {
+  const Plant plant = small_plant(R"(source = [{ name = "a" }]
+link = [{ a = "r1", b = "reg" }, { a = "r1", b = "{in,out}" }])");
+  Paths paths(plant);
+  paths.set_deviation(0, 5ms);
+  paths.set_spared(1, 5ms);
+  paths.set_link_up(0, false);
+  paths.set_lean(plant.replicas.front(), {.outputs_early = 5ms});
+  EXPECT_EQ(paths.version(), 0);
+  EXPECT_EQ(paths.control_version(), 4);
+  paths.set_link_up(1, false);
+  EXPECT_EQ(paths.version(), 1);
+  EXPECT_EQ(paths.control_version(), 5);
+}
+
 TEST(Paths, KeepOffASlowRouterUnlessThereIsNoChoiceOrOthersAreSlowToo) {
   const Plant plant = small_plant(R"(source = [{ name = "a{1..50}" }]
 link = [{ a = "in", b = "r{1..2}" }, { a = "r{1..2}", b = "r3" }, { a = "r3", b = "out" }])");

@@ -67,7 +67,7 @@ export class Preset {
       draft.off = draft.off.filter((level) => this.heldBack.has(level));
     for (const { name, levels } of this.selected) {
       const draft = this.drafts.get(name);
-      if (draft) this.drafts.set(name, { ...draft, levels, off: [...this.heldBack] });
+      if (draft) this.drafts.set(name, { ...draft, levels, off: draft.off.concat(allOn ? toggled : []) });
     }
     this.show();
   }

@@ -1,4 +1,5 @@
 #include <boost/json/object.hpp>
+#include <boost/json/serialize.hpp>
 #include <iostream>
 
 #include "app/cli/arguments.h"
@@ -31,9 +32,23 @@ bool wants_json(const CLI::App& app) {
   });
 }
 
+bool runs_a_plant(const CLI::App& app) {
+  return std::ranges::any_of(app.get_subcommands(), [](const CLI::App* command) {
+    return command->get_name() == "up" || std::ranges::count(fabric::kRoleNames, command->get_name()) > 0;
+  });
+}
+
 int report(const CLI::App& app, const char* cause, Exit exit) {
-  std::cerr << "fabric: " << fabric::printable(cause) << '\n';
-  if (wants_json(app)) print_json(boost::json::object{{"error", cause}});
+  const std::string line = std::string("fabric: ") + cause;
+  const boost::json::object error{{"error", cause}};
+  if (runs_a_plant(app)) {  // it must end, to be started again, though nobody reads this
+    const fabric::launch::Herald herald(false);
+    herald.trouble("error", line);
+    if (wants_json(app)) herald.news("error", fabric::printable_json(serialize(error)));
+  } else {
+    std::cerr << fabric::printable(line) << '\n';
+    if (wants_json(app)) print_json(error);
+  }
   return static_cast<int>(exit);
 }
 

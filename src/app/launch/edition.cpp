@@ -217,7 +217,9 @@ std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const Pl
 void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting) {
   const fs::path& dir = options.dir;
-  const auto has_log = [&](const std::string& name) { return store::has_log(runtime::data_path(dir, name)); };
+  const auto has_log = [&](const std::string& name) {
+    return store::has_used_log(runtime::data_path(dir, name));
+  };
   const auto empty = std::ranges::find_if(starting, [&](ProcessId id) {
     return plant.processes[id].role == Role::registry && !has_log(plant.processes[id].name);
   });
@@ -240,7 +242,8 @@ void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
     return;
   throw PlantError(fmt::format(
       "\"{}\" would start empty, while {} holds the routes of a replica that the plant file no longer names. "
-      "Rename that folder to {} to keep them, or move it out of {} to do without",
+      "Rename that folder to {}, in place of any that is there, to keep them, or move it out of {} to do "
+      "without",
       plant.processes[*empty].name, runtime::data_path(dir, *left.begin()).string(),
       runtime::data_path(dir, plant.processes[*empty].name).string(), runtime::data_path(dir, "").string()));
 }

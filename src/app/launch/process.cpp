@@ -66,6 +66,13 @@ class Disk final : public log::Storage {
             as_run_writer_.poster(), as_run_reader_.poster()};
   }
 
+  void await_as_run() const {
+    const auto written = std::make_shared<std::promise<void>>();
+    const std::future<void> done = written->get_future();
+    as_run_writer_.poster()([written] { written->set_value(); });
+    done.wait();
+  }
+
   log::Stored load() override { return store_->load(); }
 
   void write(const log::Batch& batch) override {
@@ -333,6 +340,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
 
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  loop.set_holds_requests([pipelines = where.pipelines] { return pipelines->hold_requests(); });
   auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
   web::Handler handler = editions::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
     return console::with_endpoints(
@@ -413,6 +421,10 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   runtime::run_in_turn();
   worker.stop();
   if (replica && !moves) note_replica_stop(options);
+  if (replica && disk) {
+    replica->registry().stop_as_run();
+    disk->await_as_run();
+  }
   spdlog::info("stopped");
   return moves;
 }

@@ -93,7 +93,8 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const LocalTime big_due = capture_.poll_big(now);
   playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
   playout_.set_strain(strain());
-  const LocalTime frame_due = playout_.poll(now, sends() ? anyway() : now, agent_);
+  const LocalTime frame_due =
+      agent_.has_left() ? LocalTime::max() : playout_.poll(now, sends() ? anyway() : now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
   const LocalTime restate_due = tight_routes_.poll(now);

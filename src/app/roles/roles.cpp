@@ -82,7 +82,8 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
   NodeRole& node = *machine;
   role.machine = std::move(machine);
   role.editions->follow_with({[self, &io](const Plant& edition) { RingWriter::prepare(edition, self, io); },
-                              std::bind_front(&Station::take_edition, &node)});
+                              std::bind_front(&Station::take_edition, &node),
+                              std::bind_front(&Agent::leave, &node.agent())});
   node.agent().keep_aired_in(options.aired);
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {

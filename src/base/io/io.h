@@ -176,6 +176,9 @@ class Io {
   // How much of this process's CPUs it has lately used, with the plant's others that share them. 0 to 1.
   virtual double cpu_share() const { return 0; }
 
+  // Whether this process's web server has requests that it has yet to read.
+  virtual bool holds_requests() const { return false; }
+
   virtual HostTime host_time() { return {}; }
 
   // For the test signal generator alone: the true time of a recent reading of the oscillator.

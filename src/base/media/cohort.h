@@ -31,13 +31,15 @@ struct Cohort {
   // that, it says which stream of its own source it is in step with.
   static constexpr std::uint8_t kOwnSource = 24;
   static constexpr std::uint8_t kFirstDelay = 25;
-  static constexpr std::uint8_t kLastDelay = 30;
-  static constexpr int kDelays = (kLastDelay + 1 - kFirstDelay) << kRankBits;
+  static constexpr std::uint8_t kDelayOnUtc = 31;
+  static constexpr int kDelays = (kDelayOnUtc - kFirstDelay) << kRankBits;
+  static constexpr int kDelaysOnUtc = 1 << kRankBits;
   static Cohort delayed_by(unsigned frames) { return unpack((kFirstDelay << kRankBits) + frames); }
+  static Cohort delayed_on_utc_by(unsigned frames) { return delayed_by(kDelays + frames); }
   static Cohort in_own_source(std::size_t leader) {
     return {kOwnSource, static_cast<std::uint8_t>(leader % (1U << kRankBits))};
   }
-  bool is_delay() const { return family >= kFirstDelay && family <= kLastDelay; }
+  bool is_delay() const { return family >= kFirstDelay; }
   bool is_unsorted() const { return family == kOwnSource || is_delay(); }
 
   // Two streams may be neither.

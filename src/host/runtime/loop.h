@@ -108,6 +108,8 @@ class Loop final : public Io {
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
   std::size_t burst_room() const override { return links_.burst_room(); }
   double cpu_share() const override;
+  bool holds_requests() const override { return holds_requests_ && holds_requests_(); }
+  void set_holds_requests(std::function<bool()> ask) { holds_requests_ = std::move(ask); }  // before run()
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;
@@ -160,6 +162,7 @@ class Loop final : public Io {
   std::atomic<bool> rehearsing_ = !tenure::on_air();
   std::map<std::string, std::unique_ptr<Mapping>> stand_ins_;  // for the rings, meanwhile
   std::shared_ptr<Machine> front_;
+  std::function<bool()> holds_requests_;
   std::optional<Worker> disk_;
   std::optional<Worker> aside_;
   std::optional<Worker> forked_;

@@ -58,6 +58,12 @@ void Socket::handshake_as_client(const std::string& host, const Done& done) {
   secure_->async_handshake(ssl::stream_base::client, done);
 }
 
+bool Socket::holds_input() {
+  if (!secure_) return false;
+  SSL* tls = secure_->native_handle();
+  return SSL_has_pending(tls) != 0 || BIO_ctrl_pending(SSL_get_rbio(tls)) > 0;
+}
+
 bool Socket::is_still_trusted() { return !secure_ || security::is_still_trusted(secure_->native_handle()); }
 
 void Socket::finish_sending(const Done& done) {

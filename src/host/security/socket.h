@@ -40,6 +40,9 @@ class Socket {
   // After a handshake: false once the authority of the peer's certificate has been revoked.
   bool is_still_trusted();
 
+  // Whether TLS has taken bytes from the kernel that have yet to be read.
+  bool holds_input();
+
   // Tells the peer that nothing more will come, so that it can tell an end from a cut. With TLS, `done` waits
   // for the peer to do likewise.
   void finish_sending(const Done& done);

@@ -1,2 +1,2 @@
 find_package(SQLite3 REQUIRED)
-fabric_library(store fabric_log SQLite::SQLite3 Boost::headers fmt::fmt spdlog::spdlog spdlog::spdlog)
+fabric_library(store fabric_as_run fabric_log SQLite::SQLite3 Boost::headers fmt::fmt spdlog::spdlog)

@@ -7,8 +7,10 @@
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <mutex>
+#include <set>
 
 #include "host/store/database.h"
+#include "registry/as_run/items.h"
 
 namespace fabric::store {
 namespace {
@@ -24,6 +26,11 @@ constexpr std::uintmax_t kRoomLeft = 1U << 30U;
 // `sightings` says which periods have a term at all, so a question about a quiet destination skips the rest.
 constexpr Second kPeriod = 600;
 constexpr std::uint64_t kDroppedPerWrite = 2'000;  // rows of each table, so that no one write is slow
+
+// No term is this large. It is sighted in a period whose blocks are sealed, and whose sightings are kept
+// twice.
+constexpr std::uint64_t kAllSighted = 1ULL << 32U;
+constexpr std::size_t kBytesSealedPerWrite = 1 << 20;
 
 constexpr std::string_view kAsRunSettings[] = {
     "PRAGMA locking_mode = EXCLUSIVE",     "PRAGMA auto_vacuum = FULL",  "PRAGMA journal_mode = WAL",
@@ -67,11 +74,10 @@ std::string sealed(std::string terms, Second second) {
   return terms;
 }
 
-// Of a row that begins with its second, as the index has it, and its terms. False if the terms are damaged.
+// Of a row that begins with its second, as the index has it, and its terms. False if they may be damaged.
 bool check_seal(const Rows& row) {
   const std::string_view terms = row.bytes(1);
-  if (terms.size() % sizeof(as_run::Term) == 0) return !terms.empty();
-  if (terms.size() < kSealBytes) return false;
+  if (terms.size() % sizeof(as_run::Term) == 0 || terms.size() < kSealBytes) return false;
   const std::size_t length = terms.size() - kSealBytes;
   const Second second =
       boost::endian::load_little_s64(reinterpret_cast<const unsigned char*>(&terms[length]));
@@ -82,6 +88,20 @@ bool check_seal(const Rows& row) {
 }
 
 Value number(Second second) { return static_cast<std::uint64_t>(second); }
+
+void sight(Database& database, Second period, std::uint64_t term) {
+  database.run("INSERT OR IGNORE INTO sightings VALUES(?, ?)", {number(period), term});
+  database.run("INSERT OR IGNORE INTO sightings_again VALUES(?, ?)", {number(period), term});
+}
+
+bool is_sighted(Database& database, Second period, std::uint64_t term) {
+  return database
+      .query(
+          "SELECT 1 FROM sightings WHERE period = ?1 AND term = ?2 UNION ALL SELECT 1 FROM "
+          "sightings_again WHERE period = ?1 AND term = ?2",
+          {number(period), term})
+      .next();
+}
 
 class AsRunStore final : public as_run::Storage {
  public:
@@ -103,7 +123,9 @@ class AsRunStore final : public as_run::Storage {
   }
 
   void write(std::span<const as_run::Block> blocks, const std::string& ledger, Second keep_from) override {
-    if (!blocks.empty()) check_room();
+    const bool fits = has_room();
+    if (!blocks.empty() && !fits)
+      throw log::StorageError("the disk is nearly full, and what is left is kept for the routes");
     use([&](Database& database) {
       database.run("BEGIN");
       database.run("DELETE FROM blocks WHERE rowid IN (SELECT rowid FROM blocks WHERE second < ? LIMIT ?)",
@@ -117,17 +139,17 @@ class AsRunStore final : public as_run::Storage {
           "WHERE period < ? LIMIT ?)",
           {number(keep_from / kPeriod), kDroppedPerWrite});
       for (const as_run::Block& block : blocks) {
+        const Second period = block.second / kPeriod;
+        if (!next_second(database, {period * kPeriod, (period + 1) * kPeriod - 1}))
+          sight(database, period, kAllSighted);
         database.run("INSERT INTO blocks VALUES(?, ?, ?)",
                      {number(block.second), sealed(bytes_of(block.terms), block.second), block.data});
-        const Value period = number(block.second / kPeriod);
-        for (const std::uint64_t term : block.terms) {
-          database.run("INSERT OR IGNORE INTO sightings VALUES(?, ?)", {period, term});
-          database.run("INSERT OR IGNORE INTO sightings_again VALUES(?, ?)", {period, term});
-        }
+        for (const as_run::Term term : block.terms) sight(database, period, term);
       }
       database.run("REPLACE INTO ledger VALUES(0, ?, ?)", {ledger, crc_of(ledger)});
       database.run("COMMIT");
     });
+    if (fits) seal_some();
   }
 
   // A period at a time, so that a long search lets the writer in.
@@ -185,11 +207,61 @@ class AsRunStore final : public as_run::Storage {
                   aside.string());
   }
 
-  void check_room() const {
+  bool has_room() const {
     std::error_code error;
     const std::filesystem::space_info room = std::filesystem::space(file_.parent_path(), error);
-    if (!error && room.available < std::min(kRoomLeft, room.capacity / 10))
-      throw log::StorageError("the disk is nearly full, and what is left is kept for the routes");
+    return error || room.available >= std::min(kRoomLeft, room.capacity / 10);
+  }
+
+  // Every question reads the blocks of an earlier release until this has reached them, the latest first.
+  void seal_some() try {
+    if (unsealed_through_ < 0) return;
+    use([&](Database& database) {
+      database.run("BEGIN");
+      Second through = unsealed_through_;
+      std::set<std::pair<Second, std::uint64_t>> sightings;
+      for (std::size_t bytes = 0; through >= 0 && bytes < kBytesSealedPerWrite;) {
+        const Second second = last_indexed(database, through);
+        const Second period = second / kPeriod;
+        through = period * kPeriod - 1;
+        if (second < 0 || is_sighted(database, period, kAllSighted)) continue;
+        bytes += seal(database, second, sightings);
+        through = second - 1;
+        if (!next_second(database, {period * kPeriod, through})) sightings.emplace(period, kAllSighted);
+      }
+      for (const auto& [period, term] : sightings) sight(database, period, term);
+      database.run("COMMIT");
+      unsealed_through_ = through;
+    });
+  } catch (const log::StorageError& error) {
+    spdlog::warn("the older part of the as-run log stays slow to search: {}", error.what());
+    unsealed_through_ = -1;
+  }
+
+  // It reads no block, so a start leaves the sealed part of the file alone. -1 if there is none.
+  static Second last_indexed(Database& database, Second through) {
+    Rows row =
+        database.query("SELECT second FROM blocks WHERE second <= ? ORDER BY second DESC", {number(through)});
+    return row.next() ? std::min(static_cast<Second>(row.number(0)), through) : -1;
+  }
+
+  // By their items, which have a checksum. Returns how many bytes it read.
+  static std::size_t seal(Database& database, Second second,
+                          std::set<std::pair<Second, std::uint64_t>>& sightings) {
+    std::size_t bytes = 0;
+    std::map<std::uint64_t, std::string> seals;
+    for (Rows rows = database.query("SELECT rowid, data FROM blocks WHERE second = ?", {number(second)});
+         rows.next();) {
+      bytes += rows.bytes(1).size();
+      as_run::Items items;
+      if (!as_run::unpack(std::string(rows.bytes(1)), items) || items.empty()) continue;
+      const std::vector<as_run::Term> terms = as_run::terms_of(items);
+      for (const as_run::Term term : terms) sightings.emplace(second / kPeriod, term);
+      seals[rows.number(0)] = sealed(bytes_of(terms), as_run::second_of(as_run::time_of(items.front())));
+    }
+    for (const auto& [row, terms] : seals)
+      database.run("UPDATE blocks SET terms = ? WHERE rowid = ?", {terms, row});
+    return bytes;
   }
 
   // The blocks from that second on, or back. The caller stops, so that it sees the row at which it does.
@@ -213,15 +285,9 @@ class AsRunStore final : public as_run::Storage {
     return second >= search.first && second <= search.last ? std::optional(second) : std::nullopt;
   }
 
-  static bool is_sighted(Database& database, Second period, std::span<const as_run::Term> terms) {
-    return terms.empty() || std::ranges::any_of(terms, [&](std::uint64_t term) {
-             return database
-                 .query(
-                     "SELECT 1 FROM sightings WHERE period = ?1 AND term = ?2 UNION ALL SELECT 1 FROM "
-                     "sightings_again WHERE period = ?1 AND term = ?2",
-                     {number(period), term})
-                 .next();
-           });
+  static bool may_have(Database& database, Second period, std::span<const as_run::Term> terms) {
+    return terms.empty() || !is_sighted(database, period, kAllSighted) ||
+           std::ranges::any_of(terms, [&](as_run::Term term) { return is_sighted(database, period, term); });
   }
 
   // Looks in the next period that has blocks, and takes that period out of `rest`.
@@ -236,7 +302,7 @@ class AsRunStore final : public as_run::Storage {
     const Second last = std::min(rest.last, (period + 1) * kPeriod - 1);
     const Second start = rest.latest_first ? rest.last : rest.first;
     rest.latest_first ? rest.last = first - 1 : rest.first = last + 1;
-    if (!is_sighted(database, period, rest.terms)) return std::nullopt;
+    if (!may_have(database, period, rest.terms)) return std::nullopt;
 
     std::vector<std::string> wanted;
     for (const as_run::Term& term : rest.terms) wanted.push_back(bytes_of({&term, 1}));
@@ -260,7 +326,8 @@ class AsRunStore final : public as_run::Storage {
   std::filesystem::path file_;
   std::mutex mutex_;
   std::unique_ptr<Database> database_;
-  std::string damage_;  // that has been met, and not yet set aside
+  std::string damage_;                                             // that has been met, and not yet set aside
+  Second unsealed_through_ = as_run::second_of(PlantTime::max());  // the writer's alone
 };
 
 }  // namespace

@@ -19,6 +19,13 @@ std::string note_of(Reach reach) {
 
 }  // namespace
 
+bool says_nothing_is_stored(const std::filesystem::path& note) {
+  const std::string text = contents_of(note);
+  Reach empty;
+  std::istringstream(text) >> empty.epoch >> empty.term;
+  return text == note_of(empty);
+}
+
 ReachNote::ReachNote(std::filesystem::path file) : file_(std::move(file)) {
   const std::string text = contents_of(file_);
   std::istringstream(text) >> reach_.epoch >> reach_.term >> reach_.last;

@@ -16,6 +16,9 @@ struct Reach {
   auto operator<=>(const Reach&) const = default;
 };
 
+// Whether that note is whole, and says that the log has no entry or snapshot.
+bool says_nothing_is_stored(const std::filesystem::path& note);
+
 // It never says more than the log has synced. It may say less, so raising it needs no sync, and may fail.
 class ReachNote {
  public:

@@ -336,6 +336,10 @@ class Store final : public log::Storage {
 
 bool has_log(const std::filesystem::path& folder) { return exists(folder / kFile); }
 
+bool has_used_log(const std::filesystem::path& folder) {
+  return has_log(folder) && !says_nothing_is_stored(folder / kReachNote);
+}
+
 std::unique_ptr<log::Storage> open(const fs::path& folder) {
   constexpr int kTries = 3;  // a read that fails may well succeed the next time
   for (int tried = 1;; ++tried) {

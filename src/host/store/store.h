@@ -14,4 +14,7 @@ std::unique_ptr<log::Storage> open(const std::filesystem::path& folder);
 
 bool has_log(const std::filesystem::path& folder);
 
+// Not so after a start that only waited for other replicas.
+bool has_used_log(const std::filesystem::path& folder);
+
 }  // namespace fabric::store

@@ -11,6 +11,7 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
       self_(self),
       clock_(clock),
       media_(media),
+      io_(io),
       channel_(io, plant),
       contacts_(plant, self, io.random(), timing::kReportPeriod, now),
       activations_(channel_, contacts_, io.random() / 2) {

@@ -38,6 +38,10 @@ class Agent final : public Switcher {
   void take_edition(LocalTime now, const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
+  // That edition removes this node, whose outputs must write no more.
+  void leave(LocalTime now, const Plant& edition);
+  bool has_left() const { return farewell_.has_value(); }
+
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
   void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
@@ -154,12 +158,14 @@ class Agent final : public Switcher {
   ProcessId self_;
   const Clock& clock_;
   MediaAccess& media_;
+  const Io& io_;
   Channel channel_;
   Contacts contacts_;
   Activations activations_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
+  std::optional<pb::Farewell> farewell_;
   LostFrames lost_frames_;
   AiredNote aired_;
   Arrivals arrivals_{media_};

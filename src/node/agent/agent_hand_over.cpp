@@ -90,14 +90,19 @@ void LostFrames::inherit(const pb::HandOverState& old) {
 }
 
 void Blemishes::write_hand_over(pb::HandOverState& out) const {
+  for (std::size_t place = 0; place < untold_.size(); ++place) *out.add_blemishes() = untold_.at(place);
   for (const auto& [destination, runs] : runs_) {
     for (const MarkedSpan& run : runs) *out.add_blemishes() = run.blemish;
   }
   for (const Edge& edge : edges_) *out.add_starts() = edge.frame;
+  out.set_set_backs(set_backs_);
 }
 
 void Blemishes::inherit(const pb::HandOverState& old) {
   runs_.clear();
+  untold_ = {};
+  set_backs_ = old.set_backs();
+  surveyed_ = {};
   for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
   edges_.clear();
   for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});

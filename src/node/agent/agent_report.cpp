@@ -11,6 +11,10 @@ LocalTime Agent::send_reports(LocalTime now) {
   std::optional<pb::Report> common;
   google::protobuf::RepeatedPtrField<pb::TakeReport> takes;  // lent to each message, since they may be many
   const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    if (farewell_) {
+      *message.mutable_farewell() = *farewell_;
+      return channel_.send(replica.id, message);
+    }
     pb::Report& report = *message.mutable_report();
     if (!common) {
       common = survey(now);
@@ -19,7 +23,7 @@ LocalTime Agent::send_reports(LocalTime now) {
     }
     report.MergeFrom(*common);
     add_observations(replica.report_number, report);
-    blemishes_.report(replica.report_number, report);
+    blemishes_.report(replica.id, replica.report_number, report);
     arrivals_.report(replica.report_number, report);
     takes.Swap(report.mutable_takes());
     channel_.send(replica.id, message);
@@ -55,7 +59,7 @@ pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
   report.set_number(++report_number_);
   report.set_locked(locked_);
-  report.set_open_for(contacts_.open_for(activations_.oldest()).count());
+  report.set_open_for(contacts_.open_for(io_, activations_.oldest()).count());
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
   report.set_sitting(sitting_);
@@ -136,6 +140,16 @@ void Agent::note_removal(LocalTime now, std::size_t slot) {
   blemishes_.note_stop(id, Flows(line.route->begin(), line.route->end()), line.last_frame, time);
 }
 
+void Agent::leave(LocalTime now, const Plant& edition) {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) note_removal(now, slot);
+  farewell_.emplace().set_node(plant_->processes[self_].name);
+  pb::Report& report = *farewell_->mutable_report() = survey(now);
+  blemishes_.report(self_, 0, report);
+  contacts_.clock().issue(*report.mutable_sent());
+  report.set_edition(edition.edition.number());
+  report.set_told_through(dated_ && !report.stops().empty() ? report.stops().rbegin()->stopped() : 0);
+}
+
 Observation Agent::observe(std::size_t slot, PlantTime now) {
   const Line& line = lines_[slot];
   if (line.route == nullptr) return {};
@@ -159,7 +173,10 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
   // Clocks that the two planes do not prove together, neither would alone.
-  const bool unproven = line.mark == Mark::clock_unconfirmed || line.mark == Mark::clock_bound;
+  const auto is_for_clocks = [](Mark mark) {
+    return mark == Mark::clock_unconfirmed || mark == Mark::clock_bound;
+  };
+  const bool unproven = is_for_clocks(line.mark) || is_for_clocks(seen.losses.mark);
   if (weakest == Protection::both &&
       (unproven || media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()})))
     weakest = Protection::single;

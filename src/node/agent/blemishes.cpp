@@ -10,8 +10,8 @@ namespace {
 // Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
-// A node that is cut off keeps about so many old runs for its return. They add 30 kB to each report.
-constexpr std::size_t kMostUntold = 1'000;
+// A node that is cut off repeats about so many old runs, which add 30 kB to each report. The rest wait.
+constexpr std::size_t kMostRepeated = 1'000;
 
 Flows route_of(const OutputFrame& frame) {
   Flows route;
@@ -78,6 +78,7 @@ void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNu
     set_removed(spec, edge.frame);
     edge.report = 0;
   }
+  untold_.note_removed(destination, edges_.back().frame.removed());
 }
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
@@ -103,7 +104,10 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
   std::vector<MarkedSpan>& runs = runs_[destination];
   if (runs.empty() || !goes_on(runs.back().blemish)) runs.emplace_back();
   MarkedSpan& run = runs.back();
-  if (!run.blemish.open()) run.changed = 0;
+  const auto minute_of = [&](FrameNumber frame) {
+    return due_at(spec, frame).time_since_epoch() / timing::kRunReminder;
+  };
+  if (!run.blemish.open() || minute_of(last) != minute_of({run.blemish.last_frame()})) run.changed = 0;
   if (run.tail.frames() == 0) run.own_last = run.blemish.last_frame();
   extend(run.blemish);
   if (level == run.blemish.marked_level()) return run.tail.Clear();
@@ -130,6 +134,7 @@ Nanos Blemishes::ended_for(PlantTime now, const MarkedSpan& run) const {
 // Only frames can show that a run is over. The time cannot, since it passes in a stall too.
 void Blemishes::survey(PlantTime now, std::uint64_t number,
                        const std::function<FrameNumber(DestinationId)>& written) {
+  if (std::exchange(surveyed_, now) > now + timing::kEvidenceAge) ++set_backs_;
   for (auto& [destination, runs] : runs_) {
     const Destination& spec = plant_->destinations[destination];
     for (auto run = runs.begin(); run != runs.end(); ++run) {
@@ -152,28 +157,38 @@ void Blemishes::survey(PlantTime now, std::uint64_t number,
 }
 
 void Blemishes::forget(PlantTime now, std::uint64_t held) {
+  if (!kept_from_ || kept_from_ > now || untold_.is_full()) kept_from_ = now;
   // Replicas that have gone quiet may have died before they wrote it.
   const bool are_answering = std::exchange(held_, held) < held;
-  const auto is_stored = [&](std::uint64_t report, std::optional<PlantTime>& since) {
-    since = report <= held ? std::optional(since.value_or(now)) : std::nullopt;
-    return since && are_answering && abs(now - *since) > timing::kBlemishesKept;
+  const auto is_stored = [&](bool is_held, std::optional<PlantTime>& since) {
+    since = is_held ? std::optional(since.value_or(now)) : std::nullopt;
+    if (!since || !are_answering || abs(now - *since) <= timing::kBlemishesKept) return false;
+    kept_from_ = std::max(kept_from_, since);
+    return true;
   };
   for (auto& [destination, runs] : runs_) {
-    const std::size_t share = kMostUntold / runs_.size() + 1;
+    const std::size_t share = kMostRepeated / runs_.size() + 1;
     std::size_t dropped = 0;  // only the earliest, since each run's end is judged by the next
     for (std::size_t at = 0; at < runs.size(); ++at) {
       MarkedSpan& run = runs[at];
-      const bool is_told = is_stored(run.changed, run.held_since) || runs.size() - at > share;
+      const bool is_told = is_stored(run.changed <= held, run.held_since);
       const bool is_over = at + 1 < runs.size() || run.blemish.cleared() || run.left_at;
-      if (at == dropped && is_told && is_over && ended_for(now, run) > timing::kBlemishesKept) ++dropped;
+      const bool may_go = at == dropped && is_over && ended_for(now, run) > timing::kBlemishesKept;
+      if (!may_go || (!is_told && runs.size() - at <= share)) continue;
+      if (!is_told) untold_.add(run.blemish);
+      ++dropped;
     }
     runs.erase(runs.begin(), runs.begin() + static_cast<std::ptrdiff_t>(dropped));
   }
   std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
-  std::erase_if(edges_, [&](Edge& edge) { return is_stored(edge.report, edge.held_since); });
+  std::erase_if(edges_, [&](Edge& edge) { return is_stored(edge.report <= held, edge.held_since); });
+  if (is_stored(untold_.are_held_by_most(plant_->replicas), untold_held_since_)) untold_ = {};
 }
 
-void Blemishes::report(std::uint64_t since, pb::Report& report) const {
+void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report) {
+  if (!untold_.report(replica, since, report)) report.clear_told_through();
+  report.set_set_backs(set_backs_);
+  report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
   for (const Edge& edge : edges_) {
     if (edge.report > since)
       *(edge.frame.stopped() != 0 ? report.add_stops() : report.add_starts()) = edge.frame;

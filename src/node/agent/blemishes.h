@@ -8,6 +8,7 @@
 #include "base/media/output.h"
 #include "control/control.pb.h"
 #include "control/observation.h"
+#include "node/agent/untold_runs.h"
 
 namespace fabric {
 
@@ -34,8 +35,8 @@ class Blemishes {
   // Drops what has ended, once most replicas have had time to store it. They hold report `held`.
   void forget(PlantTime now, std::uint64_t held);
 
-  // Adds those that did so after report `since`, which a replica holds.
-  void report(std::uint64_t since, pb::Report& report) const;
+  // Adds those that did so after report `since`, which that replica holds.
+  void report(ProcessId replica, std::uint64_t since, pb::Report& report);
 
   void write_hand_over(pb::HandOverState& out) const;
   void inherit(const pb::HandOverState& old);
@@ -65,7 +66,12 @@ class Blemishes {
   const Plant* plant_;
   std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
   std::vector<Edge> edges_;
+  UntoldRuns untold_;  // earlier than `runs_`
+  std::optional<PlantTime> untold_held_since_;
   std::uint64_t held_ = 0;
+  PlantTime surveyed_;
+  std::uint32_t set_backs_ = 0;
+  std::optional<PlantTime> kept_from_;  // as in a report
 };
 
 }  // namespace fabric

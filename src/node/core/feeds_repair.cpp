@@ -48,6 +48,10 @@ void Feeds::start_on_clock(PlantTime now) {
     held.joined_at = check_at_[index] = now;
     held.quiet_until = held.ask_again_at = {};
     held.asked_to = held.needed_to = {};
+    for (PlaneTrust::Watch& watch : held.watches) {
+      watch.joined_at = std::min(watch.joined_at, now);
+      watch.moved_by = std::min(watch.moved_by, held.whole_to);
+    }
   }
 }
 

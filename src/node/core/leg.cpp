@@ -66,7 +66,7 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumb
     const bool unasked = gap->end <= joined_by;
     if (!unasked && feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
-      latest_loss_ = length_of(feed.packing(), gap->first, gap->end);
+      latest_loss_ = {gap->first, length_of(feed.packing(), gap->first, gap->end)};
       interrupted_ = true;
       start_again(gap->end);
     } else if (unasked || length_of(feed.packing(), gap->first, gap->end) > kSilence) {

@@ -20,6 +20,11 @@ class Leg {
     PacketNumber end;
   };
 
+  struct Loss {
+    PacketNumber first;
+    Nanos length{0};
+  };
+
   // For a run that does not follow `latest`. Returns the latest now.
   PacketNumber note_live(const Packing& packing, PacketNumber latest, Range run);
   void note_backfill(PacketNumber latest, Range run);
@@ -27,7 +32,7 @@ class Leg {
   // Judges the gaps that are past use. Returns how many packets were lost. The tail of a flow that was
   // left may still come after it is joined again, so a gap that ends by `joined_by` is of this node's making.
   std::uint64_t settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by = {});
-  Nanos latest_loss() const { return latest_loss_; }  // how much media it was
+  const Loss& latest_loss() const { return latest_loss_; }
   bool unsettled() const { return !gaps_.empty() || !backfilled_.empty(); }
 
   // How much media it has brought with nothing missing. Time in which it brought nothing proves nothing.
@@ -46,7 +51,7 @@ class Leg {
   std::vector<Range> gaps_;        // in order
   std::vector<Range> backfilled_;  // ahead of live packets, so the jump that skips them is yet to come
   PacketNumber whole_from_;
-  Nanos latest_loss_{0};
+  Loss latest_loss_;
   bool interrupted_ = false;
 };
 

@@ -32,7 +32,10 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
     ranking_.emplace(plant);
     loosest_host_ = clock::Assumptions(plant).loosest_host;
   }
-  if (std::exchange(version_, paths.version()) != paths.version() || edited) {
+  const auto gives_time = [&](ProcessId id) { return plant.processes[id].clock.host.has_value(); };
+  const std::uint64_t version =
+      std::ranges::any_of(plant.replicas, gives_time) ? paths.control_version() : paths.version();
+  if (std::exchange(version_, version) != version || edited) {
     known_.clear();
     bounds_.clear();
   }

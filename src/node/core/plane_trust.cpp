@@ -10,8 +10,7 @@ namespace {
 
 constexpr Nanos kOneOutage = 100ms;  // which may leave several gaps
 
-constexpr Nanos kStrayLoss = 25ms;  // a datagram or two
-constexpr int kHabit = 3;
+constexpr Nanos kSeam = 25ms;        // what a flow may miss as it moves from one working path to another
 constexpr Nanos kLongestLull = 30s;  // losses that are further apart have no one cause
 
 // The clock may have gone back since.
@@ -22,23 +21,29 @@ bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - the
 void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets) {
   if (packets == 0) return;
   lost_[static_cast<int>(plane)] += packets;
+  const Leg::Loss& loss = watch.leg.latest_loss();
+  const bool moved = loss.first <= watch.moved_by;
+  const Nanos length = packets == 1 ? 0ns : loss.length;  // one packet of data spans a frame
+  if (moved && length <= kSeam) return watch.leg.forgive();
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
-  losses_[{origin, plane}].note(now, packets == 1 || watch.leg.latest_loss() <= kStrayLoss);
+  losses_[{origin, plane}].note(now, !moved && length <= Leg::kSilence);
 }
 
-// An outage is mended once its router or link is back. But stray losses that have come back twice will come
-// again, so the plane is doubted until the next is overdue.
+// An outage is mended once its router or link is back. But nothing shows that the cause
+// of stray losses has gone. If they have come back twice, the plane is doubted until the next is overdue.
 void PlaneTrust::Losses::note(PlantTime now, bool stray) {
   if (is_within(kOneOutage, lost_at, now)) return;
-  const Nanos since = abs(now - std::exchange(lost_at, now));
-  const Nanos before = std::exchange(lull, since);
-  if (!stray || since > kLongestLull) strays = 0;
-  if (stray) strays = std::min(strays + 1, kHabit);
-  if (since >= kMemory && strays < kHabit) return;
-  lossy_at = now;
+  if (is_within(kMemory, std::exchange(lost_at, now), now)) doubt_for(now, kDoubt);
+  if (!stray) return;
+  const Nanos lull = abs(now - std::exchange(strayed_at, now));
+  lulls = {std::max(lull, lulls[0]), std::clamp(lull, lulls[1], lulls[0])};
+  if (lull > kLongestLull) lulls = {};
   // One long lull among frequent losses does not make them rare.
-  const bool rare = strays == kHabit && std::min(before, since) > kDoubt;
-  doubt = rare ? 2 * std::max(before, since) : kDoubt;
+  if (lulls[1] > kDoubt) doubt_for(now, 2 * lulls[0]);
+}
+
+void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {
+  doubt = std::max(span, doubt - abs(now - std::exchange(lossy_at, now)));
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {

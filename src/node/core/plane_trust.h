@@ -61,11 +61,12 @@ class PlaneTrust {
   struct Losses {
     PlantTime lost_at;
     PlantTime lossy_at;
-    Nanos doubt{0};  // from then
-    Nanos lull{0};   // before the latest loss
-    int strays = 0;  // in a row, with no outage between
+    Nanos doubt{0};                // from then
+    PlantTime strayed_at;          // the latest loss that no change of path explains
+    std::array<Nanos, 2> lulls{};  // the longest between such losses, and the next longest
 
     void note(PlantTime now, bool stray);
+    void doubt_for(PlantTime now, Nanos span);
   };
 
   std::unordered_map<LinkId, Standing> links_;

@@ -34,9 +34,10 @@ bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out
   } else {
     while (cohorts_.size() > 1 && std::next(cohorts_.begin())->first < time - kMaxAudioDelay - kHeardLate)
       cohorts_.erase(cohorts_.begin());
-    // Such a number stays through a move, though what the line holds has not moved with its picture.
+    // Any number but a delay may stay through a move, though what the line holds has not moved with its
+    // picture.
     for (auto& [from, held] : cohorts_)
-      held = held.family == Cohort::kOwnSource ? Cohort::last_resort() : held;
+      held = held.family != 0 && !held.is_delay() ? Cohort::last_resort() : held;
     cohorts_[time] = cohort;
   }
   if (line_->fetch(first.value - delay_, out) > 0) return true;

@@ -39,9 +39,7 @@ LipSync::Gap gap_in_family(const Spare& one, const Spare& other) {
 }
 
 bool is_in_step(const Spare& spare, const LipSync::Gap& gap) {
-  return abs(gap.later) <= (is_data(spare) ? frame_period(spare.stream->flow().format.rate) / 2
-                            : gap.exact    ? Nanos{kNanosPerSecond / kSampleRate}
-                                           : kReportTolerance);
+  return abs(gap.later) <= (is_data(spare) ? frame_period(spare.stream->flow().format.rate) / 2 : kOneSample);
 }
 
 // A step that was taken off has moved no content. But a stream that has since been placed by the new

@@ -21,9 +21,8 @@ struct Counts {
   std::uint64_t reports = 0;
   std::uint64_t reports_ignored = 0;
   std::uint64_t starts = 0;
-  std::uint64_t jumps = 0;   // a running stream's timestamps stepped
-  std::uint64_t slips = 0;   // a running stream was moved on the timeline
-  std::uint64_t nudges = 0;  // a sample was repeated or dropped, to follow a picture that creeps
+  std::uint64_t jumps = 0;  // a running stream's timestamps stepped
+  std::uint64_t slips = 0;  // a running stream was moved on the timeline
   std::uint64_t sent = 0;
   std::uint64_t unpaced = 0;  // sent in a longer burst than ST 2110-21 allows, after a stall
 };

@@ -53,12 +53,42 @@ bool Legs::inherit(PlantTime now, const pb::InputHandOver& old) {
   return same;
 }
 
+void Creep::write_hand_over(pb::InputHandOver& out) const {
+  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
+  numbering.set_ticks_timed(ticks_timed_);
+  numbering.set_frames_timed(frames_timed_);
+  numbering.set_frames_still(frames_still_);
+}
+
+void Creep::inherit(const pb::InputHandOver& old) {
+  ticks_timed_ = old.numbering().ticks_timed();
+  frames_timed_ = old.numbering().frames_timed();
+  frames_still_ = old.numbering().frames_still();
+  if (ticks_timed_ != 0) heading_ = ticks_timed_ > 0 ? 1 : -1;
+}
+
+void SoundCreep::write_hand_over(pb::InputHandOver& out) const {
+  out.mutable_numbering()->set_creep_interval(heading_ * interval_);
+  out.mutable_numbering()->set_crept_ago(since_);
+}
+
+void SoundCreep::inherit(const pb::InputHandOver& old) {
+  const std::int64_t interval = old.numbering().creep_interval();
+  if (interval == 0) return;
+  is_proven_ = true;
+  interval_ = std::abs(interval);
+  heading_ = interval / interval_;
+  since_ = old.numbering().crept_ago();
+}
+
 void StepBridge::write_hand_over(pb::InputHandOver& out) const {
   pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
   numbering.set_phase_ticks(phase_ticks_);
   numbering.set_bridged(bridged_);
+  creep_.write_hand_over(out);
+  sound_creep_.write_hand_over(out);
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
 }
 
@@ -76,8 +106,10 @@ void StepBridge::inherit(const pb::InputHandOver& old) {
   creep.settle(has_crept ? numbering.phase_ticks() - phase_ticks_ : creep.heading());
   *this = StepBridge(*flow_);
   creep_ = creep;
+  creep_.inherit(old);
+  sound_creep_.inherit(old);
   first_timestamp_ = numbering.first_timestamp();
-  last_ticks_ = numbering.last_ticks();
+  last_ticks_ = drifted_.ticks = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();
   bridged_ = numbering.bridged();
   arrival_origin_ = PlantTime{Nanos{numbering.arrival_origin()}};
@@ -101,12 +133,15 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   out.set_place(place_of(steps_.last_ticks()));
   pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_origin(epoch_ns(origin()));
+  numbering.set_due_origin(epoch_ns(placement_.due_origin()));
   numbering.set_locked_origin(epoch_ns(locked_origin_));
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
-  if (const std::optional<Nanos> reported = reported_.origin())
+  if (const std::optional<Nanos> reported = reported_.origin()) {
     numbering.set_reported_origin(reported->count());
+    numbering.set_reported_at(epoch_ns(reported_.last_arrival()));
+  }
 }
 
 // It has seen none of the earlier steps.
@@ -125,7 +160,9 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
   doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
   has_stepped_ = old.has_stepped();
-  if (old.has_reported_origin() && !reported_.origin()) reported_.add(now, Nanos{old.reported_origin()});
+  const PlantTime reported_at = old.has_reported_at() ? PlantTime{Nanos{old.reported_at()}} : now;
+  if (old.has_reported_origin() && !reported_.origin())
+    reported_.add(reported_at, Nanos{old.reported_origin()});
 }
 
 bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -144,8 +181,10 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
   if (old.legs_size() == std::ssize(legs_)) take_numbering(now, old, same_sender);
   if (!active(now)) return false;
   const std::int64_t by = old.place() - place_of(steps_.ticks_of(old.timestamp()));
+  if (by != 0) placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
+  if (old.numbering().has_due_origin() && steps_.counts_like(old))
+    set_due_origin(PlantTime{Nanos{old.numbering().due_origin()}});
   if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
-  placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
   read_by_ = {};
   return false;
 }
@@ -158,6 +197,13 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   sync.set_disputed(disputed_);
   sync.set_two_clocks(two_clocks_);
   sync.set_usual(usual_.count());
+  if (!jumps_) return;
+  pb::InputHandOver::LipSync::Jumps& jumps = *sync.mutable_jumps();
+  jumps.set_misfit(jumps_->misfit.count());
+  jumps.set_bridged(jumps_->bridged.count());
+  jumps.set_believed(jumps_->believed.count());
+  jumps.set_counted_to(epoch_ns(jumps_->counted_to));
+  jumps.set_any(jumps_->any);
 }
 
 void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
@@ -168,6 +214,10 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
   shared_ = Nanos{old.lip_sync().shared()};
   shared_at_ = now;
   disputed_ = old.lip_sync().disputed();
+  if (!old.lip_sync().has_jumps()) return;
+  const pb::InputHandOver::LipSync::Jumps& jumps = old.lip_sync().jumps();
+  jumps_ = {Nanos{jumps.misfit()}, Nanos{jumps.bridged()}, Nanos{jumps.believed()},
+            PlantTime{Nanos{jumps.counted_to()}}, jumps.any()};
 }
 
 void ForeignSource::write_hand_over(const ForeignStream& stream, pb::InputHandOver& out) const {

@@ -164,7 +164,6 @@ void Edges::count(const CounterSink& sink) const {
   sink("edge_stream_jumps", counts_.jumps);
   sink("edge_stream_starts", counts_.starts);
   sink("edge_stream_slips", counts_.slips);
-  sink("edge_samples_nudged", counts_.nudges);
   edge::Counts all = counts_;
   for_each_paced([&](edge::Paced& paced) {
     const std::lock_guard held(paced);

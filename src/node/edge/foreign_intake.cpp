@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/time/utc.h"
 #include "node/edge/foreign_stream.h"
 
 namespace fabric::edge {
@@ -139,6 +140,19 @@ void ForeignStream::forget_content() {
   has_stepped_ = false;
 }
 
+// Sound that is stamped from the epoch waits for whole frames, as a picture does, so that it can play beside
+// one. It gives up only a little of its buffer for that.
+PlantTime ForeignStream::first_origin(PlantTime arrived) const {
+  const Rate rate = flow_.format.rate;
+  const Nanos spared = std::min(frame() / 2, flow_.input_buffer / 6);
+  for (const PlantTime stamped : {stamped_origin(), stamped_origin() + kTaiMinusUtc}) {
+    const FrameNumber frames = frame_at(PlantTime{arrived - stamped} + frame() - spared, rate);
+    if (!framed() && !is_open_spare && frames.value >= 0 && frames.value < Cohort::kDelays)
+      return stamped + frame_start(frames, rate).time_since_epoch();
+  }
+  return arrived;
+}
+
 bool ForeignStream::start(Piece piece, std::size_t leg) {
   // The rest of a picture cannot play, and if it is paced would put the stream a frame later.
   if (piece.second_field || (piece.place.along != 0 && !flow_.locked_within)) {
@@ -159,7 +173,8 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
   doubted_until_ = std::min(doubted_until_, piece.time + flow_.lag + kTroubleLasts);  // if time went back
   take_phase();
   locked_origin_ = stamped_origin();
-  placement_.put(flow_.locked_within ? locked_origin_ - phase() : piece.time);
+  placement_.put(flow_.locked_within ? locked_origin_ - phase() : first_origin(piece.time));
+  set_due_origin(origin());
   running_ = store(piece, leg);
   if (!running_) return false;
   ++counts_.starts;
@@ -172,30 +187,35 @@ ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
   if (steps_.follows_odd_size(piece)) buffer_->drop_from(piece.place.ticks);
   const std::int64_t phase_before = steps_.phase_ticks();
   const bool stepped = steps_.follow(piece);
+  const bool rephased = stepped && framed() && !last_step().value_or(Step{}).measured;
   if (stepped) {
     if (const auto from = steps_.take_misfiled()) buffer_->drop_from(*from - steps_.phase_ticks());
-    take_phase();
+    if (rephased) take_phase();
     note_step(piece.time);
   }
-  note_phase(piece, stepped ? 0 : steps_.phase_ticks() - phase_before);
+  note_phase(piece, rephased ? 0 : steps_.phase_ticks() - phase_before);
   store(piece, leg);
   return stepped ? Event::stepped : Event::none;
 }
 
 void ForeignStream::take_phase() {
-  placement_.set_phase(time_of(steps_.phase_ticks()));
+  playing_phase_ = newest_phase_ = steps_.phase();
+  placement_.set_phase(playing_phase_.likeliest);
   creeps_.clear();
 }
 
 void ForeignStream::note_phase(const Piece& piece, std::int64_t crept) {
   constexpr std::size_t kMostPictures = 1024;  // more than a buffer holds
-  if (crept == 0 && !piece.off_phase) return;
+  const Phase phase = steps_.phase();
+  if (crept == 0 && phase == newest_phase_ && !piece.off_phase) return;
   crept_ += time_of(crept);
-  const std::int64_t index = frame_index(flow_.format, piece.place.ticks - steps_.phase_ticks());
-  if (crept != 0) creeps_[index] = time_of(steps_.phase_ticks());
+  const std::int64_t ticks = piece.place.ticks - steps_.phase_ticks();
+  const std::int64_t index = framed() ? frame_index(flow_.format, ticks) : ticks;
+  if (phase != std::exchange(newest_phase_, phase)) creeps_[index] = phase;
   if (piece.off_phase) off_phase_.insert(index);
   // If only their timestamps prove to have stepped, the pictures that showed it were in step after all.
-  if (const std::optional<Step>& step = last_step(); step && step->at == piece.time && step->measured)
+  if (const std::optional<Step>& step = last_step();
+      step && step->at == piece.time && step->measured && crept == 0)
     off_phase_.erase(off_phase_.upper_bound(index - kSureOfPhase), off_phase_.end());
   if (creeps_.size() > kMostPictures) creeps_.erase(creeps_.begin());
   if (off_phase_.size() > kMostPictures) off_phase_.erase(off_phase_.begin());

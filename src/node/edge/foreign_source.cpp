@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "base/time/utc.h"
+
 namespace fabric::edge {
 namespace {
 
@@ -15,11 +17,14 @@ PlantTime first_frame(const ForeignStream& stream) { return stream.origin() + st
 Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
   if (leader.plays_at_own_time()) return {};
   const Rate rate = leader.flow().format.rate;
-  const PlantTime delay{leader.origin() + leader.waits() - (leader.stamped_origin() - leader.bridged())};
+  PlantTime delay{leader.origin() + leader.waits() - (leader.stamped_origin() - leader.bridged())};
+  const bool on_utc = delay >= PlantTime{kTaiMinusUtc};
+  if (on_utc) delay -= kTaiMinusUtc;
   const FrameNumber frames = frame_at(delay + frame_period(rate) / 2, rate);
   const bool is_whole = abs(delay - frame_start(frames, rate)) <= 1s / double{kVideoClockRate};
-  return is_whole && frames.value >= 0 && frames.value < Cohort::kDelays ? Cohort::delayed_by(frames.value)
-                                                                         : Cohort::in_own_source(index);
+  if (!is_whole || frames.value < 0 || frames.value >= (on_utc ? Cohort::kDelaysOnUtc : Cohort::kDelays))
+    return Cohort::in_own_source(index);
+  return on_utc ? Cohort::delayed_on_utc_by(frames.value) : Cohort::delayed_by(frames.value);
 }
 
 }  // namespace
@@ -68,7 +73,8 @@ bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t
   const bool was_active = stream.active(arrived);
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-  const bool crept = stream.creep(arrived);
+  bool crept = false;
+  for (const Member& each : members_) crept |= each.stream->creep(arrived);
   const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
                       stream.active(arrived) != was_active;
   if (is_due) align(arrived, started ? &stream : nullptr);
@@ -117,7 +123,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   const bool newcomer = !std::exchange(member.placed, true);
   if (flow.locked_within && flow.format.essence != Essence::audio) return;
   if (have_stepped_together(stream, leader)) leader.confirm_step();
-  const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.origin();
+  const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.placement().due_origin();
   // A place that only arrival gave it is not worth staying muted for.
   const bool is_lost =
       member.apart &&
@@ -127,19 +133,28 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
       flow.locked_within ? sync.place_locked(stream, leader) : sync.place(now, stream, leader, here, afresh);
   if (!flow.locked_within) {
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
+    stream.set_reported(sync.is_by_reports());
+    if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
     if (sync.is_disputed()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && sync.is_by_arrival() && !stream.unplayed(now) && flow.spare &&
         abs(target - stream.origin()) < frame_period(flow.format.rate))
-      return;
+      return stream.set_due_origin(stream.origin());
+    // Nor is it so exact that a frame should be marked for each sample of a creep.
+    if (sync.is_by_arrival() && !stream.unplayed(now) && abs(target - stream.origin()) < kRounding)
+      return stream.set_due_origin(target);
   }
-  if (abs(target - stream.origin()) <= 2us || stream.nudge_to(now, target)) return;
   // What the buffers hold from before a step was in step where it lay, unless that only undoes a creep.
   const bool undoes_creep =
       now - leader.disturbed() >= kWindow && abs(target - stream.origin()) < kTwoSamples;
   const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
-  if (stream.move_to(now, target, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
+  const bool stays = stream.unplayed(now) ? abs(target - stream.origin()) <= 2us : stream.is_near(target);
+  const Nanos sample = (target > stream.origin() ? 1 : -1) * kOneSample;
+  const bool has_crept = !stream.unplayed(now) && stream.is_near(target - sample);
+  const PlantTime origin = has_crept ? stream.origin_moved_by(sample / kOneSample) : target;
+  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
+  stream.set_due_origin(target);
 }
 
 bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {

@@ -106,20 +106,29 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   return playing;
 }
 
-// To mark a frame for each sample would leave little of a free-running camera's sound.
-bool ForeignStream::nudge_to(PlantTime now, PlantTime origin) {
-  const std::int64_t samples = std::abs(sample_at(origin + waits()) - sample_at(this->origin() + waits()));
-  if (framed() || unplayed(now) || samples > 1) return false;
-  counts_.nudges += samples;
-  placement_.nudge(now, origin);
-  read_by_ = {};
-  return true;
+// A picture's timestamp is rounded down, so it may have been captured up to a tick later.
+bool ForeignStream::is_near(PlantTime origin) const {
+  if (abs(origin - this->origin()) <= 2us) return true;
+  const Nanos early = origin - origin_moved_by(0);
+  return !framed() && early - playing_phase_.less <= kOneSample &&
+         early + playing_phase_.more >= kOneTick - kOneSample;
+}
+
+PlantTime ForeignStream::origin_moved_by(std::int64_t samples) const {
+  return sample_time(sample_at(placement_.start() + wait()) + samples) - waits() - phase();
 }
 
 bool ForeignStream::creep(PlantTime now) {
-  if (creeps_.empty() || index_of(frame_at(now - flow_.lag, flow_.format.rate) + 1) < creeps_.begin()->first)
-    return false;
-  placement_.set_phase(creeps_.extract(creeps_.begin()).mapped());
+  if (creeps_.empty()) return false;
+  const Rate rate = flow_.format.rate;
+  const FrameNumber next = frame_at(now - flow_.lag, rate) + 1;
+  const PlantTime start = placement_.start() + wait();
+  const auto later = creeps_.upper_bound(framed() ? next - frame_at(start, rate)
+                                                  : first_sample(next, rate) - sample_at(start));
+  if (later == creeps_.begin()) return false;
+  playing_phase_ = std::prev(later)->second;
+  placement_.set_phase(playing_phase_.likeliest);
+  creeps_.erase(creeps_.begin(), later);
   return true;
 }
 
@@ -154,7 +163,8 @@ void ForeignStream::note_apart(PlantTime now, Nanos apart) {
 // Data belongs to its nearest frame, whatever its phase.
 bool ForeignStream::plays_at_own_time() const {
   if (!flow_.locked_within) return false;
-  return framed() ? flow_.format.essence == Essence::data || phase() == 0ns : origin() == locked_origin_;
+  if (framed()) return flow_.format.essence == Essence::data || phase() == 0ns;
+  return phase() == 0ns ? origin() == locked_origin_ : is_near(locked_origin_);
 }
 
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.
@@ -162,7 +172,7 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
   read_by_ = now;
   const SampleNumber next = sample_at(now - flow_.lag) - flow_.format.samples_per_packet - 1;
   if (framed() || !running_ || !placement_.settled(sample_time(next))) return;
-  const SampleNumber start = sample_at(origin() + waits());
+  const SampleNumber start = sample_at(placement_.start() + wait());
   read_by_ =
       std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
 }

@@ -47,11 +47,14 @@ class ForeignStream final : public Input {
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
   Cohort cohort(PlantTime captured) const override;
-  std::optional<PlantTime> placed(PlantTime captured) const override { return placement_.start_at(captured); }
+  std::optional<PlantTime> placed(PlantTime captured) const override {
+    return placement_.start_at(captured).value_or(placement_.start());
+  }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
 
   std::optional<SenderCheck> sender_check;  // for a source that takes a registered sender
+  bool is_open_spare = false;               // so it is moved to suit what it is played with
 
   const Flow& flow() const { return flow_; }
   const Buffer& buffer() const { return *buffer_; }
@@ -71,12 +74,14 @@ class ForeignStream final : public Input {
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
 
-  // Takes up a creep of the phase as the picture that showed it comes to play. Returns whether it has.
+  // Takes up a creep of the phase as the content that showed it comes to play. Returns whether it has.
   bool creep(PlantTime now);
-  Nanos crept() const { return crept_; }  // in all, by the pictures that have arrived
+  Nanos crept() const { return framed() ? crept_ : newest_phase_.likeliest; }  // by what has arrived
 
-  // Moves sound with no gap, if that is by no more than a sample. Returns whether it has.
-  bool nudge_to(PlantTime now, PlantTime origin);
+  // Whether it plays within a sample of where that origin would put it.
+  bool is_near(PlantTime origin) const;
+  PlantTime origin_moved_by(std::int64_t samples) const;
+  void set_due_origin(PlantTime origin) { placement_.set_due_origin(origin); }
 
   void wait_as_long_as(const Flow& leader);  // for sound: as that flow's input buffer
 
@@ -106,6 +111,8 @@ class ForeignStream final : public Input {
   PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
   bool on_trial() const { return steps_.on_trial(); }
+  void set_reported(bool reported) { steps_.set_reported(reported); }
+  void settle_jump() { steps_.settle_jump(); }
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
@@ -122,6 +129,7 @@ class ForeignStream final : public Input {
   std::optional<Event> take_stray(const Piece& stray, const Arrival& confirming, std::size_t leg);
   bool has_right_format(const Piece& piece);
   bool keeps_plant_time(Piece& piece, bool own);
+  PlantTime first_origin(PlantTime arrived) const;
   bool start(Piece piece, std::size_t leg);
   Event follow(Piece piece, std::size_t leg);
   bool store(const Piece& piece, std::size_t leg);
@@ -151,9 +159,11 @@ class ForeignStream final : public Input {
   Placement placement_;
   PlantTime read_by_;
 
-  // Of pictures, by their index in the buffer.
-  std::map<std::int64_t, Nanos> creeps_;  // the phase from each on
-  std::set<std::int64_t> off_phase_;
+  // By their index in the buffer.
+  std::map<std::int64_t, Phase> creeps_;  // the phase from each picture or sample on
+  std::set<std::int64_t> off_phase_;      // pictures
+  Phase playing_phase_;
+  Phase newest_phase_;
   Nanos crept_{0};
 
   std::uint32_t generation_ = 0;

@@ -18,6 +18,7 @@ namespace {
 constexpr Nanos kLongestUnread = 15ms;
 
 constexpr Nanos kPortRetry = 1s;
+constexpr Nanos kSenderGone = 200ms;
 constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
@@ -136,6 +137,11 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   open(foreign, foreign.stream->flow(), binding);
 }
 
+void Inputs::name_sender(FlowId flow, const std::string& id) {
+  Foreign& foreign = flows_.at(flow);
+  if (std::exchange(foreign.sender_id, id) != id) foreign.own.clear();
+}
+
 void Inputs::set_stream(FlowId flow, StreamTag stream) {
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
@@ -170,6 +176,7 @@ void Inputs::note_verdict(FlowId flow, const Identity& sender, PortVerdict verdi
 void Inputs::pair(FlowId flow, FlowId leader, bool shielded, bool leader_too) {
   Foreign& foreign = flows_.at(flow);
   foreign.pairing = {leader, shielded, leader_too};
+  foreign.stream->is_open_spare = true;
   if (!can_follow(foreign.stream->flow(), flows_.at(leader).stream->flow())) leader = flow;
   foreign.stream->wait_as_long_as(flows_.at(leader).stream->flow());
   ForeignSource& next = pairings_.try_emplace(leader, counts_).first->second;
@@ -261,6 +268,7 @@ void Inputs::unbind(Foreign& foreign) {
   rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
+  foreign.own.clear();
   for (auto each = listeners_.begin(); each != listeners_.end();)
     each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
@@ -312,8 +320,8 @@ void Inputs::note_own_senders(const Plant& plant, ProcessId self) {
   const Process& node = plant.processes[self];
   own_hosts_ =
       hosts_of(std::array{interface_in(node, Plane::red).address, interface_in(node, Plane::blue).address});
-  const auto is_spare = [&](FlowId flow) { return plant.flows[flow].spare; };
-  if (std::ranges::none_of(plant.processes[self].flows, is_spare)) return;
+  const auto is_input = [&](FlowId flow) { return plant.flows[flow].spare || plant.flows[flow].input; };
+  if (std::ranges::none_of(plant.processes[self].flows, is_input)) return;
   for (const FlowId flow : present(plant.flows)) {
     if (plant.processes[plant.flows[flow].node].address == plant.processes[self].address)
       own_ssrcs_.push_back(sender_ssrc(plant, flow));
@@ -325,6 +333,36 @@ bool Inputs::is_plants_own(Bytes packet, EdgePeer from) const {
   if (std::ranges::count(own_hosts_, host_of(from)) == 0) return false;  // a gateway may keep the SSRC
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
   return parts && std::ranges::binary_search(own_ssrcs_, parts->header.ssrc);
+}
+
+// Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
+// was there first is the first id's. Only a spare with no id takes whatever comes.
+bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
+                            EdgePeer from) {
+  Foreign& foreign = *listener.foreign;
+  if (foreign.sender_id.empty()) return !foreign.stream->flow().spare && is_plants_own(packet, from);
+  if (is_plants_own(packet, from)) return true;
+  const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
+  if (foreign.stream->sender_check || !parts) return false;
+  const Identity sender{parts->header.ssrc, from};
+  const auto owns_it = [&](const Listener& each) {
+    const auto own = each.foreign->own.find(each.leg);
+    return own != each.foreign->own.end() && own->second.sender == sender;
+  };
+  const auto lacks_one = [&](const Listener& each) {
+    const auto own = each.foreign->own.find(each.leg);
+    return own == each.foreign->own.end() || abs(now - own->second.last) > kSenderGone;
+  };
+  const auto [first, end] = listeners_.equal_range(socket);
+  const bool is_anothers = !owns_it(listener) && std::any_of(first, end, [&](const auto& each) {
+    const Listener& other = each.second;
+    if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
+        other.foreign->stream->sender_check || other.foreign->binding != foreign.binding)
+      return false;
+    return owns_it(other) || (&other > &listener && lacks_one(other));  // a newcomer is the latest id's
+  });
+  if (!is_anothers && (owns_it(listener) || lacks_one(listener))) foreign.own[listener.leg] = {sender, now};
+  return is_anothers;
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.
@@ -350,7 +388,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if (foreign->is_third_partys && is_plants_own(packet, from)) {
+    } else if (is_for_another(arrived, socket, each->second, packet, from)) {
       continue;
     } else if (!claimed || is_for(*each)) {
       const bool was_active = foreign->stream->active(arrived);

@@ -45,8 +45,9 @@ class Inputs {
   Admissions admissions(FlowId flow) const;
   void recall(FlowId flow, Admissions admissions);
 
-  // While its stream is that of a sender outside the plant, it hears none of the plant's own.
-  void set_third_partys(FlowId flow, bool is) { flows_.at(flow).is_third_partys = is; }
+  // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was
+  // first heard on its port under another id.
+  void name_sender(FlowId flow, const std::string& id);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
@@ -67,17 +68,22 @@ class Inputs {
     bool shielded = false;
     bool leader_too = false;
   };
+  struct Heard {
+    Identity sender;
+    PlantTime last;
+  };
   struct Foreign {
     ForeignSource* source = nullptr;
     std::unique_ptr<ForeignStream> stream;
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
-    bool is_third_partys = false;
-    std::optional<Pairing> pairing;  // as it was asked for, if only with itself
+    std::string sender_id;
+    std::map<std::uint8_t, Heard> own;  // what is taken for that sender, by leg
+    std::optional<Pairing> pairing;     // as it was asked for, if only with itself
   };
   struct Listener {
-    const Foreign* foreign = nullptr;
+    Foreign* foreign = nullptr;
     std::uint8_t leg = 0;
     bool rtcp = false;
     Hosts senders;
@@ -93,6 +99,8 @@ class Inputs {
   void find_patient();
   void note_own_senders(const Plant& plant, ProcessId self);
   bool is_plants_own(Bytes packet, EdgePeer from) const;
+  bool is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
+                      EdgePeer from);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;

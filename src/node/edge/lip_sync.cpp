@@ -50,11 +50,14 @@ bool have_stepped_together(const ForeignStream& stream, const ForeignStream& oth
 }
 
 // One step of a sender's clock reaches both streams. If arrival hid it from one, which took it for a pause or
-// a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone.
+// a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone,
+// unless a creep has blurred them.
 Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& leader) {
   const std::optional<Step>& own = stream.last_step();
   const std::optional<Step>& leaders = leader.last_step();
-  if (!own || !leaders || (own->measured && leaders->measured) || !have_stepped_together(stream, leader) ||
+  if (!own || !leaders) return 0ns;
+  const bool is_blurred = leader.crept() != 0ns && abs(own->size - leaders->size) < 2 * kTwoSamples;
+  if ((own->measured && leaders->measured && !is_blurred) || !have_stepped_together(stream, leader) ||
       std::min(own->at, leaders->at) <= shared_at_)
     return 0ns;
   const auto doubt = [](const Step& step) {
@@ -63,19 +66,19 @@ Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& lead
   if (abs(own->size - leaders->size) > kRounding + std::max(doubt(*own), doubt(*leaders))) return 0ns;
   shared_at_ = std::max(own->at, leaders->at);
   const Nanos unlike = own->taken_off - leaders->taken_off;
-  return abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
+  return is_blurred || abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
 }
 
-// A camera's crystal may time both streams while another clock stamps them. What shows in the picture as a
-// creep then shows in the sound as tiny steps, which must be believed as the creep was, or the two would
-// part.
+// Where the sound's timestamps are too uneven to show a creep, it shows as tiny steps. Those must be believed
+// as the picture's creep was, or the two would part.
 Nanos LipSync::share_creep(const ForeignStream& stream, const ForeignStream& leader) {
   const std::optional<Step>& step = stream.last_step();
   if (!step || std::exchange(stepped_at_, step->at) == step->at) return 0ns;
-  const Nanos crept = leader.crept() - std::exchange(crept_by_then_, leader.crept());
+  const Nanos in_all = leader.crept() - stream.crept();
+  const Nanos crept = in_all - std::exchange(crept_by_then_, in_all);
   const bool alike =
       abs(step->taken_off) < kTwoSamples && abs(crept - step->taken_off) < abs(step->taken_off) * 3 / 4;
-  if (!alike || step->at <= shared_at_) return 0ns;
+  if (!alike || leader.crept() == 0ns || step->at <= shared_at_) return 0ns;
   shared_at_ = step->at;
   return step->taken_off;
 }
@@ -145,7 +148,7 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     basis_ = afresh ? best.basis : std::min(best.basis, before.basis_);
     leader_phase_ = leader.phase();
     shared_at_ = now;
-    crept_by_then_ = leader.crept();
+    crept_by_then_ = leader.crept() - stream.crept();
     // A dispute ends with the stream that stepped, whose new start is believed like any other.
     const bool settled = before.disputed_ && stream.bridged() == 0ns && leader.bridged() == 0ns;
     if (before.leader_ == &leader && !settled) {
@@ -197,6 +200,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const auto adopt = [&] {
     basis_ = best.basis;
     proposal_.reset();
+    jumps_ = no_jumps(stream, leader, 0ns);
     disputed_ = false;
     usual_ = parted(stream, leader, best.origin);
     parted_ = sudden_ = 0ns;
@@ -217,7 +221,8 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     case Basis::arrival:
       return here;
     case Basis::reports:
-      return reports_insist(now, stream, leader, change) ? adopt() : here;
+      if (basis_ == Basis::reports) here += judge_jumps(stream, leader, change);
+      return reports_insist(now, stream, leader, best.origin - here) ? adopt() : here;
     default: {
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are. Arrival
       // cannot say which, since a stream may rightly be late. It can only cast doubt on the old.
@@ -234,6 +239,37 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
       return here;
     }
   }
+}
+
+LipSync::Jumps LipSync::no_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos misfit) {
+  return {misfit, stream.bridged() - leader.bridged(), 0ns, std::max(stream.disturbed(), leader.disturbed())};
+}
+
+// The next reports show whether jumps were of the timestamps or of the content. They need only be good enough
+// to choose, since the jumps' size is known. Returns the move that is due.
+Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos change) {
+  if (stream.flow().format.essence != Essence::audio) return 0ns;
+  const PlantTime disturbed = std::max(stream.disturbed(), leader.disturbed());
+  if (jumps_ && disturbed > jumps_->counted_to) {
+    if (const std::optional<Step>& step = stream.last_step(); step && step->at > jumps_->counted_to)
+      jumps_->believed += step->size - step->taken_off;
+    jumps_->counted_to = disturbed;
+    jumps_->any = true;
+  }
+  Nanos move{0};
+  if (jumps_ && jumps_->any) {
+    if (!stream.reported().reported_after(disturbed) || !leader.reported().reported_after(disturbed))
+      return 0ns;
+    const Nanos shown = change - jumps_->misfit;
+    // A report leads its packets, so it may be from the other side of a wobble.
+    const bool wobbles = stream.last_step().value_or(Step{}).wobbles;
+    for (const Nanos each : {stream.bridged() - leader.bridged() - jumps_->bridged, -jumps_->believed}) {
+      if (wobbles && abs(each) <= kSmallJump) continue;
+      if (abs(each) <= kLongestJoin && abs(shown - each) < abs(shown - move) / 2) move = each;
+    }
+  }
+  jumps_ = no_jumps(stream, leader, change - move);
+  return move;
 }
 
 // A change counts once both streams have reported again and it still stands, since a step of the sender's

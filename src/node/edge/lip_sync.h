@@ -41,6 +41,7 @@ class LipSync {
   static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
+  bool is_by_reports() const { return basis_ == Basis::reports; }
 
   // A step has been taken off, though the new timestamps fit the arrivals better. Either may be right.
   bool is_disputed() const { return disputed_; }
@@ -66,6 +67,15 @@ class LipSync {
     Nanos change{0};
   };
 
+  // Since both last reported with no jump unjudged.
+  struct Jumps {
+    Nanos misfit{0};    // of the reports then
+    Nanos bridged{0};   // by then, more than its leader
+    Nanos believed{0};  // of its own, since
+    PlantTime counted_to;
+    bool any = false;
+  };
+
   // When neither had last been disturbed for a while.
   struct Calm {
     PlantTime time;
@@ -83,6 +93,8 @@ class LipSync {
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
   PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here,
                    const Evidence& best);
+  static Jumps no_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos misfit);
+  Nanos judge_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos change);
   bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
   Nanos drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here);
 
@@ -92,9 +104,10 @@ class LipSync {
   PlantTime shared_at_;     // no step until then is shared again
   Nanos shared_{0};         // such moves of a locked stream together
   PlantTime stepped_at_;    // the stream's last step
-  Nanos crept_by_then_{0};  // its leader
+  Nanos crept_by_then_{0};  // its leader, more than itself
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
+  std::optional<Jumps> jumps_;
   Nanos usual_{0};   // how much later than its leader it came, when it was placed
   Nanos parted_{0};  // and how much more than that since
   Nanos sudden_{0};  // of which so much came suddenly

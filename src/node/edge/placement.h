@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/media/cohort.h"
 #include "plant/plant.h"
@@ -18,9 +19,17 @@ class Placement {
   // The instant given to the first timestamp, before the input buffer.
   PlantTime origin() const { return start_ - phase_ - hold_; }
 
-  // Video and data keep to the frame grid. This is how long after it their timestamps fall.
+  // Video and data keep to the frame grid, and sound to a count of its samples. This is how long after that
+  // their timestamps fall.
   Nanos phase() const { return phase_; }
-  void set_phase(Nanos phase) { phase_ = phase; }
+  void set_phase(Nanos phase) {
+    if (!framed_) owed_ += phase - phase_;
+    phase_ = phase;
+  }
+
+  // The origin that sound should have. It is not moved for less than a sample, so the difference is kept.
+  PlantTime due_origin() const { return origin() + owed_; }
+  void set_due_origin(PlantTime due) { owed_ = framed_ ? 0ns : due - origin(); }
 
   // Sound waits this much longer than its input buffer, to match its picture's. It counts from the next move.
   Nanos hold() const { return hold_; }
@@ -29,8 +38,7 @@ class Placement {
   // For a stream that has not played yet.
   void put(PlantTime origin) {
     start_ = start_for(origin);
-    splice_.reset();
-    nudged_.reset();
+    splices_.clear();
   }
 
   // The gap is a frame, and `longer`. So there is none if that is minus a frame.
@@ -38,28 +46,21 @@ class Placement {
     const PlantTime before = std::exchange(start_, start_for(origin));
     if (before == start_) return;
     const PlantTime pulled = now - lag_;  // capture has got no further
-    if (!splice_ || pulled - frame_period(rate_) > splice_->until)
-      splice_ = {.before = nudged_ && pulled < nudged_->until ? nudged_->before : before,
-                 .from = frame_start(frame_at(pulled, rate_) + 1, rate_)};
-    splice_->until = std::max(splice_->until, frame_start(frame_at(pulled + longer, rate_) + 2, rate_));
-  }
-
-  // For sound, by a sample at most. That is repeated or dropped, between two frames, with no gap.
-  void nudge(PlantTime now, PlantTime origin) {
-    const PlantTime before = std::exchange(start_, start_for(origin));
-    const PlantTime next = frame_start(frame_at(now - lag_, rate_) + 1, rate_);
-    if (settled(now - lag_)) nudged_ = {before, next, next};
+    std::erase_if(splices_, [&](const Splice& each) { return each.until < pulled - kLongestStall; });
+    const PlantTime until = frame_start(frame_at(pulled + longer, rate_) + 2, rate_);
+    if (settled(pulled)) splices_.push_back({before, frame_start(frame_at(pulled, rate_) + 1, rate_)});
+    splices_.back().until = std::max(splices_.back().until, until);
   }
 
   // Where the content that plays at `time` began, before the input buffer. Nothing in a gap.
   std::optional<PlantTime> start_at(PlantTime time) const {
-    if (splice_ && time < splice_->until)
-      return time < splice_->from ? std::optional(splice_->before) : std::nullopt;
-    return nudged_ && time < nudged_->until ? nudged_->before : start_;
+    for (const Splice& splice : splices_) {
+      if (time < splice.until) return time < splice.from ? std::optional(splice.before) : std::nullopt;
+    }
+    return start_;
   }
-  bool settled(PlantTime time) const {
-    return (!splice_ || time >= splice_->until) && (!nudged_ || time >= nudged_->until);
-  }
+  PlantTime start() const { return start_; }  // once it has settled
+  bool settled(PlantTime time) const { return splices_.empty() || time >= splices_.back().until; }
 
   Cohort cohort() const { return cohort_; }
   Cohort cohort_at(PlantTime time) const { return time < cohort_from_ ? former_cohort_ : cohort_; }
@@ -72,10 +73,12 @@ class Placement {
     const PlantTime began = frame_start(frame_at(now - lag_, rate_), rate_);
     former_cohort_ = cohort_at(began);
     cohort_ = cohort;
-    cohort_from_ = std::max(began + 1ns, splice_ ? splice_->from : began);
+    cohort_from_ = std::max(began + 1ns, splices_.empty() ? began : splices_.back().from);
   }
 
  private:
+  static constexpr Nanos kLongestStall = 1s;  // after which capture still catches up
+
   struct Splice {
     PlantTime before;
     PlantTime from;
@@ -84,7 +87,7 @@ class Placement {
 
   PlantTime start_for(PlantTime origin) const {
     return framed_ ? frame_start(frame_at(origin + phase_ + frame_period(rate_) / 2, rate_), rate_)
-                   : origin + hold_;
+                   : origin + phase_ + hold_;
   }
 
   Rate rate_;
@@ -93,8 +96,8 @@ class Placement {
   PlantTime start_;
   Nanos phase_{0};
   Nanos hold_{0};
-  std::optional<Splice> splice_;
-  std::optional<Splice> nudged_;
+  Nanos owed_{0};
+  std::vector<Splice> splices_;
 
   Cohort cohort_;
   Cohort former_cohort_;

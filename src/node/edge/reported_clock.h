@@ -41,6 +41,7 @@ class ReportedClock {
     return said_[0] && !erratic() ? std::optional(said_[0]->origin) : std::nullopt;
   }
   bool reported_after(PlantTime time) const { return said_[0] && said_[0]->arrived > time; }
+  PlantTime last_arrival() const { return said_[0].value_or(Said{}).arrived; }
 
  private:
   struct Said {

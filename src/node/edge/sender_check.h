@@ -11,7 +11,7 @@ enum class PortVerdict : std::uint8_t {
   own,        // its sender is registered for it, and no other is
   unclaimed,  // none is, so only the first sender heard may be taken for its own
   contested,
-  unread,  // another may be, but its SDP has yet to come
+  unread,  // another may be, but its SDP or registration has yet to come
 };
 
 // A sender that has played, and the stream that it was last taken for.

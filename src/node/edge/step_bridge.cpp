@@ -92,6 +92,36 @@ void StepBridge::locate(Piece& piece) const {
     piece.jump = back;
   piece.counted = sequence_.is_next(header.sequence);
   if (!piece.counted) count_across_gap(piece);
+  if (!framed()) find_creep(piece);
+}
+
+std::int64_t StepBridge::advance_of(const Piece& sound) const {
+  return sound.counted
+             ? std::max<std::int64_t>(sound.place.next - sound.jump - sequence_.reached(), 0)
+             : std::max<std::int64_t>(sound.place.ticks - std::max(last_ticks_, sequence_.reached()), 0);
+}
+
+void StepBridge::find_creep(Piece& sound) const {
+  sound.crept = 0;
+  if (sound.jump == 0 || !sound.counted || follows_odd_size(sound)) return;
+  if (advance_of(sound) > 0) {
+    if (sound_creep_.explains(sound.jump, advance_of(sound))) sound.crept = std::exchange(sound.jump, 0);
+  } else if (sound_creep_.has_begun() && is_part_of_a_packet(sound, sound.jump)) {
+    // It was sent before they last crept, so its number places it.
+    sound.place.next -= sound.jump;
+    sound.place.ticks -= std::exchange(sound.jump, 0);
+  }
+}
+
+bool StepBridge::has_whole_periods() const {
+  const auto [frames, seconds] = flow_->format.rate;
+  return std::int64_t{kVideoClockRate} * seconds % frames == 0;
+}
+
+Phase StepBridge::phase() const {
+  if (!framed()) return sound_creep_.phase(phase_ticks_);
+  return {time_of(phase_ticks_) +
+          duration_cast<Nanos>(kOneTick * creep_.part_of_a_tick(has_whole_periods()))};
 }
 
 bool StepBridge::is_part_of_a_packet(const Piece& piece, std::int64_t jump) const {
@@ -143,19 +173,34 @@ bool StepBridge::runs_on(const Piece& piece) const {
   return sequence_.is_next(piece.place.sequence) || piece.punctual_origin > arrival_origin_;
 }
 
+Nanos StepBridge::usual_scatter() const {
+  return scatters_.front() == Nanos::max() ? window_.scatter() : std::ranges::min(scatters_);
+}
+
+bool StepBridge::believes(std::int64_t jump, Nanos scatter) const {
+  const Nanos unmeasured = std::clamp(2 * scatter, kSmallJump, kLongestJoin);
+  return reported_ && !framed() && abs(time_of(jump)) <= unmeasured;
+}
+
+bool StepBridge::wobbles(const Piece& piece, std::int64_t jump) const {
+  return last_step_ && piece.time - last_step_->at < kFarJump && is_part_of_a_packet(piece, jump);
+}
+
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
 bool StepBridge::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return !runs_on(piece);
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
   if (!framed()) {
-    // Sound cannot overlap. One sample is rounding.
+    // Only the clips of a playlist overlap. One sample is rounding.
     if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
       return false;
     // Timestamps that wobble must be taken off both ways, or their errors would add up.
-    const bool wobbles =
-        !sequence_.is_next(piece.place.sequence) || (last_step_ && piece.time - last_step_->at < kFarJump);
-    return jump < kLeastPause || (wobbles && is_part_of_a_packet(piece, piece.jump)) ||
+    if (wobbles(piece, piece.jump)) return true;
+    if (believes(piece.jump, usual_scatter())) return false;
+    if (reported_ && jump < 0ns && -jump <= kLongestJoin) return piece.earliness < jump / 2;
+    return jump < kLeastPause ||
+           (!sequence_.is_next(piece.place.sequence) && is_part_of_a_packet(piece, piece.jump)) ||
            piece.earliness > jump / 2;
   }
   // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
@@ -201,6 +246,7 @@ std::optional<Piece> StepBridge::confirmed_by(const Piece& piece) const {
 void StepBridge::take_off(std::int64_t step) {
   first_timestamp_ += static_cast<std::uint32_t>(step);
   bridged_ += step;
+  believed_ = 0;
 }
 
 bool StepBridge::bridge(const Piece& piece) {
@@ -212,15 +258,17 @@ bool StepBridge::bridge(const Piece& piece) {
                        piece.time - last_step_->at < kFarJump && !piece.counted;
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
-  // A small pause that another jump follows so soon was a wobble too.
-  const bool wobbled = trial_ && trial_->pause != 0 && is_part_of_a_packet(piece, trial_->pause);
-  if (wobbled) take_off(trial_->pause);
+  // A small pause or overlap that another jump follows so soon was a wobble too.
+  const std::int64_t before = trial_ ? trial_->pause : wobbles(piece, step) ? believed_ : 0;
+  const bool wobbled = before != 0 && is_part_of_a_packet(piece, before);
+  if (wobbled) take_off(before);
   trial_.reset();
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
   take_off(step);
+  if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
-  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
+  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step)};
   Piece first = piece;
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.
@@ -239,6 +287,11 @@ bool StepBridge::try_step(Piece& piece) {
   if (!trial_ || piece.second_field || piece.place.along != 0) return false;
   const std::int64_t pause = trial_->pause;
   const std::int64_t missed = pause != 0 ? pause : -last_bridged_;
+  if (reported_ && !framed()) window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  if (pause != 0 && believes(pause, std::max(usual_scatter(), window_.scatter()))) {
+    trial_.reset();
+    return false;
+  }
   if (trial_->usual_origin - piece.punctual_origin <= time_of(missed) / 2) {
     const bool is_small = pause != 0 && time_of(pause) <= kSmallJump;
     if (abs(piece.time - trial_->began) > (is_small ? kSmallJumpsTrial : kTrial)) trial_.reset();
@@ -269,6 +322,11 @@ bool StepBridge::follow(Piece& piece) {
   stray_.clear();
   if (!is_plausible(piece)) arrival_origin_ = piece.punctual_origin;
   if (try_step(piece)) return true;
+  if (!framed() && !follows_odd_size(piece)) {
+    sound_creep_.follow(piece.jump + piece.crept, advance_of(piece), piece.crept != 0);
+    phase_ticks_ += piece.crept;
+    piece.doubtful |= locked() && phase_ticks_ != 0;
+  }
   // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
   if (!framed() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
     piece.doubtful |= locked();
@@ -283,7 +341,10 @@ bool StepBridge::follow(Piece& piece) {
                                              : early || !locked() || jump <= kSmallJump);
   try_pause(piece);
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
-  if (overlaps || leaps) last_step_ = {piece.time, jump};
+  if (overlaps || leaps) {
+    last_step_ = {piece.time, jump};
+    believed_ = believes(piece.jump, 0ns) ? piece.jump : 0;
+  }
   const bool rephased = framed() && follow_phase(piece);
   if (rephased && !on_trial()) trial_.reset();
   if (rephased) locate(piece);
@@ -292,12 +353,12 @@ bool StepBridge::follow(Piece& piece) {
 
 // A locked picture that creeps past half a frame belongs to the next, which is a new phase.
 void StepBridge::follow_creep(Piece& piece) {
-  const auto [frames, seconds] = flow_->format.rate;
-  const bool whole_periods = std::int64_t{kVideoClockRate} * seconds % frames == 0;
+  const std::int64_t periods =
+      frame_of(RtpTicks{piece.place.ticks - drifted_.ticks}, flow_->format.rate).value;
   const std::int64_t phase =
-      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), whole_periods);
+      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), periods, has_whole_periods());
   if (phase == phase_ticks_ || (locked() && off_grid(phase) != phase)) return;
-  phase_ticks_ = phase;
+  crept_ += phase - std::exchange(phase_ticks_, phase);
   locate(piece);
 }
 
@@ -345,24 +406,26 @@ bool StepBridge::follow_phase(Piece& piece) {
   const auto undoes = [&](std::int64_t earlier) {
     return abs(size) <= kSmallJump && std::abs(earlier + change) <= kExactTicks;
   };
-  const bool stepped =
-      undoes(bridged_) || (!undoes(phase_ticks_) && abs(drifted_.earliness - size) < abs(drifted_.earliness));
+  const bool stepped = undoes(bridged_) || (!undoes(phase_ticks_ - crept_) &&
+                                            abs(drifted_.earliness - size) < abs(drifted_.earliness));
   const std::int64_t unwrapped = phase_ticks_ + change;
   overruled_.reset();
+  const std::int64_t step = stepped ? change - creep_.settle_step() : 0;
   if (stepped) {
-    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, change};
-    take_off(change);
+    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, step};
+    take_off(step);
+    phase_ticks_ += change - step;
+    crept_ += change - step;
     window_ = {};  // those frames seemed to come early or late by that much
     usual_origin_ = drifted_.usual_origin;
   } else {
     phase_ticks_ = locked() ? off_grid(ticks) : unwrapped;
+    creep_.settle(change);
   }
   drifted_ = {.ticks = ticks};
-  creep_.settle(stepped ? 0 : change);
   // After a tiny change each picture keeps its frame, so none need be black.
-  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks))
-    withheld_ = ticks - (stepped ? change : 0);
-  last_step_ = {piece.time, size, stepped ? size : 0ns, stepped};
+  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks)) withheld_ = ticks - step;
+  last_step_ = {piece.time, stepped ? time_of(step) : size, time_of(step), stepped};
   return true;
 }
 
@@ -383,6 +446,7 @@ void StepBridge::count(const Piece& piece) {
 void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  window_.latest = std::max(window_.latest, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);
   if (!piece.ends_field || !framed()) return;
   window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
@@ -397,6 +461,7 @@ void StepBridge::close_window() {
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
   skew_ = window.skew;
+  scatters_ = {window.scatter(), scatters_[0], scatters_[1]};
   const PlantTime last =
       window.last_of_second_field != PlantTime::max() ? window.last_of_second_field : window.last_packet;
   if (last != PlantTime::max()) spread_ = last - window.any_packet;

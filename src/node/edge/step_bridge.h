@@ -1,6 +1,7 @@
 // Reads one sender's timestamps: tells a step of them from loss, reordering or a pause, and takes it off.
 #pragma once
 
+#include <array>
 #include <utility>
 
 #include "node/edge/arrival.h"
@@ -20,6 +21,7 @@ struct Piece : Arrival {
 
   Place place;
   std::int64_t jump = 0;
+  std::int64_t crept = 0;     // of sound, in place of a jump
   bool counted = false;       // its sequence number bears that out
   PlantTime punctual_origin;  // the origin that would have it come just at its time, on the faster leg
   Nanos earliness{0};         // against the stream's usual
@@ -32,6 +34,7 @@ struct Step {
   Nanos size{0};
   Nanos taken_off{0};     // all of it, or none if it was taken for a pause or a new phase
   bool measured = false;  // by the sequence numbers
+  bool wobbles = false;
 };
 
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
@@ -63,7 +66,15 @@ class StepBridge {
   bool bridge(const Piece& piece);
   bool follow(Piece& piece);
   bool follows_odd_size(const Piece& piece) const;
-  void confirm_step() { overruled_.reset(); }  // its sound has made the last one too
+  void confirm_step() {  // its sound has made the last one too
+    overruled_.reset();
+    creep_.confirm_step();
+  }
+
+  // Its reports will show a step of its timestamps. So a jump that arrival cannot measure is believed until
+  // then.
+  void set_reported(bool reported) { reported_ = reported; }
+  void settle_jump() { believed_ = 0; }  // it has been moved, by them or with its picture
 
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
@@ -76,6 +87,7 @@ class StepBridge {
   std::uint32_t first_timestamp() const { return first_timestamp_; }
   std::int64_t last_ticks() const { return last_ticks_; }
   std::int64_t phase_ticks() const { return phase_ticks_; }
+  Phase phase() const;
   std::int64_t bridged() const { return bridged_; }  // all its steps together
   const std::optional<Step>& last_step() const { return last_step_; }
 
@@ -103,6 +115,9 @@ class StepBridge {
     PlantTime last_packet = PlantTime::max();
     PlantTime last_of_second_field = PlantTime::max();  // by its frame's timestamp
     Nanos skew = Nanos::max();
+    PlantTime latest = PlantTime::min();  // and the greatest
+
+    Nanos scatter() const { return latest < any_packet ? 0ns : latest - any_packet; }
   };
 
   // Frames in a row that have kept one phase, other than the stream's.
@@ -130,14 +145,20 @@ class StepBridge {
     std::int64_t ticks = 0;
   };
 
+  bool believes(std::int64_t jump, Nanos scatter) const;
+  Nanos usual_scatter() const;
+  bool wobbles(const Piece& piece, std::int64_t jump) const;
   bool runs_on(const Piece& piece) const;
   bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
   void try_pause(const Piece& piece);
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
+  void find_creep(Piece& sound) const;
+  std::int64_t advance_of(const Piece& sound) const;
   bool follow_phase(Piece& piece);
   void follow_creep(Piece& piece);
+  bool has_whole_periods() const;
   bool put_back(PlantTime now);
   void take_off(std::int64_t step);
   bool framed() const { return flow_->format.essence != Essence::audio; }
@@ -154,6 +175,7 @@ class StepBridge {
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
   std::int64_t phase_ticks_ = 0;
+  std::int64_t crept_ = 0;  // so much of a picture's phase came gradually
   std::int64_t bridged_ = 0;
   std::int64_t last_bridged_ = 0;
   std::optional<Step> last_step_;
@@ -162,6 +184,7 @@ class StepBridge {
   std::optional<Trial> trial_;  // of the last step
   Drifted drifted_;
   Creep creep_;
+  SoundCreep sound_creep_;
   std::optional<Overruled> overruled_;
 
   Window window_;
@@ -169,6 +192,10 @@ class StepBridge {
   std::optional<PlantTime> usual_origin_;  // by the beginnings of frames alone
   Nanos spread_{0};
   Nanos skew_{0};
+  // Of arrivals, in the last windows. One hiccup can reach two.
+  std::array<Nanos, 3> scatters_{Nanos::max(), Nanos::max(), Nanos::max()};
+  bool reported_ = false;
+  std::int64_t believed_ = 0;  // the last jump, while it may yet prove to be a wobble
 };
 
 }  // namespace fabric::edge

@@ -18,6 +18,9 @@ inline constexpr Nanos kRounding = 1ms;
 inline constexpr std::int64_t kExactTicks = 2;
 inline constexpr int kSureOfPhase = 3;  // frames
 
+inline constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
+inline constexpr Nanos kOneTick{kNanosPerSecond / kVideoClockRate};
+
 // The least step of sound, rounded up.
 inline constexpr Nanos kTwoSamples = 43us;
 
@@ -25,6 +28,9 @@ inline constexpr Nanos kTwoSamples = 43us;
 inline constexpr Nanos kSmallJump = 2ms;
 inline constexpr Nanos kSmallJumpsTrial = 500ms;
 inline constexpr Nanos kLeastPause = 200us;  // and a smaller one than this, not at all
+
+// The sound of a clip ends within a coded frame or two of its picture.
+inline constexpr Nanos kLongestJoin = 100ms;
 
 // With no sequence number to say that nothing is missing at a step, it must come this near to its time.
 inline constexpr Nanos kInCadence = 8ms;

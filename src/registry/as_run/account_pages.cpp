@@ -81,6 +81,9 @@ pb::AsRunMessage::Page Archive::answer(const pb::AsRunMessage::Ask& ask, const S
   if (!pager.is_full()) page = page_for(decode_spans(ask.held()), decode_spans(ask.wanted()), doubted);
   if (auto accounts = pager.finish(); !accounts.accounts().empty())
     *page.mutable_accounts() = std::move(accounts);
+  if (page.has_span() || page.has_accounts()) return page;
+  encode_spans(decode_spans(ledger.rests()) - decode_spans(ask.rests()) - Span(0, ask.expired_before()),
+               *page.mutable_rests());
   return page;
 }
 

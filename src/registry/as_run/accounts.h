@@ -23,6 +23,13 @@ struct Stretch {
       nullptr;  // then; kept until there is an ending
 };
 
+// A process whose time goes back tells of the same times again, so it does that as another run.
+inline constexpr std::uint64_t kRunsPerPass = 1 << 20;
+inline bool is_later_pass(std::uint64_t run, std::uint64_t earlier) {
+  return earlier != Stretch::kNeverHeard && run > earlier && (run - earlier) % kRunsPerPass == 0 &&
+         run - earlier < 1'000 * kRunsPerPass;
+}
+
 class Account {
  public:
   void add(Stretch stretch);

@@ -32,6 +32,8 @@ void amend(pb::AsRunLedger& ledger, const Vouching& vouching) {
   if (vouching.born != 0 && (ledger.born() == 0 || vouching.born < ledger.born()))
     ledger.set_born(vouching.born);
   if (vouching.unsettled) encode_span(*vouching.unsettled, *ledger.mutable_unsettled());
+  if (vouching.stops) ledger.set_stopped(ledger.unsettled().until());
+  encode_spans(decode_spans(ledger.rests()) - vouching.doubted + vouching.rests, *ledger.mutable_rests());
   if (vouching.accounts.empty()) return;
   Accounts accounts = decode_accounts(ledger.accounts());
   merge(vouching.accounts, accounts);
@@ -214,6 +216,7 @@ pb::AsRunLedger Archive::take_page(const pb::AsRunMessage::Page& page, const Spa
   pb::AsRunLedger ledger = load();
   amend(ledger, {.watched = covered - held,
                  .born = page.born(),
+                 .rests = decode_spans(page.rests()),
                  .accounts = decode_accounts(page.accounts().accounts())});
   expire(ledger);
   store(pack_new(std::move(items), ledger.expired_before()), ledger);

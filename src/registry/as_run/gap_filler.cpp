@@ -28,7 +28,7 @@ void GapFiller::send(ProcessId to, pb::AsRunMessage& message) {
 
 // A page that comes late is still taken, so a slow link only makes this slow.
 void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Accounts& accounts,
-                    std::int64_t expired_before) {
+                    const pb::AsRunLedger& ledger) {
   const bool stays = std::exchange(stays_, false) && std::ranges::count(plant_.replicas, peer_) != 0;
   next_ask_ = now + (stays ? kPagePatience : now < eager_until_ ? kEagerAsk : kIdleAsk);
   asked_at_ = now;
@@ -39,7 +39,9 @@ void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Acc
   pb::AsRunMessage message;
   encode_spans(held, *message.mutable_ask()->mutable_held());
   encode_accounts(accounts, *message.mutable_ask()->mutable_accounts());
-  message.mutable_ask()->set_expired_before(expired_before);
+  message.mutable_ask()->set_expired_before(ledger.expired_before());
+  *message.mutable_ask()->mutable_rests() = ledger.rests();
+  message.mutable_ask()->set_watched_until(watched_until_);
   if (copy_again_at_ && now >= *copy_again_at_) {
     copy_again_at_.reset();
     copied_.clear();
@@ -51,18 +53,34 @@ void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Acc
   send(peer_, message);
 }
 
+bool GapFiller::do_most_lack(const Spans& times) const {
+  std::size_t lacking = 1;
+  for (const ProcessId replica : plant_.replicas) {
+    const auto held = held_.find(replica);
+    if (held == held_.end()) continue;
+    const auto& [covered, watched_until] = held->second;
+    if (boost::icl::intersects(covered, times)) return false;
+    // One that has lost its file may have served, and have copied the earlier times since.
+    const bool has_its_file = watched_until != 0 && watched_until < boost::icl::upper(times);
+    if (has_its_file && boost::icl::intersects(covered, Span(0, boost::icl::lower(times)))) ++lacking;
+  }
+  return 2 * lacking > plant_.replicas.size();
+}
+
 void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered) {
   pb::AsRunMessage message;
   // A replica that was started on a folder from another life of the plant has nothing of this one's.
   if (!message.ParseFromString(bytes) || message.lineage() != lineage_) return;
   if (message.has_ask()) return serve(from, message.ask(), covered);
   const pb::AsRunMessage::Page& page = message.page();
-  if ((page.has_span() || page.has_accounts() || page.born() != born_[from]) && !storing_)
+  if ((page.has_span() || page.has_accounts() || !page.rests().empty() || page.born() != born_[from]) &&
+      !storing_)
     return take(now, from, std::move(*message.mutable_page()), covered);
   if (from == peer_ && now < eager_until_) next_ask_ = std::min(next_ask_, asked_at_ + kEagerAsk);
 }
 
 void GapFiller::serve(ProcessId to, const pb::AsRunMessage::Ask& ask, const Spans& covered) {
+  held_[to] = {decode_spans(ask.held()), ask.watched_until()};
   if (!serving_.insert(to).second) return;
   scribe_.run([ask, doubted = Spans(Span(0, kForever)) -
                               covered](const Archive& archive) { return archive.answer(ask, doubted); },
@@ -79,7 +97,8 @@ void GapFiller::take(SteadyTime now, ProcessId from, pb::AsRunMessage::Page page
   storing_ = true;
   const Span span = decode_span(page.span());
   const std::int64_t born = page.born();
-  const SteadyTime rested = now + (now - asked_at_);  // so that pages have half of a slow link at most
+  // So that pages have half of a slow link at most. This one may answer the process before, though.
+  const SteadyTime rested = now + std::min(now - asked_at_, kPagePatience);
   scribe_.run(
       [page = std::move(page), covered](const Archive& archive) { return archive.take_page(page, covered); },
       [this, from, rested, span, born](const std::optional<pb::AsRunLedger>& ledger,

@@ -25,7 +25,7 @@ int turn_of(const Item& item) {
 // Not by its entry, which a forced recovery may number afresh.
 auto identity_of(const Item& item) {
   return std::tuple(item.time(), turn_of(item), std::string_view(item.destination()),
-                    std::string_view(item.salvo()));
+                    std::string_view(item.salvo()), item.began());
 }
 
 auto place_of(const Item& item) { return std::tuple(item.time(), turn_of(item), item.entry(), item.place()); }
@@ -49,6 +49,18 @@ auto rank_of(const Item& item) {
 
 Term term_of(Term kind, std::string_view name) {
   return crc32_z(kind, reinterpret_cast<const Bytef*>(name.data()), name.size());
+}
+
+std::vector<Term> terms_in(const auto& items) {
+  std::vector<Term> terms;
+  for (const Item& item : items) {
+    terms.push_back(destination_term(item.destination()));
+    if (item.kind() == Item::TAKE) terms.push_back(user_term(user_of(item.who())));
+    if (!item.node().empty()) terms.push_back(node_term(item.node()));
+  }
+  std::ranges::sort(terms);
+  terms.erase(std::unique(terms.begin(), terms.end()), terms.end());
+  return terms;
 }
 
 }  // namespace
@@ -96,16 +108,10 @@ Term destination_term(std::string_view name) { return term_of(0, fold_name(name)
 Term user_term(std::string_view user) { return term_of(1, user); }
 Term node_term(std::string_view node) { return term_of(2, node); }
 
-Block pack(Second second, const pb::AsRunItems& items) {
-  Block block{second};
-  for (const Item& item : items.items()) {
-    block.terms.push_back(destination_term(item.destination()));
-    if (item.kind() == Item::TAKE) block.terms.push_back(user_term(user_of(item.who())));
-    if (!item.node().empty()) block.terms.push_back(node_term(item.node()));
-  }
-  std::ranges::sort(block.terms);
-  block.terms.erase(std::unique(block.terms.begin(), block.terms.end()), block.terms.end());
+std::vector<Term> terms_of(const Items& items) { return terms_in(items); }
 
+Block pack(Second second, const pb::AsRunItems& items) {
+  Block block{second, terms_in(items.items())};
   const std::string bytes = items.SerializeAsString();
   uLongf length = compressBound(bytes.size());
   block.data.resize(kLengthBytes + length);

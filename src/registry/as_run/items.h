@@ -29,6 +29,8 @@ Term destination_term(std::string_view name);
 Term user_term(std::string_view user);
 Term node_term(std::string_view node);
 
+std::vector<Term> terms_of(const Items& items);  // by which a block of them is found
+
 Block pack(Second second, const pb::AsRunItems& items);
 bool unpack(const std::string& data, Items& into);  // false if the block is damaged
 

@@ -12,6 +12,10 @@ void MemoryStorage::write(std::span<const Block> blocks, const std::string& ledg
   ledger_ = ledger;
 }
 
+void MemoryStorage::damage_latest() {
+  if (!seconds_.empty()) ++seconds_.rbegin()->second.back().data.back();
+}
+
 std::optional<Found> MemoryStorage::find(const Search& search) {
   const auto first_in = [&](auto second, auto end) -> std::optional<Found> {
     for (; second != end; ++second) {

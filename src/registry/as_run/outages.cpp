@@ -13,6 +13,14 @@ namespace {
 
 constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that no sum overflows
 
+bool is_dated(const pb::Report& report) {
+  return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime);
+}
+
+std::uint64_t run_of(const pb::Report& report) {
+  return report.sent().run() + kRunsPerPass * report.set_backs();
+}
+
 bool is_routed(const Flows& flows) { return std::ranges::any_of(flows, is_flow); }
 
 std::uint64_t origin_of(const Plant& plant) {
@@ -73,9 +81,9 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const std::string& 
   return item;
 }
 
-Item& Outages::add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason) {
-  Item& item =
-      add(kind, plant_.processes[output.node].name, output.name, due_at(output, frame), std::move(reason));
+Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
+                   std::string reason) {
+  Item& item = add(kind, node, output.name, due_at(output, frame), std::move(reason));
   item.set_frame(frame.value);
   return item;
 }
@@ -83,13 +91,27 @@ Item& Outages::add(Item::Kind kind, const Destination& output, FrameNumber frame
 void Outages::on_report(ProcessId from, const pb::Report& report) {
   const std::string& node = plant_.processes[from].name;
   note_unplayed(node, report);
-  if (report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime)) note_account(from, report);
+  if (is_dated(report)) note_account(from, report);
+  note_outputs(from, node, report);
+}
+
+void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
+  const Process& sender = plant_.processes[from];
+  const pb::Report& report = farewell.report();
+  if (!is_dated(report) || (!sender.removed && sender.name != farewell.node())) return;
+  extend(farewell.node(),
+         {run_of(report), report.told_through(), report.told_through(), {}, report.edition()});
+  note_outputs(from, farewell.node(), report);
+}
+
+void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts()) {
     if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, *output, FrameNumber{start.first_frame()}, ""), *output, start.sources());
+      add_routed(add(Item::STARTED, node, *output, FrameNumber{start.first_frame()}, ""), *output,
+                 start.sources());
   }
   for (const pb::Blemish& run : report.blemishes()) {
-    if (const auto output = output_of(plant_, from, run)) note_run(*output, run);
+    if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
   }
   for (const pb::Blemish& stop : report.stops()) {
     if (const auto output = output_of(plant_, from, stop))
@@ -110,10 +132,29 @@ void Outages::extend(const std::string& node, const Stretch& stretch) {
 
 void Outages::note_account(ProcessId node, const pb::Report& report) {
   const std::string& name = plant_.processes[node].name;
-  const Latest latest{report.sent().run(), report.told_through(), evidence_.clock().now()};
+  const Latest latest{run_of(report), report.told_through(), evidence_.clock().now()};
+  first_words_.try_emplace(name, FirstWord{latest.run, latest.told, report.kept_from()});
   if (!accounts_[name].leads_to(latest.run, latest.told)) note_return(node, report);
   extend(name, {latest.run, latest.told, latest.told, {}, report.edition(), unplayed_[name]});
   changed_ |= std::exchange(hearing_[name], latest).run != latest.run;
+}
+
+bool Outages::carry_over(std::int64_t from, std::int64_t until) {
+  std::map<std::string, Stretch> joins;
+  for (const auto& [node, first] : first_words_) {
+    std::int64_t last_word = 0;
+    for (const Stretch& stretch : accounts_[node].stretches()) {
+      if (stretch.run == first.run && stretch.from < from + kSettledAfter.count())
+        last_word = stretch.through;
+    }
+    if (last_word == 0 || last_word >= first.told) continue;
+    if (first.kept_from == 0 || first.kept_from > last_word) return false;
+    // One that was also cut off before or after stays unheard.
+    if (last_word >= from && first.told <= until + kLongestSilence.count())
+      joins[node] = {first.run, last_word, first.told};
+  }
+  for (const auto& [node, stretch] : joins) extend(node, stretch);
+  return true;
 }
 
 // A report has only the observations that have changed.
@@ -190,16 +231,20 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
         note(each.id, each.item.destination());
     }
   }
+  for (const Removed& each : removed_) {
+    if (each.item.node() == node && each.item.edition() == 0 && time < time_of(each.item))  // by a restart
+      note(each.id, each.item.destination());
+  }
   extend(node, {ended.run, ended.through, ended.through, {digest(names)}});
 }
 
 // A node tells of a run again whenever it changes, and the archive keeps each item once.
-void Outages::note_run(const Destination& output, const pb::Blemish& run) {
+void Outages::note_run(const std::string& node, const Destination& output, const pb::Blemish& run) {
   const Mark mark = decode_enum(run.mark(), kLastMark);
   const bool skipped = mark == Mark::none;
   // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
   const auto note = [&](Item::Kind kind, std::int64_t frame, std::string reason) {
-    Item& item = add(kind, output, FrameNumber{frame}, std::move(reason));
+    Item& item = add(kind, node, output, FrameNumber{frame}, std::move(reason));
     if (skipped) {
       item.add_lines();
     } else {
@@ -208,6 +253,13 @@ void Outages::note_run(const Destination& output, const pb::Blemish& run) {
   };
   note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
        skipped ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
+  const std::int64_t last = epoch_ns(due_at(output, FrameNumber{run.last_frame()}));
+  if (const std::int64_t minute = last - last % timing::kRunReminder.count(); minute > out_.back().time()) {
+    Item reminder = out_.back();
+    reminder.set_began(reminder.time());
+    reminder.set_time(minute);
+    out_.push_back(std::move(reminder));
+  }
   if (!run.cleared()) return;
   note(Item::CLEAR, run.last_frame() + 1,
        fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : "marked",

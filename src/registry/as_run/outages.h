@@ -18,9 +18,14 @@ class Outages {
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
   void on_removal(DestinationId id, const Item& item);       // from Removals
+  void on_farewell(ProcessId from, const pb::Farewell& farewell);
 
   // Only while the replica is in service, which it has been since `watching_from`.
   void poll(PlantTime now, PlantTime watching_from);
+
+  // Joins the accounts of the nodes that played on through this time. False if one of them has dropped what
+  // it told others then.
+  bool carry_over(std::int64_t from, std::int64_t until);
 
   bool take_change() { return std::exchange(changed_, false); }  // whether a node has come or gone
 
@@ -36,6 +41,13 @@ class Outages {
     SteadyTime came;
   };
 
+  // A node's first report to this process.
+  struct FirstWord {
+    std::uint64_t run = 0;
+    std::int64_t told = 0;
+    std::int64_t kept_from = 0;
+  };
+
   struct Removed {
     DestinationId id = 0;
     Item item;
@@ -44,7 +56,8 @@ class Outages {
 
   Item& add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
             std::string reason);
-  Item& add(Item::Kind kind, const Destination& output, FrameNumber frame, std::string reason);
+  Item& add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
+            std::string reason);
 
   void extend(const std::string& node, const Stretch& stretch);
   void note_account(ProcessId node, const pb::Report& report);
@@ -53,7 +66,8 @@ class Outages {
   bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
   bool was_unplayed(DestinationId id, const Stretch& ended) const;
   void note_silence(const std::string& node, const Stretch& ended);
-  void note_run(const Destination& output, const pb::Blemish& run);
+  void note_outputs(ProcessId from, const std::string& node, const pb::Report& report);
+  void note_run(const std::string& node, const Destination& output, const pb::Blemish& run);
   void note_never_heard(PlantTime now, PlantTime watching_from);
 
   const Plant& plant_;
@@ -62,6 +76,7 @@ class Outages {
   Items& out_;
   Accounts& heard_;
   Accounts accounts_;
+  std::map<std::string, FirstWord> first_words_;
   std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
   std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>
       unplayed_;                              // by their last reports

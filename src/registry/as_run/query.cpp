@@ -5,6 +5,7 @@
 #include "registry/as_run/doubles.h"
 #include "registry/as_run/silences.h"
 #include "registry/as_run/takes.h"
+#include "registry/as_run/under_way.h"
 #include "registry/log/storage.h"
 
 namespace fabric::as_run {
@@ -76,6 +77,7 @@ class Inquiry {
     if (past_.is_cut_short()) answer.more_before = time_of(past.back());
     std::ranges::move(past, std::back_inserter(answer.items));
     drop_doubles(answer.items);
+    if (!answer.more_before) std::ranges::move(under_way(), std::back_inserter(answer.items));
     add_gaps(answer);
     return answer;
   }
@@ -94,8 +96,56 @@ class Inquiry {
   bool is_wanted(const Item& item) const {
     const bool of_kind =
         item.kind() == Item::TAKE ? is_by_user(item.who()) : !question_.only_takes && !question_.user;
-    return of_kind && time_of(item) >= since_ && time_of(item) < until_ &&
-           question_.is_destination(item.destination()) && silences_.shows(item);
+    return of_kind && item.began() == 0 && time_of(item) >= since_ && time_of(item) < until_ &&
+           is_shown(item);
+  }
+
+  bool is_shown(const Item& item) const {
+    return question_.is_destination(item.destination()) && silences_.shows(item);
+  }
+
+  Items under_way() {
+    if (!question_.since || question_.only_takes || question_.user || since_ > std::min(now_, until_))
+      return {};
+    UnderWay outages(since_, view_.accounts, view_.rests);
+    const auto add_all = [&](const Items& items) {
+      for (const Item& item : items) {
+        if (is_shown(item)) outages.add(item);
+      }
+    };
+    for (const auto& batch : view_.waiting) add_all(batch->events);
+    bool is_sound = true;
+    const auto add_found = [&](const Found& found) {
+      add_all(read(found));
+      is_sound &= !boost::icl::intersects(unreadable_, span_of(found.second));
+    };
+    try {
+      for (Search search : outages.searches(terms())) {
+        while (const auto found = view_.storage->find(search)) {
+          add_found(*found);
+          search.last = found->second - 1;
+        }
+      }
+      for (Second first = 0; const auto search = outages.search_for_moves(first);) {
+        const auto found = view_.storage->find(*search);
+        if (!found) break;
+        add_found(*found);
+        first = found->second + 1;
+      }
+    } catch (const log::StorageError&) {
+      is_sound = false;
+    }
+    if (!is_sound) unreadable_ += span_of(second_of(since_));
+    return outages.first_items();
+  }
+
+  Items read(const Found& found) {
+    Items items;
+    if (!unpack(found, view_.ledger, items)) {
+      unreadable_ += span_of(found.second);
+      view_.on_damage(found.second);
+    }
+    return items;
   }
 
   // Returns how many lines it added, to the past or to what is ahead as asked.
@@ -164,11 +214,7 @@ class Inquiry {
     for (std::size_t lines = 0, last_added = 0; last_added == 0 || lines - last_added < question_.limit;) {
       const auto found = view_.storage->find(search);
       if (!found) return;
-      Items items;
-      if (!unpack(*found, view_.ledger, items)) {
-        unreadable_ += span_of(found->second);
-        view_.on_damage(found->second);
-      }
+      Items items = read(*found);
       std::erase_if(items, [&](const Item& item) { return !is_wanted(item); });
       put_in_order(items);
       last_added = add_ended(std::move(items), !search.latest_first);

@@ -13,6 +13,7 @@ struct View {
   std::shared_ptr<const pb::Catalog> catalog;
   Batches waiting;
   Spans covered;
+  Spans rests;
   Accounts accounts;
   std::int64_t expired_before = 0;
   std::int64_t born = 0;

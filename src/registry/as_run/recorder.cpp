@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "registry/as_run/reach.h"
+#include "registry/as_run/rests.h"
 #include "registry/as_run/takes.h"
 #include "registry/as_run/timing.h"
 
@@ -14,6 +15,8 @@ void follow(Vouching& first, const Vouching& then) {
   first.watched = first.watched - then.doubted + then.watched;
   if (first.born == 0 || then.born == kBornLongAgo) first.born = then.born;
   if (then.unsettled) first.unsettled = then.unsettled;
+  first.stops = then.stops;
+  first.rests = first.rests - then.doubted + then.rests;
   merge(then.accounts, first.accounts);
 }
 
@@ -28,13 +31,13 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       outages_(plant, evidence, state, gathered_.events, next_.accounts) {}
 
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
-  if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
+  if (Removals::may_come_of(entry) && before.destinations() > 0) removals_.emplace(entry, before);
 }
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
   if (removals_) {
-    for (const auto& [id, item] : removals_->items(state_.catalog())) outages_.on_removal(id, item);
+    for (const auto& [id, item] : removals_->items(state_)) outages_.on_removal(id, item);
   }
   removals_.reset();
   if (gathered_.catalog != state_.shared_catalog()) seal();
@@ -90,7 +93,10 @@ void Recorder::seal() {
 }
 
 void Recorder::on_message(ProcessId from, const std::string& bytes) {
-  if (stored_) filler_.on_message(steady(), from, bytes, covered());
+  if (!stored_) return;
+  const bool may_be_doubted = unsettled_ && unsettled_->upper() != 0;
+  filler_.on_message(steady(), from, bytes,
+                     covered() - Span(may_be_doubted ? unsettled_->upper() : kForever, kForever));
 }
 
 void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
@@ -110,11 +116,12 @@ void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   if (informed) {
     watch(now, era);
     outages_.poll(now, watch_->from);
+    if (rest_ && applied_ >= watch_->from + kSettledAfter) judge_rest();
     if (outages_.take_change()) filler_.hurry(steady());
     if (std::exchange(may_lack_lines_, false)) filler_.on_return(steady(), now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
       filler_.ask(steady(), now, covered() + Span(0, stored_->expired_before()), outages_.expected_accounts(),
-                  stored_->expired_before());
+                  *stored_);
   } else if (watch_ && steady() - watch_->seen > kHarmlessAbsence) {
     end_watch();
   }
@@ -130,9 +137,12 @@ void Recorder::watch(PlantTime now, Era era) {
   if (watch_ && (steady() - watch_->seen > kHarmlessAbsence || abs(now - watch_->through) > kHarmlessAbsence))
     end_watch();
   if (!watch_) {
-    watch_ = {.from = now, .vouched = now, .from_birth = state_.history().ids() == 0};
+    watch_ = {.from = now, .vouched = now, .from_birth = !ran_before_ && state_.history().ids() == 0};
     may_lack_lines_ = true;
+    rest_.reset();
+    if (last_watched_) doubt_absence(steady() - *last_watched_);
   }
+  if (rest_ && is_shunned(era)) rest_.reset();
   if (watch_->from_birth && (era.epoch > 0 || is_shunned(era))) watch_->from_birth = false;
   const auto is_of_another_life = [&](const auto& said) {
     const std::uint64_t own = said.era.lineage;  // which is inverted while the node is estranged
@@ -142,7 +152,13 @@ void Recorder::watch(PlantTime now, Era era) {
   if (std::ranges::any_of(evidence_.all(), is_of_another_life)) next_.born = kBornLongAgo;
   if (watch_->resumed && is_shunned(era)) watch_->vouched = std::max(watch_->vouched, watch_->from);
   watch_->through = now;
-  watch_->seen = steady();
+  last_watched_ = watch_->seen = steady();
+}
+
+// If the time has gone back, this replica may have covered that absence when it first came.
+void Recorder::doubt_absence(Nanos away) {
+  if (away > kHarmlessAbsence && away < kLongestDoubtedAbsence)
+    follow(next_, {.doubted = Spans(Span(epoch_ns(watch_->from - away), epoch_ns(watch_->from)))});
 }
 
 // A restart that is quick enough is an absence like any other.
@@ -152,6 +168,26 @@ void Recorder::resume_watch() {
   const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
   watch_->resumed = away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
   if (watch_->resumed) watch_->vouched = from;
+  doubt_absence(away);
+  if (was_stopped_ && away > kHarmlessAbsence && history_from_ <= from)
+    rest_ = Span(before.lower(), epoch_ns(watch_->from));
+}
+
+// The nodes have had time to show that the log has gone back.
+void Recorder::judge_rest() {
+  const Spans gaps = Spans(*rest_) - covered();
+  if (!gaps.empty() && !filler_.do_most_lack(gaps)) return;
+  for (const Span& gap : gaps) {
+    if (epoch_ns(history_from_) <= gap.lower() && outages_.carry_over(gap.lower(), gap.upper()))
+      next_.rests += gap;
+  }
+  rest_.reset();
+}
+
+void Recorder::stop() {
+  if (!stored_) return;
+  next_.stops = watch_.has_value();
+  write(applied_);
 }
 
 // The log may have gone back with its disks, or be empty only since it has lost them.
@@ -192,6 +228,7 @@ void Recorder::doubt_lost_salvos(PlantTime now) {
     vouch();
     follow(next_, {.doubted = Spans(Span(first, epoch_ns(now))), .unsettled = Span()});
     watch_->vouched = now;
+    rest_.reset();
   }
   seal();
   std::erase_if(open_, [&](const auto& each) {
@@ -233,6 +270,8 @@ void Recorder::load() {
                 on_stored(*ledger);
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
+                filler_.set_watched_until(ledger->unsettled().until());
+                was_stopped_ = ledger->stopped() != 0 && ledger->stopped() == ledger->unsettled().until();
                 reopen(*ledger);
               });
 }
@@ -244,7 +283,7 @@ void Recorder::write(PlantTime now) {
   seal();
   vouch();
   follow(writing_, std::exchange(next_, {}));
-  if (waiting_.empty() && !writing_.unsettled && writing_.accounts.empty()) return;
+  if (waiting_.empty() && !writing_.unsettled && !writing_.stops && writing_.accounts.empty()) return;
   writing_.after_writes = writes_;
   std::map<SalvoKey, std::int64_t> due;
   for (const auto& [key, time] : open_) {
@@ -286,6 +325,7 @@ void Recorder::note_error(const std::string& error) {
 void Recorder::give_up_claims() {
   watch_.reset();
   unsettled_.reset();
+  filler_.set_watched_until(0);
   writing_ = {.doubted = writing_.doubted};
   next_ = {.doubted = next_.doubted, .unsettled = Span()};
   renew_accounts();
@@ -315,13 +355,22 @@ Spans Recorder::covered() const {
   return all - Span(first_lost_salvo(), kForever);
 }
 
+Spans Recorder::rests() const {
+  return stored_ ? decode_spans(stored_->rests()) + writing_.rests + next_.rests : Spans();
+}
+
+Spans Recorder::whole() const {
+  return stored_ ? with_rests(covered(), rests() - written_off(*stored_)) : covered();
+}
+
 View Recorder::view() {
   seal();
   View view{.storage = options_.storage,
             .reader = options_.reader,
             .catalog = state_.shared_catalog(),
             .waiting = waiting_,
-            .covered = covered(),
+            .covered = whole(),
+            .rests = rests(),
             .accounts = outages_.accounts(),
             .expired_before = stored_ ? stored_->expired_before() : 0};
   if (stored_) view.ledger = *stored_;
@@ -335,9 +384,8 @@ View Recorder::view() {
 }
 
 void Recorder::count(const CounterSink& sink) const {
-  const Spans whole = covered();
   sink("as_run_failing", error_.empty() ? 0 : 1);
-  sink("as_run_gaps", std::max<std::size_t>(whole.iterative_size(), 1) - 1);
+  sink("as_run_gaps", std::max<std::size_t>(whole().iterative_size(), 1) - 1);
 }
 
 }  // namespace fabric::as_run

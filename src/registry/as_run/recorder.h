@@ -15,6 +15,7 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
+  void note_earlier_run() { ran_before_ = true; }  // of this replica, which may have written no line
   void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
@@ -27,6 +28,9 @@ class Recorder {
   // `informed`: it is in service, with a quorum and the time. `up_to_date`: it has applied every entry that
   // it knows to be committed. `era` is that of the registry's log.
   void poll(PlantTime now, bool informed, bool up_to_date, Era era);
+
+  // Gives the writer all that waits. Nothing may be called afterwards.
+  void stop();
 
   View view();
   void count(const CounterSink& sink) const;
@@ -47,6 +51,8 @@ class Recorder {
   void seal();
   void watch(PlantTime now, Era era);
   void resume_watch();
+  void judge_rest();
+  void doubt_absence(Nanos away);
   bool is_shunned(Era era) const;
   void vouch();
   void end_watch();
@@ -62,6 +68,8 @@ class Recorder {
   void give_up_claims();
   void drop_waiting();
   Spans covered() const;
+  Spans rests() const;
+  Spans whole() const;  // with the rests
 
   const registry::State& state_;
   const registry::Evidence& evidence_;
@@ -87,12 +95,16 @@ class Recorder {
   Outages outages_;
   std::optional<Watch> watch_;
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
-  PlantTime applied_;              // when it was last informed and up to date
-  PlantTime history_from_;         // no snapshot has lacked a salvo that is later than this
-  PlantTime last_edition_;         // when the latest was asked for of which it has applied the entry
+  bool was_stopped_ = false;       // and did not die
+  std::optional<Span> rest_;       // as that absence may prove to be
+  std::optional<SteadyTime> last_watched_;
+  PlantTime applied_;       // when it was last informed and up to date
+  PlantTime history_from_;  // no snapshot has lacked a salvo that is later than this
+  PlantTime last_edition_;  // when the latest was asked for of which it has applied the entry
   bool may_have_lost_salvos_ = false;
   bool may_lack_lines_ = false;
   bool provisional_ = false;
+  bool ran_before_ = false;
   bool dropped_ = false;
 
   bool busy_ = false;

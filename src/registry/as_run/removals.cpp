@@ -18,25 +18,49 @@ std::optional<FlowId> played(const Timeline& timeline, int level, FrameNumber fr
   return flow;
 }
 
+bool has_aired_source(const Timeline& timeline) {
+  const auto has_source = [](const Take& take) {
+    return take.aired && std::ranges::any_of(take.flows, is_flow);
+  };
+  return std::ranges::any_of(timeline.base, is_flow) || std::ranges::any_of(timeline.takes, has_source);
+}
+
 }  // namespace
 
 // Up to format 3, each replica filed a removal by its own clock. A replay would now enter it a second time.
 bool Removals::may_come_of(const pb::Entry& entry) {
-  return entry.format() > 3 && entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::new_edition);
+  return entry.format() > 3 &&
+         ((entry.has_catalog() && entry.made() != 0) ||
+          entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::new_edition));
 }
 
 Removals::Removals(const pb::Entry& entry, registry::State& before)
-    : made_(decode_time(std::max(entry.made(), entry.salvo().result().asked()))),
+    : is_restart_(entry.has_catalog()),
+      made_(decode_time(std::max(entry.made(), entry.salvo().result().asked()))),
       catalog_(before.shared_catalog()),
       timelines_(before.freeze_timelines()) {}
 
-std::map<DestinationId, Item> Removals::items(const pb::Catalog& after) const {
+std::vector<bool> Removals::ended_in(const registry::State& after) const {
+  std::map<std::string_view, bool> routed;
+  for (int id = 0; is_restart_ && id < after.catalog().destinations_size(); ++id)
+    routed[after.catalog().destinations(id).name()] = has_aired_source(after.timeline(id));
+  std::vector<bool> ended(catalog_->destinations_size());
+  for (int id = 0; id < catalog_->destinations_size(); ++id) {
+    const auto kept = routed.find(catalog_->destinations(id).name());
+    ended[id] = is_restart_ ? kept == routed.end() || (!kept->second && has_aired_source(*timelines_[id]))
+                            : after.catalog().destinations(id).name().empty();
+  }
+  return ended;
+}
+
+std::map<DestinationId, Item> Removals::items(const registry::State& after) const {
   std::map<DestinationId, Item> items;
-  const std::size_t editions = digests_in(after.edition()).size();
+  const std::size_t edition = is_restart_ ? 0 : digests_in(after.catalog().edition()).size() - 1;
+  const std::vector<bool> ended = ended_in(after);
   const TakeNames names(catalog_);
   for (int id = 0; id < catalog_->destinations_size(); ++id) {
     const pb::Catalog::Item& destination = catalog_->destinations(id);
-    if (destination.name().empty() || !after.destinations(id).name().empty()) continue;
+    if (destination.name().empty() || !ended[id]) continue;
     const pb::Catalog::Shape& shape = catalog_->shapes(static_cast<int>(destination.shape()));
     const Timeline& timeline = *timelines_[id];
     const FrameNumber last =
@@ -45,9 +69,10 @@ std::map<DestinationId, Item> Removals::items(const pb::Catalog& after) const {
     item.set_kind(Item::REMOVED);
     item.set_destination(destination.name());
     item.set_time(epoch_ns(made_));
-    item.set_reason(kWhyRemoved);
+    item.set_reason(is_restart_ ? "the plant was started with a file that lacks it, or its source"
+                                : kWhyRemoved);
     item.set_node(catalog_->processes(static_cast<int>(destination.node())));
-    item.set_edition(editions - 1);
+    item.set_edition(edition);
     for (int level = 0; level < shape.levels_size(); ++level) {
       const std::optional<FlowId> flow = played(timeline, level, last);
       if (flow && !is_flow(*flow)) continue;

@@ -1,6 +1,6 @@
 // The routed destinations that an entry removes from the plant, as items. They follow from the log alone, so
 // a replica that applies the entry late enters the same. They stand in for the word of a node that is dead,
-// cut off or removed too.
+// cut off or removed too. After a restart with another file, no node has any word of them.
 #pragma once
 
 #include "registry/as_run/items.h"
@@ -16,9 +16,12 @@ class Removals {
 
   Removals(const pb::Entry& entry, registry::State& before);
 
-  std::map<DestinationId, Item> items(const pb::Catalog& after) const;
+  std::map<DestinationId, Item> items(const registry::State& after) const;
 
  private:
+  std::vector<bool> ended_in(const registry::State& after) const;  // by their ids before
+
+  bool is_restart_;  // with another file
   PlantTime made_;
   std::shared_ptr<const pb::Catalog> catalog_;
   registry::Timelines timelines_;

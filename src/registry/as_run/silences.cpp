@@ -5,31 +5,61 @@
 namespace fabric::as_run {
 
 Silences::Silences(const Accounts& accounts, const Spans& watched) {
-  // A node is not silent for want of a listener. The log has a gap there.
-  const auto was_missed = [&](std::int64_t from, std::int64_t until) {
-    return std::cmp_greater(boost::icl::length(watched & Span(from, until)), kLongestSilence.count());
+  for (const auto& [node, account] : accounts) nodes_[node] = edges_of(account, watched);
+}
+
+Silences::Edges Silences::edges_of(const Account& account, const Spans& watched) {
+  const std::vector<Stretch>& all = account.stretches();
+  // A node is not silent for want of a listener, since the log has a gap there. Nor is it for a time that its
+  // clock passed over and came back to.
+  const auto was_missed = [&](const Stretch& last, std::int64_t until) {
+    Spans missed;
+    boost::icl::add_intersection(missed, watched, Span(last.through, until));
+    for (auto later = std::ranges::upper_bound(all, last.run, {}, &Stretch::run);
+         later != all.end() && is_later_pass(later->run, last.run); ++later)
+      missed -= Span(later->from, later->through);
+    // Or that its clock alone went back over, and then caught up.
+    const auto own = std::ranges::lower_bound(all, last.run, {}, &Stretch::run);
+    if (own != all.begin() && is_later_pass(last.run, own[-1].run) && until != kForever &&
+        until >= own[-1].through)
+      missed -= Span(last.through, last.through + (own[-1].through - own->from));
+    return std::cmp_greater(boost::icl::length(missed), kLongestSilence.count());
   };
-  for (const auto& [node, account] : accounts) {
-    Edges& edges = nodes_[node];
-    edges.account = account;
-    edges.inexact += Span(0, account.exact_from() + 1);
-    std::optional<Stretch> last;
-    for (const Stretch& next : account.by_time()) {
-      edges.inexact -= Span(next.from + 1, next.through);
-      if (last && next.run == Stretch::kNeverHeard) continue;
-      if (last) {
-        const Return how = last->run == next.run               ? Return::same_process
-                           : last->run == Stretch::kNeverHeard ? Return::first_word
-                                                               : Return::restart;
-        if (how == Return::restart || was_missed(last->through, next.from)) {
-          edges.unheard.insert(last->through);
-          edges.heard.emplace(next.from, how);
-        }
+  Edges edges{account};
+  edges.inexact += Span(0, account.exact_from() + 1);
+  std::optional<Stretch> last;
+  std::map<std::uint64_t, Stretch> last_of_run;  // since runs overlap once the time has gone back
+  for (const Stretch& next : account.by_time()) {
+    edges.inexact -= Span(next.from + 1, next.through);
+    if (last && next.run == Stretch::kNeverHeard) continue;
+    if (last_of_run.contains(next.run)) last = last_of_run.at(next.run);
+    if (last) {
+      const Return how = last->run == next.run               ? Return::same_process
+                         : last->run == Stretch::kNeverHeard ? Return::first_word
+                                                             : Return::restart;
+      if (how == Return::restart || was_missed(*last, next.from)) {
+        edges.unheard.insert(last->through);
+        edges.heard.emplace(next.from, how);
       }
-      last = next;
     }
-    if (last && was_missed(last->through, kForever)) edges.unheard.insert(last->through);
+    last = last_of_run[next.run] = next;
   }
+  if (last_of_run.size() > 1) last_of_run.erase(Stretch::kNeverHeard);
+  for (const auto& [run, end] : last_of_run) {
+    if (was_missed(end, kForever)) edges.unheard.insert(end.through);
+  }
+  for (std::size_t at = 1; at < all.size(); ++at) {
+    if (!is_later_pass(all[at].run, all[at - 1].run)) continue;
+    const std::int64_t left = all[at - 1].through;
+    const auto tells_of_it = [&](const Stretch& other) {
+      return other.run != all[at - 1].run && other.through + kLongestSilence.count() >= left &&
+             (other.from <= left || is_later_pass(other.run, all[at - 1].run));
+    };
+    if (!boost::icl::contains(watched, left) || std::ranges::any_of(all, tells_of_it))
+      edges.unheard.erase(left);
+    edges.heard.erase(all[at].from);
+  }
+  return edges;
 }
 
 // Those that 0.7.0 stored name no node, and stand as they are.

@@ -27,6 +27,8 @@ class Silences {
     Spans inexact;  // where stretches have been dropped, so that every item stands
   };
 
+  static Edges edges_of(const Account& account, const Spans& watched);
+
   std::map<std::string, Edges> nodes_;
 };
 

@@ -54,6 +54,7 @@ class Storage {
 class MemoryStorage final : public Storage {
  public:
   void set_full(bool full) { full_ = full; }
+  void damage_latest();  // of its blocks
 
   std::string ledger_as_it_is() override { return ledger_; }
   void write(std::span<const Block> blocks, const std::string& ledger, Second keep_from) override;

@@ -18,6 +18,10 @@ inline constexpr std::size_t kMostWaiting = 500'000;
 // Nodes repeat their marked runs for longer than this, so a replica that is away for less misses nothing.
 inline constexpr Nanos kHarmlessAbsence = timing::kBlemishesKept - timing::kEvidenceAge;
 
+// Of a longer one, what was covered before still counts: it may rather be that a slow date has been put
+// right.
+inline constexpr Nanos kLongestDoubtedAbsence = 24h;
+
 // Reports that are further apart than this leave their node unheard. The one after tells of all between.
 inline constexpr Nanos kLongestSilence = timing::kEvidenceAge;
 

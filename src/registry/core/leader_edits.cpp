@@ -117,6 +117,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
   salvo.set_notes_relocks(!context_.state.unadopted().empty());
   salvo.set_keeps_cues(salvo.clears_settings());
+  salvo.set_splits_no_cue(salvo.clears_settings());
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(
       epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));

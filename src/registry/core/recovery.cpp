@@ -62,6 +62,8 @@ Salvage salvage(Context& context, const Restored* restored) {
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_stops_cues(true);
+    entry.mutable_catalog()->set_keeps_frames(true);
+    entry.mutable_catalog()->set_splits_no_cue(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     state.apply(entry);
   }
@@ -230,15 +232,16 @@ void note_lock(const Plant& plant, const State& state, DestinationId id, FrameNu
 
 // A restore cancels a take that has missed, where a recovery gives it a new frame.
 Salvaged wanted_routes(const Context& context, const State& state, bool restoring) {
-  Salvaged held{.settings = state.settings().all()};
+  Salvaged held{.third_party_locks = *state.third_party_locks(), .settings = state.settings().all()};
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     Timeline timeline = state.timeline(id);
+    const FrameNumber frame = first_due(context.plant.destinations[id], context.time()) - 1;
     const auto has_missed = [&](const Take& take) {
-      return restoring && context.evidence.takes().has_yet_to_cut(context.plant, id, take.key);
+      return restoring &&
+             context.evidence.takes().has_yet_to_cut(context.plant, id, take, take.frame <= frame);
     };
     auto& takes = timeline.takes;
     takes.erase(std::remove_if(takes.begin(), takes.end(), has_missed), takes.end());
-    const FrameNumber frame = first_due(context.plant.destinations[id], context.time()) - 1;
     const Flows flows = wanted_at(timeline, frame);
     held.routes.emplace_back(flows.begin(), flows.end());
     if (timeline.lock) note_lock(context.plant, state, id, frame, held);
@@ -248,11 +251,13 @@ Salvaged wanted_routes(const Context& context, const State& state, bool restorin
 
 }  // namespace
 
-Salvaged held_routes(Context& context, const Restored* restored) {
+Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
+  const bool needs_no_node = lacks_nothing(context) && context.state.unadopted().empty();
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
-  if (lacks_nothing(context) && context.state.unadopted().empty())
+  if (needs_no_node && (preview || context.log->unapplied().empty()))
     return wanted_routes(context, context.state, restored != nullptr);
   auto [state, sittings] = salvage(context, restored);
+  if (needs_no_node) return wanted_routes(context, state, restored != nullptr);
   const Timelines own = state.freeze_timelines();
   const Revision last = state.revision();
   for (const auto& [node, of] : context.gleanings.all()) {

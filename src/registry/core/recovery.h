@@ -8,7 +8,8 @@
 namespace fabric::registry {
 
 // As it would be once the nodes that it hears are adopted. The clock must be locked, as for `start_epoch`.
-Salvaged held_routes(Context& context, const Restored* restored);
+// Only a preview may leave out the entries that are still being stored, which that keeps.
+Salvaged held_routes(Context& context, const Restored* restored, bool preview);
 
 // With `restored`, every take that waits is cancelled, and one salvo puts its routes on.
 log::Epoch start_epoch(Context& context, const Restored* restored, log::Beginning beginning);

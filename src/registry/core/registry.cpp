@@ -115,6 +115,8 @@ Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
 as_run::View Registry::as_run_view() { return replica_->recorder->view(); }
 
+void Registry::stop_as_run() { replica_->recorder->stop(); }
+
 void Registry::after(LocalTime now, Nanos delay, std::function<void(LocalTime)> task) {
   replica_->timers.emplace(wake(now).steady() + delay, std::move(task));
 }
@@ -125,6 +127,10 @@ void Registry::expect(LocalTime now, SalvoKey key) {
 }
 
 void Registry::stop_expecting(SalvoKey key) { replica_->tracker.stop_expecting(key); }
+
+bool Registry::is_switching(std::span<const DestinationId> destinations) const {
+  return replica_->tracker.is_switching(destinations);
+}
 
 Nanos Registry::time_to_hear_all() const {
   constexpr Nanos kRoundOfReports = 1500ms;
@@ -143,9 +149,9 @@ void Registry::fetch_holdings(LocalTime now) {
   replica_->fetch_holdings();
 }
 
-Salvaged Registry::held_routes(LocalTime now, const Restored* restored) {
+Salvaged Registry::held_routes(LocalTime now, const Restored* restored, bool preview) {
   replica_->wake(now);
-  return registry::held_routes(replica_->context, restored);
+  return registry::held_routes(replica_->context, restored, preview);
 }
 
 void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done,

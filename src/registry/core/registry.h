@@ -77,12 +77,16 @@ class Registry {
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
   as_run::View as_run_view();  // likewise
+  void stop_as_run();          // as the last call of a process that was told to stop
 
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 
   // While a request is being judged, before it is submitted, its id is not called unknown to the plant.
   void expect(LocalTime now, SalvoKey key);
   void stop_expecting(SalvoKey key);
+
+  // Whether a request that this replica has yet to answer may switch one of them.
+  bool is_switching(std::span<const DestinationId> destinations) const;
 
   // A replica that has just started, woken or rejoined takes for down what it has not yet heard from.
   Nanos time_to_hear_all() const;
@@ -95,7 +99,8 @@ class Registry {
   std::optional<ProcessId> fuller_replica() const;  // that it hears
   bool holds_later_edition() const;                 // in its log, than it runs: a new epoch would undo that
   bool is_of_another_life() const;  // than the nodes that it hears, so its log ranks last in a recovery
-  registry::Salvaged held_routes(LocalTime now, const registry::Restored* restored = nullptr);
+  registry::Salvaged held_routes(LocalTime now, const registry::Restored* restored = nullptr,
+                                 bool preview = false);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done,
                    log::Beginning beginning = log::Beginning::forced);
 

@@ -72,6 +72,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     message.set_log(std::move(bytes));
     context.channel.send(to, message);
   });
+  if (context.log->synced() > 0) recorder->note_earlier_run();
   heartbeat_.add_to_report = [this](pb::Report& report) {
     add_to_report(report);
     report.set_open_for(tracker.open_for().count());
@@ -90,7 +91,7 @@ Nanos Replica::round_trip() const {
 
 // With timeouts that are shorter than the real round trip, no election ever ends.
 void Replica::follow_links() {
-  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
+  if (std::exchange(paths_version_, paths_.control_version()) == paths_.control_version()) return;
   if (deviations_ == paths_.measurements().deviations) return;
   const Nanos before = round_trip();
   deviations_ = paths_.measurements().deviations;

@@ -47,6 +47,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     if (!bytes.empty()) ignore(from);
   } else if (message->has_log() && (replica || context.log->has_vote(from))) {
     context.log->on_message(context.now, from, message->log());
+  } else if (message->has_farewell()) {
+    recorder->outages().on_farewell(from, message->farewell());
   } else if (context.plant.processes[from].removed) {
     if (!context.log->has_vote(from) && !message->has_edition()) publisher_.offer_edition(from);
   } else if (message->has_edition() && replica) {

@@ -400,10 +400,24 @@ void RequestTracker::cancel_if_it_comes(const Waiting& cancel) {
 }
 
 Nanos RequestTracker::open_for() const {
-  Nanos longest = std::max(contacts_.open_for({}), sendings_.open_at_nodes());
+  Nanos longest = std::max(contacts_.open_for(context_.io, {}), sendings_.open_at_nodes());
   for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
   for (const auto& [key, came] : expected_) longest = std::max(longest, context_.steady() - came);
   return longest;
+}
+
+// Only the leader knows which destinations an undo or a cancel concerns.
+bool RequestTracker::is_switching(std::span<const DestinationId> destinations) const {
+  if (waiting_.empty()) return false;
+  std::vector<DestinationId> sorted(destinations.begin(), destinations.end());
+  std::ranges::sort(sorted);
+  return std::ranges::any_of(waiting_, [&](const auto& each) {
+    const ForwardedRequest& forwarded = each.second.forwarded;
+    return forwarded.cancel || verb_of(forwarded.request->intent) == Verb::undo ||
+           std::ranges::any_of(forwarded.request->routes, [&](const RouteRequest& route) {
+             return std::ranges::binary_search(sorted, route.destination);
+           });
+  });
 }
 
 void RequestTracker::stop_expecting(SalvoKey key) {

@@ -36,6 +36,7 @@ class RequestTracker {
   void set_closed(bool closed) { closed_ = closed; }  // while this replica is being removed
   SteadyTime poll();
   Nanos open_for() const;  // see Report
+  bool is_switching(std::span<const DestinationId> destinations) const;
 
   // A request that is judged before it is submitted is open from when it came.
   void expect(SalvoKey key) { expected_.emplace(key, context_.steady()); }

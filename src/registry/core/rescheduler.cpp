@@ -4,6 +4,7 @@
 
 #include "control/switching.h"
 #include "control/timing.h"
+#include "registry/planning/loans.h"
 #include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
@@ -13,6 +14,15 @@ bool Rescheduler::is_present(FlowId flow) const {
   const ProcessId sender = context_.plant.flows[flow].node;
   return !context_.evidence.silent_for(sender, timing::kContact) &&
          !context_.evidence.of(sender).reports_absent(flow);
+}
+
+// A spare wakes only once the take has been stored, which may be as late as the take's frame.
+Nanos Rescheduler::patience(FlowId flow, const Destination& destination) const {
+  const Nanos usual =
+      is_present(flow) ? timing::starvation_if_present(destination.link_offset) : timing::kStarvation;
+  if (flow >= context_.plant.flows.size() || !context_.plant.is_open_spare(flow)) return usual;
+  const Nanos to_wake = time_to_wake(context_, flow, destination.rate) + destination.link_offset;
+  return std::max(usual, to_wake + timing::kStarvation / 4);
 }
 
 // A miss of the frame that is named now is final: without another entry, that take can never fire.
@@ -148,8 +158,7 @@ void Rescheduler::amend(const Record& salvo, const Misses& misses) {
     const bool present = is_present(report->miss().flow());
     const Take& take = *context_.state.timeline(destination).find(salvo.entry);
     // A forced take that has waited behind another cuts on its new frame.
-    if (!take.force &&
-        starved >= (present ? timing::starvation_if_present(spec.link_offset) : timing::kStarvation)) {
+    if (!take.force && starved >= patience(report->miss().flow(), spec)) {
       amend.add_failed(destination);
       if (present) amend.add_unreached(destination);
       spdlog::warn("the take to \"{}\" failed: its source is {}", spec.name,

@@ -29,8 +29,9 @@ class Rescheduler {
     SteadyTime next_probe;
   };
 
-  bool is_present(FlowId flow) const;                            // as far as its own node has said
-  std::vector<std::pair<SalvoKey, Misses>> open_misses() const;  // those that have waited longest first
+  Nanos patience(FlowId flow, const Destination& destination) const;  // with a take that lacks it
+  bool is_present(FlowId flow) const;                                 // as far as its own node has said
+  std::vector<std::pair<SalvoKey, Misses>> open_misses() const;       // those that have waited longest first
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
   std::vector<DestinationId> overtaken(const Record& salvo) const;
   bool awaits_withdrawal(const Record& salvo) const;

@@ -39,7 +39,8 @@ bool Sendings::have_ended(SteadyTime time) {
   if (now - time >= timing::kRequestLife) return std::ranges::none_of(context_.plant.replicas, is_judging);
   const bool probes = now >= next_probe_;
   if (probes) next_probe_ = now + kProbeRepeat;
-  bool ended = context_.evidence.clock().uptime() >= timing::kRequestLife;  // for its own last run
+  // For its own last run, and what it has yet to read.
+  bool ended = context_.evidence.clock().uptime() >= timing::kRequestLife && !context_.io.holds_requests();
   for (const ProcessId id : present(context_.plant.processes)) {
     const Role role = context_.plant.processes[id].role;
     if (role == Role::router || id == context_.self || !may_hold(id, time)) continue;

@@ -29,11 +29,11 @@ void Transit::list_hops() {
 }
 
 const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
-  if (times_.empty() || version_ != paths_.version()) {
+  if (times_.empty() || version_ != paths_.control_version()) {
     times_.assign(plant_.processes.size(), {});
     list_hops();
   }
-  version_ = paths_.version();
+  version_ = paths_.control_version();
   std::vector<Times>& times = times_[replica];
   if (!times.empty()) return times;
 

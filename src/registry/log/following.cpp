@@ -76,6 +76,7 @@ void Raft::on_append(const pb::Message& message) {
   if (!unproven_) confirm(std::min(append.confirmed(), message.echo()), append.read_index(), append.last());
   note_committed(append.commit());
   if (append.paired()) following_.paired = std::max(following_.paired, append.read_index());
+  if (append.tallied()) following_.tallied = std::max(following_.tallied, append.read_index());
   following_.leader_synced = std::max(following_.leader_synced, append.read_index());
   if (!fits(append)) return;
   Index index = append.previous_index();
@@ -142,9 +143,31 @@ void Raft::learn_commit() {
     serve_at_ = following_.proven_at;
     following_.ack_due = true;
   }
-  // With the leader's copy and ours, a majority holds an entry of this term.
-  const Index held = std::min(synced, following_.paired);
+  // With the leader's copy, ours and those that others have told of, a majority holds an entry of this term.
+  const Index tally = seats().agreed(
+      [&](Replica id) { return id == self_ || id == following_.leader ? synced : following_.held_by[id]; });
+  const Index held = std::min(synced, std::max(following_.paired, std::min(tally, following_.tallied)));
   if (!unproven_ && held > commit_ && local_.term_at(held) == term()) commit_ = held;
+}
+
+// Or only the leader would know of a commit, and if it were lost, the entry would wait for an election.
+void Raft::tell_followers() {
+  const Index held = std::min(on_both_disks(), following_.tallied);
+  if (unproven_ || held <= following_.told) return;
+  following_.told = held;
+  for (auto& [id, other] : peers_) {
+    if (id == following_.leader || !takes_part(id)) continue;
+    pb::Message message = message_to(other);
+    message.set_holds(held);
+    send(other, message);
+  }
+}
+
+void Raft::on_holds(const Peer& from, Index index) {
+  if (!following_.leader) return;
+  Index& held = following_.held_by[from.id];
+  held = std::max(held, index);
+  learn_commit();
 }
 
 void Raft::acknowledge() {
@@ -169,6 +192,7 @@ void Raft::acknowledge() {
   following_.acked = synced;
   following_.acked_at = now_;
   following_.ack_due = false;
+  tell_followers();
 }
 
 }  // namespace fabric::log

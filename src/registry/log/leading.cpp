@@ -168,6 +168,7 @@ void Raft::feed(Peer& to) {
     append.set_read_index(read_index());
     append.set_last(local_.last());
     append.set_paired(pairs_with(to));
+    append.set_tallied(!append.paired() && !founding_ && !alone_);
     append.set_confirmed(append.paired() ? to.stamp : to.confirmed);
     if (to.vouched && to.unproven) append.set_proven_at(to.witness);
     append.set_take_over(successor_ == to.id && to.feed.synced() == local_.last());

@@ -152,6 +152,8 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
       return;
     case pb::Message::kAck:
       return on_ack(from, message);
+    case pb::Message::kHolds:
+      return on_holds(from, message.holds());
     case pb::Message::BODY_NOT_SET:
       return;
   }

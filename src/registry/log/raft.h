@@ -219,6 +219,8 @@ class Raft final : public Log {
   void forget_early();
   void learn_commit();
   void acknowledge();
+  void tell_followers();
+  void on_holds(const Peer& from, Index index);
 
   Options options_;
   Replica self_;
@@ -278,7 +280,10 @@ class Raft final : public Log {
     std::optional<LocalTime> heard;
     Index matched = 0;
     Index leader_synced = 0;
-    Index paired = 0;  // through here, the leader's copy and ours are a majority
+    Index paired = 0;                  // through here, the leader's copy and ours are a majority
+    Index tallied = 0;                 // and through here, the other followers' copies count too
+    Index told = 0;                    // to those
+    std::map<Replica, Index> held_by;  // and by them
     std::optional<Index> first_added;
     Index acked = 0;
     Index resend_from = 0;

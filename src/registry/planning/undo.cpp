@@ -3,6 +3,7 @@
 #include "control/digest.h"
 #include "registry/planning/lost_salvos.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 
 namespace fabric::registry {
 namespace {
@@ -99,9 +100,7 @@ std::string undo_relayed(const Context& context, const Record& undone, RouteRequ
   return context.annex->undo(undone.key, route);
 }
 
-bool can_undo(const RouteResult& route) {
-  return stands(route.state) && (route.destination != kNoDestination || route.state == TakeState::relayed);
-}
+bool can_undo(const RouteResult& route) { return stands(route.state) && !is_blank(route); }
 
 }  // namespace
 
@@ -130,6 +129,11 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
     if (cut.state == TakeState::relayed) {
       route.name = cut.name;
       route.refusal = undo_relayed(context, *record, route);
+      continue;
+    }
+    if (cut.destination == kNoDestination) {
+      route.name = cut.name;
+      route.refusal = "skipped: a change to the plant has removed or replaced it since";
       continue;
     }
     route.destination = cut.destination;

@@ -5,6 +5,8 @@
 #include <map>
 
 #include "control/codec.h"
+#include "control/timing.h"
+#include "registry/state/heading.h"
 #include "registry/state/translation.h"
 
 namespace fabric::registry {
@@ -83,6 +85,25 @@ InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, con
     };
     if (added.contains(destination.name()) && std::ranges::any_of(timelines[id]->takes, is_undecided))
       return {fmt::format("\"{}\" may be about to cut; ask again in a moment", destination.name()), true};
+  }
+  return {};
+}
+
+InUse cue_would_split(const pb::Catalog& before, const pb::Catalog& after, const History::Records& records,
+                      PlantTime now) {
+  const auto goes = [&](const RouteResult& route) {
+    return is_pending(route.state) && std::cmp_less(route.destination, before.destinations_size()) &&
+           after.destinations(static_cast<int>(route.destination)).name().empty();
+  };
+  const auto stays = [&](const RouteResult& route) { return stands(route.state) && !goes(route); };
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    const SalvoResult& salvo = records[at]->result;
+    if (!salvo.require_all || salvo.time <= now || has_known_route_aired(salvo)) continue;
+    const auto lost = std::ranges::find_if(salvo.routes, goes);
+    if (lost == salvo.routes.end() || std::ranges::none_of(salvo.routes, stays)) continue;
+    return {fmt::format(R"("{}" has a take in salvo "{}", which requires all its routes: cancel that first)",
+                        before.destinations(static_cast<int>(lost->destination)).name(), salvo.id),
+            salvo.time <= now + timing::kContact};
   }
   return {};
 }

@@ -19,4 +19,8 @@ InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const
 InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
                         PlantTime now, PlantTime gone_by);
 
+// Even by force, no destination goes while an all-or-nothing salvo waits to cut it with one that stays.
+InUse cue_would_split(const pb::Catalog& before, const pb::Catalog& after, const History::Records& records,
+                      PlantTime now);
+
 }  // namespace fabric::registry

@@ -16,6 +16,7 @@ using Locks = std::map<DestinationId, std::shared_ptr<const pb::Lock>>;
 struct Salvaged {
   std::vector<Route> routes;  // by destination
   Locks locks;
+  ThirdPartyLocks third_party_locks;
   std::vector<SettingPtr> settings;
 
   // Locked destinations that are not known to play those routes.

@@ -41,9 +41,10 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   Schedule next;
   next.set_catalog(entry.catalog());
   const auto before = schedule_.catalog();
-  const Translation translation(*before, *next.catalog(), entry.thorough());
-  takes().abandon_removed(translation.removed_destinations(),
-                          made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
+  const Translation translation(*before, *next.catalog(), entry.thorough(), entry.keeps_frames());
+  const std::vector<DestinationId> removed = translation.removed_destinations();
+  if (entry.splits_no_cue()) takes().stop_rest_of_cues(removed, made);
+  takes().abandon_removed(removed, made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
   if (entry.stops_cues()) takes().stop_sourceless(translation, made);
 
   const Schedule old = std::exchange(schedule_, std::move(next));

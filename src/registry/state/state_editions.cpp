@@ -133,6 +133,10 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
         !use.cause.empty())
       return use.cause;
   }
+  if (entry.splits_no_cue() && now) {
+    if (InUse use = cue_would_split(*before, after, history_.records(), *now); !use.cause.empty())
+      return use.cause;
+  }
 
   const auto removed = newly_removed(before->destinations(), after.destinations());
   takes().abandon_removed(removed, gone_by);

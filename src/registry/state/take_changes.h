@@ -32,6 +32,7 @@ class TakeChanges {
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
+  void stop_rest_of_cues(std::span<const DestinationId> removed, PlantTime now);  // `removed` is sorted
   void stop_sourceless(const Translation& translation, PlantTime now);
 
   // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.

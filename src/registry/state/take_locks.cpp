@@ -2,6 +2,7 @@
 // and names what plays. Such a take `yields` instead: it stays, and its node skips it. That verdict is made
 // once, here or as the salvo is checked, so the salvo needs no quorum afterwards and nothing is forecast
 // again.
+#include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
@@ -275,6 +276,7 @@ Changed TakeChanges::release(Changed unlocked, PlantTime since) {
     schedule_.edit(destination, [&](Timeline& timeline) {
       for (Take& take : timeline.takes) {
         if (!take.yields || schedule_.due(destination, take.frame) <= since) continue;
+        if (SABOTAGED("unlock-releases-nothing")) continue;
         take.yields = false;
         take.named_by = revision_;
       }

@@ -92,13 +92,16 @@ bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const
          std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
 }
 
-bool TakeReports::has_yet_to_cut(const Plant& plant, DestinationId destination, SalvoKey key) const {
+bool TakeReports::has_yet_to_cut(const Plant& plant, DestinationId destination, const Take& take,
+                                 bool has_come) const {
   const auto said = nodes_.find(plant.destinations[destination].node);
   if (said == nodes_.end()) return false;
-  const auto found = said->second->takes.find({destination, key});
+  const auto found = said->second->takes.find({destination, take.key});
   if (found == said->second->takes.end()) return false;
   const auto state = static_cast<TakeState>(found->second.state());
-  return state == TakeState::accepted || has_missed(state);
+  const bool has_new_frame = state == TakeState::accepted ||
+                             (state == TakeState::missed && found->second.named_by() < take.named_by);
+  return has_new_frame ? !has_come : has_missed(state);
 }
 
 const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, const Plant& plant,

@@ -45,8 +45,9 @@ class TakeReports {
   PlantTime passed_by(ProcessId node) const;                            // see OfNode
   bool is_astray(const Plant& plant, DestinationId destination) const;  // and awaits a put-back
 
-  // Whether its node says that it has missed the salvo's take, or waits with it for a new frame.
-  bool has_yet_to_cut(const Plant& plant, DestinationId destination, SalvoKey key) const;
+  // Whether its node says that it has missed the take, or waits with it for a new frame. Once that frame
+  // `has_come`, only a miss of it counts: word of the cut may be 0.2 s behind.
+  bool has_yet_to_cut(const Plant& plant, DestinationId destination, const Take& take, bool has_come) const;
 
   // `accepted` until the node has said what became of the frame that is named now.
   ReportedTake of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;

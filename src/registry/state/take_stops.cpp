@@ -4,7 +4,9 @@
 #include <fmt/core.h>
 
 #include "control/codec.h"
+#include "control/timing.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 #include "registry/state/take_changes.h"
 #include "registry/state/translation.h"
 
@@ -25,6 +27,33 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
     drop_settings_if_void(*record, cause);
   }
   return commit();
+}
+
+// An all-or-nothing salvo that has yet to cut one of those destinations cuts none of its others.
+void TakeChanges::stop_rest_of_cues(std::span<const DestinationId> removed, PlantTime now) {
+  std::map<SalvoKey, DestinationId> cues;
+  for (const DestinationId id : removed) {
+    for (const Take& take : schedule_[id].takes) {
+      const auto cue = take.immediate || take.repair || take.yields ? nullptr : history_.record(take.key);
+      if (cue && cue->result.require_all && cue->result.time > now && !has_known_route_aired(cue->result))
+        cues.emplace(take.key, id);
+    }
+  }
+  for (const auto& [key, id] : cues) {
+    Record& record = *drafts_.record(key);
+    const std::string cause = cause_for_all({.destination = id}, "removed from the plant");
+    for (RouteResult& route : record.result.routes) {
+      if (!std::ranges::binary_search(removed, route.destination)) {
+        stop(record, route, cause, false);
+      } else if (const Take* take = schedule_[route.destination].find(record.entry)) {
+        abandon(route.destination, *take, now + timing::kContact,
+                "its destination was removed from the plant");
+      }
+    }
+    if (std::ranges::any_of(record.result.routes, is_blank)) record.cancelled_by = cause;
+    drop_settings_if_void(record);
+  }
+  commit();
 }
 
 // Nobody asked for the black or silence that such a cue would become. A take that was asked for at once, or

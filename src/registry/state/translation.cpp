@@ -55,10 +55,12 @@ bool is_consistent(const pb::Catalog& catalog) {
          std::ranges::all_of(catalog.destinations(), has_rate);
 }
 
-Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough)
+Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough,
+                         bool keeps_frames)
     : before_(before),
       after_(after),
       thorough_(thorough),
+      keeps_frames_(keeps_frames),
       old_destinations_(after.destinations_size(), kNoDestination),
       new_destinations_(before.destinations_size(), kNoDestination) {
   const auto positions = by_name(before.destinations());
@@ -157,6 +159,7 @@ void Translation::translate(Record& record) const {
           route.aired_at = due_in(from, route.aired_from);
         continue;
       }
+      if (keeps_frames_ && !is_pending(route.state) && route.state != TakeState::withdrawn) continue;
       route.frame = convert(route.frame, from, to);
       if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
     }

@@ -17,7 +17,8 @@ class Translation {
  public:
   // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
   // The entries of earlier releases are not.
-  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false);
+  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false,
+              bool keeps_frames = false);
 
   // kNoDestination for one that is new.
   DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
@@ -52,6 +53,7 @@ class Translation {
   const pb::Catalog& before_;
   const pb::Catalog& after_;
   bool thorough_;
+  bool keeps_frames_;  // of takes that ended without playing, too
   std::vector<DestinationId> old_destinations_;
   std::vector<DestinationId> new_destinations_;
   std::unordered_map<FlowId, Successor> flows_;

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
+#include "control/timing.h"
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "registry/core/strangers.h"
@@ -72,23 +73,21 @@ std::optional<Plant> other_plant_in(const boost::json::object& backup, const Pla
 
 // A route that names only a source means the levels that the source had then. One that it has lost makes the
 // route a misfit, and one that it has gained stays off air.
-boost::json::value with_levels_of_then(boost::json::value routes, const Plant& then, const Names& names) {
-  if (!routes.is_array()) return routes;
-  for (boost::json::value& route : routes.get_array()) {
-    const auto name = [&](std::string_view key) {
-      const auto* value = route.is_object() ? route.get_object().if_contains(key) : nullptr;
-      return value != nullptr && value->is_string() ? std::string(value->get_string()) : std::string();
-    };
-    const auto destination = names.destinations().find(name("destination"));
-    const auto source = then.source_ids.find(name("source"));
-    if (!destination || source == then.source_ids.end()) continue;
-    for (const std::string& level : names.levels_of(*destination)) {
-      const bool had_it = flow_on_level(then, source->second, level) != kNoFlow;
-      route.get_object().emplace(
-          level, had_it ? boost::json::value(name("source") + ':' + level) : boost::json::value());
+void keep_levels_of_then(const boost::json::object& given, const Plant& then, const Names& names,
+                         RouteRequest& route) {
+  const auto* name = given.if_contains("source");
+  if (!route.refusal.empty() || name == nullptr || !name->is_string()) return;
+  const auto source = then.source_ids.find(std::string(name->get_string()));
+  if (source == then.source_ids.end()) return;
+  for (std::size_t i = 0; i < route.flows.size(); ++i) {
+    const std::string& level = names.levels_of(route.destination)[i];
+    if (given.contains(level)) continue;
+    if (flow_on_level(then, source->second, level) == kNoFlow) {
+      route.flows[i] = kNoFlow;
+    } else if (!is_flow(route.flows[i])) {
+      route.refusal = fmt::format("\"{}\" sends no {}", source->first, level);
     }
   }
-  return routes;
 }
 
 }  // namespace
@@ -132,12 +131,13 @@ Backup read_backup(std::string_view body, const Names& names) {
   }
   Backup backup;
   if (const auto* lineage = object->if_contains("lineage")) backup.rest.lineage = read_lineage(*lineage);
-  boost::json::value routes = object->at("routes");
-  if (const auto then = other_plant_in(*object, names.plant()))
-    routes = with_levels_of_then(std::move(routes), *then, names);
+  const boost::json::value& routes = object->at("routes");
+  const std::optional<Plant> then = other_plant_in(*object, names.plant());
   // It has a route for every destination, so only its size limits them.
-  for (RouteRequest& route :
-       read_routes(with_lacking_levels_cleared(std::move(routes), names), names, body.size())) {
+  auto requests = read_routes(with_lacking_levels_cleared(routes, names), names, body.size());
+  for (std::size_t place = 0; place < requests.size(); ++place) {
+    RouteRequest& route = requests[place];
+    if (then) keep_levels_of_then(routes.at(place).as_object(), *then, names, route);
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {
       backup.routes.push_back(std::move(route));
@@ -171,7 +171,7 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     const bool unreported =
         seen.status == Liveness::pending && seen.reason != registry::kEstranged && before[id] != routes[id];
     const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
-    const bool known = status.process(destination.node).alive;
+    const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");
     if (!known) {

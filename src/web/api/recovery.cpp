@@ -172,7 +172,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
           web::Ready{write_salvo(*untimely_result(plan->sender, time), SalvoVerb::submit, *names_)});
     const registry::Restored* restored = plan->backup ? &plan->backup->rest : nullptr;
     plan->decided = time;
-    plan->held = registry_.held_routes(now, restored);
+    plan->held = registry_.held_routes(now, restored, !plan->confirm);
     Paths paths = registry_.wake(now).transit.paths();  // a copy, for any thread
     paths.take_edition(names_->plant());
     if (!plan->confirm) {
@@ -201,7 +201,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (after && !(after->contains(id) && after->at(id)->owner() == lock->owner()))
         json.text("the lock on " + describe_lock(names_->plant(), id, *lock));
     }
-    for (const auto& [id, held] : *plan.status->contents().third_party_locks) {
+    for (const auto& [id, held] : plan.held.third_party_locks) {
       const pb::Lock* restored = registry::find_lock(plan.backup->rest.third_party_locks, id);
       if (after && (restored == nullptr || restored->owner() != held->lock().owner()))
         json.text(fmt::format("the lock on {}: {}", held->name(), registry::describe(held->lock())));

@@ -74,7 +74,8 @@ class Restoring {
       return each.flow >= plant_.flows.size() || plant_.flows[each.flow].removed ||
              (!is_changed(sender_of(each.flow)) && !changing_.contains(each.flow));
     });
-    for (const ThirdParty& each : receivers) {
+    for (ThirdParty& each : receivers) {
+      each.lock = registry::find_lock(held_.third_party_locks, each.id);
       if (each.lock == nullptr || override_locks) continue;
       kept_.insert(sender_of(each.flow));
       keep_stream(each.flow);

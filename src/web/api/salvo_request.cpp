@@ -9,6 +9,7 @@
 #include "control/digest.h"
 #include "plant/describe.h"
 #include "plant/level_names.h"
+#include "registry/state/content.h"
 #include "web/api/field.h"
 #include "web/api/fingerprint.h"
 #include "web/api/json_text.h"
@@ -209,6 +210,22 @@ std::optional<PlantTime> time_in_header(const web::Request& request, const std::
   return PlantTime{std::min<Nanos>(Nanos{time}, Nanos::max() - 24h)};
 }
 
+// In 0.5.0 a route's `source` cleared the levels that it lacked, and a salvo was stored with a digest of its
+// flows. Returns 0 if those are the request's own.
+std::uint64_t digest_with_levels_cleared(const json::array& given, const SalvoRequest& request,
+                                         const Plant& plant) {
+  std::optional<SalvoRequest> then;
+  for (std::size_t i = 0; i < given.size(); ++i) {
+    const RouteRequest& route = request.routes[i];
+    if (std::ranges::count(route.flows, kKeepFlow) == 0 || !route.refusal.empty() ||
+        !given[i].get_object().contains("source"))
+      continue;
+    if (!then) then.emplace(request).fingerprint = 0;
+    std::ranges::replace(then->routes[i].flows, kKeepFlow, kNoFlow);
+  }
+  return then ? registry::content_digest(plant, *then) : 0;
+}
+
 }  // namespace
 
 json::value with_lacking_levels_cleared(json::value routes, const Names& names) {
@@ -250,7 +267,9 @@ SalvoRequest read_salvo(std::string_view body, const Names& names) {
   SalvoRequest request = read_members(root, names, kSalvoKeys);
   if (request.routes.empty()) throw BadRequest("\"routes\" is missing or empty");
   request.fingerprint = fingerprint_of(root.get_object(), request, "");
-  if (request.timecode) request.former_fingerprint = digest(json::serialize(root));
+  request.former_fingerprint =
+      request.timecode ? digest(json::serialize(root))
+                       : digest_with_levels_cleared(root.at("routes").get_array(), request, names.plant());
   return request;
 }
 

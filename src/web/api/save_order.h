@@ -1,5 +1,5 @@
 // Saving the current routes takes a round trip before it can be submitted. Later requests about that saved
-// salvo must not overtake it. Any thread may call.
+// salvo must not overtake it, and later takes must not get into it. Any thread may call.
 #pragma once
 
 #include <functional>
@@ -10,23 +10,31 @@
 namespace fabric::api {
 
 class SaveOrder {
- public:
-  using Task = std::function<void()>;
-
-  // Call what it returns once, when that save has been submitted or refused.
-  Task hold(const std::string& name);
-
-  // Runs it now, unless it must follow a save of that name, or another request that does.
-  void in_turn(const std::string& name, Task submit);
-
- private:
-  struct Held {
+  struct Waiting {
     std::string name;
-    std::list<Task> followers;
+    std::function<void()> begin;  // null once it has
+    bool is_save = false;
+    bool holds_all = false;
   };
 
+ public:
+  using Place = std::list<Waiting>::iterator;
+
+  // Both run the task now, unless it must follow a save, or another request that does. It may only post.
+  void in_turn(const std::string& name, std::function<void()> submit);
+  void save_in_turn(const std::string& name, std::function<void(Place)> begin);
+
+  // A save holds up every later request, then only those from the first with its name, and then none.
+  void let_others_pass(Place place);
+  void leave(Place place);
+
+  bool holds_up_others(Place place);
+
+ private:
+  void advance();
+
   std::mutex mutex_;
-  std::list<Held> held_;  // the latest first
+  std::list<Waiting> line_;
 };
 
 }  // namespace fabric::api

@@ -19,6 +19,9 @@ constexpr std::string_view kSaveKeys[] = {"id", "routes", "current", "descriptio
 constexpr std::string_view kFireKeys[] = {"id",    "frame",   "timecode", "require",
                                           "force", "dry_run", "override", "revision"};
 
+constexpr Nanos kLookAtTakes = 2ms;
+constexpr Nanos kLongestHold = 300ms;
+
 std::string name_in(const Call& call) {
   return checked_id(call.arguments.at("name"), "a saved salvo's name");
 }
@@ -51,30 +54,57 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
   return present(names.plant().destinations);
 }
 
-void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
-                  const web::Reply& reply) {
+void read_and_save(const Front& front, SaveOrder::Place place, SalvoRequest request,
+                   std::vector<DestinationId> destinations, const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
   std::vector<ProcessId> nodes;
   nodes.reserve(destinations.size());
   for (const DestinationId id : destinations) nodes.push_back(front.names->plant().destinations[id].node);
-  const SaveOrder::Task release = front.saves->hold(std::get<ask::Save>(request.intent).name);
   auto save = [front, request = std::move(request), destinations = std::move(destinations), reply,
-               release](const std::shared_ptr<const StatusSnapshot>& status) mutable {
+               place](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     JsonText json;
     json.open('[');
     for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
     std::get<ask::Save>(request.intent).routes =
         boost::json::serialize(with_lacking_levels_cleared(parse_json(json.close(']').take()), *front.names));
     front.submit_now(std::move(request), reply);
-    front.io.post([release](LocalTime) { release(); });  // this thread is too lowly to hold a take up
+    // This thread is too lowly to hold a take up.
+    front.io.post([saves = front.saves, place](LocalTime) { saves->leave(place); });
   };
   front.with_status(
-      [front, reply, release, nodes = std::move(nodes), save = std::move(save)](auto status) mutable {
+      [front, reply, place, nodes = std::move(nodes), save = std::move(save)](auto status) mutable {
+        front.saves->let_others_pass(place);
         auto refusal = unless_known(*status, nodes);
         if (!refusal) return front.in_background(std::bind_front(std::move(save), std::move(status)));
         reply(web::Ready{std::move(*refusal)});
-        release();
+        front.saves->leave(place);
       });
+}
+
+// A save has the takes that came before it, so it waits for those. Later requests wait too, or they would get
+// into it, but it gives way before it keeps them long.
+void save_after_takes(const Front& front, SaveOrder::Place place, const SalvoRequest& request,
+                      const std::vector<DestinationId>& destinations, const web::Reply& reply, Nanos waited,
+                      LocalTime now) {
+  if (!front.registry.is_switching(destinations)) {
+    if (waited == 0ns) front.saves->let_others_pass(place);
+    return read_and_save(front, place, request, destinations, reply);
+  }
+  if (waited < kLongestHold || !front.saves->holds_up_others(place)) {
+    return front.registry.after(
+        now, kLookAtTakes,
+        std::bind_front(save_after_takes, front, place, request, destinations, reply, waited + kLookAtTakes));
+  }
+  reply(web::Ready{
+      http::error_response(503, "an earlier take of these destinations has no answer yet; ask again")});
+  front.saves->leave(place);
+}
+
+void save_current(const Front& front, const SalvoRequest& request,
+                  const std::vector<DestinationId>& destinations, const web::Reply& reply) {
+  front.saves->save_in_turn(std::get<ask::Save>(request.intent).name, [=](SaveOrder::Place place) {
+    front.io.post(std::bind_front(save_after_takes, front, place, request, destinations, reply, 0ns));
+  });
 }
 
 void save(const Front& front, const Call& call, const web::Reply& reply) {
@@ -89,8 +119,8 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
   front.unless_resent(request, reply, [&] {
     if (!current.is_null()) {
-      std::vector<DestinationId> destinations = chosen_destinations(current, *front.names);
-      return save_current(front, request, std::move(destinations), front.expecting(request, reply));
+      const std::vector<DestinationId> destinations = chosen_destinations(current, *front.names);
+      return save_current(front, request, destinations, front.expecting(request, reply));
     }
     keep_given_routes(body.members["routes"], request);
     front.submit(request, reply);

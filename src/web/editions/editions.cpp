@@ -63,6 +63,7 @@ void Editions::take_up(LocalTime now, Built built) {
   if (removed) {
     busy_ = true;
     spdlog::info("edition {} of the plant removes this process", built.plant->edition.number());
+    if (steps_.leave) steps_.leave(now, *built.plant);
     if (hooks_.on_removed) hooks_.on_removed();
     return;
   }

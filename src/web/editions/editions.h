@@ -32,6 +32,7 @@ class Editions {
   struct Steps {
     std::function<void(const Plant&)> prepare;
     std::function<void(LocalTime now, const Plant&)> take_up;
+    std::function<void(LocalTime now, const Plant&)> leave;  // in its place, if it removes this process
   };
 
   // `first` must outlive the process.

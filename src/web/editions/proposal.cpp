@@ -55,6 +55,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, *next, force);
   if (use.cause.empty())
     use = registry::replaced_in_doubt(before, after, timelines, time, time + kTooNearToReplace);
+  if (use.cause.empty()) use = registry::cue_would_split(before, after, now.status->contents().records, time);
   const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
   object(use.cause);
   object(diagnosis::change_touches_unadopted(*now.status, *next, force));

@@ -10,6 +10,7 @@
 
 #include "base/io/web.h"
 #include "host/security/tls.h"
+#include "web/http/pipelines.h"
 
 namespace boost::asio {
 class io_context;
@@ -61,6 +62,8 @@ struct ServerOptions {
 
   // If set, it is shown a request's head before room is kept for a large body, and may give a refusal.
   std::function<std::optional<web::Response>(const web::Request&)> screen_upload;
+
+  std::shared_ptr<Pipelines> pipelines = std::make_shared<Pipelines>();
 };
 
 // The message names the server, the address, the port and the cause.

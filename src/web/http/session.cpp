@@ -84,6 +84,8 @@ class Session : public Connection {
         buffer_(limits_.header_bytes + kReadBytes),  // Beast sets no limit on a chunk's own header or trailer
         over_limit_(over_limit) {}
 
+  ~Session() override { resume(); }
+
   // Until a whole request has come, closing the connection loses nothing that the server has looked at.
   void note_waiting() {
     if (over_limit_) return;
@@ -104,6 +106,7 @@ class Session : public Connection {
   }
 
   void disconnect() override {
+    resume();
     seat_.leave();
     clear_deadline();
     error_code ignored;
@@ -164,7 +167,19 @@ class Session : public Connection {
     timer_.cancel();
   }
 
+  bool holds_input() { return buffer_.size() > 0 || socket_.holds_input(); }
+
+  void pause() {
+    paused_ = socket_.next_layer().is_open();
+    if (paused_) service_->options().pipelines->pause(descriptor_, holds_input());
+  }
+
+  void resume() {
+    if (std::exchange(paused_, false)) service_->options().pipelines->resume(descriptor_);
+  }
+
   void await_request() {
+    if (!pipelined_) resume();
     parser_.emplace();
     parser_->header_limit(limits_.header_bytes);
     body_limit_ = limits_.admin_body_bytes;
@@ -180,6 +195,10 @@ class Session : public Connection {
     if (error) return disconnect();
     buffer_.commit(size);
     first_read_ = std::chrono::steady_clock::now();
+    if (size > 0) {
+      buffered_since_ = pipelined_ ? emptied_ : first_read_;
+      if (!pipelined_ || !(socket_.holds_input() || kernel_holds_input(descriptor_))) emptied_ = first_read_;
+    }
     set_deadline(limits_.transfer, &Session::interrupt_read);
     beast::http::async_read_header(socket_, buffer_, *parser_, then(&Session::on_header));
   }
@@ -258,11 +277,11 @@ class Session : public Connection {
   }
 
   // The kernel dates only a connection's last bytes, which may be far later than the request. So one that may
-  // have waited through a hold-up counts as having waited through all of it. A slow client's time is not
-  // counted.
+  // have waited through a hold-up counts as having waited through all of it. So does one that was pipelined,
+  // through all the time in which its socket was not emptied. A slow client's time is not counted.
   std::chrono::steady_clock::time_point arrival(std::size_t body_bytes) const {
     const auto now = std::chrono::steady_clock::now();
-    const auto last = last_received(descriptor_);
+    const auto last = std::min(last_received(descriptor_), pipelined_ ? buffered_since_ : now);
     // The end of a body that overfills the socket comes only after the hold-up.
     const auto here_by = std::min(last, body_bytes > kLargeBytes ? first_read_ - kToCatchUp : first_read_);
     service_->hold_ups().beat(now);  // its timer may be behind this request
@@ -293,6 +312,8 @@ class Session : public Connection {
     } catch (const std::exception& failure) {
       refuse(500, failure.what());
     }
+    if (keep_alive_) return pause();
+    resume();
   }
 
   void refuse_request(error_code error) {
@@ -334,6 +355,7 @@ class Session : public Connection {
     if (!response->on_stream || head_) return respond(std::move(*response));
     ++turn_;
     clear_deadline();
+    resume();
     start_stream(service_, std::move(socket_), place_, request_, std::move(*response));
   }
 
@@ -344,6 +366,8 @@ class Session : public Connection {
 
   void respond(web::Response response) {
     ++turn_;
+    pipelined_ =
+        keep_alive_ && socket_.next_layer().is_open() && (holds_input() || kernel_holds_input(descriptor_));
     response_ = {};
     response_.result(response.status);
     response_.keep_alive(keep_alive_);
@@ -395,7 +419,9 @@ class Session : public Connection {
   BeastResponse response_;
   std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
   std::chrono::steady_clock::time_point deadline_;
-  std::chrono::steady_clock::time_point first_read_;  // of this request
+  std::chrono::steady_clock::time_point first_read_;      // of this request
+  std::chrono::steady_clock::time_point emptied_;         // when the socket last was
+  std::chrono::steady_clock::time_point buffered_since_;  // nothing in the buffer came earlier
   void (Session::*expired_)() = nullptr;
   std::uint64_t waits_ = 0;
   std::size_t body_limit_ = 0;
@@ -406,6 +432,8 @@ class Session : public Connection {
   bool head_ = false;
   bool keep_alive_ = false;
   bool too_slow_ = false;
+  bool pipelined_ = false;  // the next request began to come before the last was answered
+  bool paused_ = false;     // as in Pipelines
 };
 
 }  // namespace

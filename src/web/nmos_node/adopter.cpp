@@ -227,7 +227,12 @@ void Adopter::judge_strangers(const SenderWatch::Senders& senders) {
   for (const auto& stranger : service_.strangers()) {
     const auto& [flow, sender] = stranger;
     if (service_.plant().flows[flow].removed) continue;
-    const edge::PortVerdict verdict = judge_port(flow, senders);
+    edge::PortVerdict verdict = judge_port(flow, senders);
+    // A device sends before it registers that. So while its own is idle, the next to do so shows who this is.
+    if (verdict == edge::PortVerdict::own && !senders.at(service_.mirror().input(flow).peer()).active) {
+      verdict = edge::PortVerdict::unread;
+      watch_.scan_next();
+    }
     const bool is_fresh = watch_.has_just_scanned() && std::ranges::count(watch_.strangers(), stranger) != 0;
     if (verdict == edge::PortVerdict::own && !is_fresh) {
       watch_.scan_now();

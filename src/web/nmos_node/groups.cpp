@@ -33,12 +33,33 @@ bool is_of_leg(const std::string& group, std::size_t leg) {
   return false;
 }
 
+std::string place_of(const pb::Connection::Leg& leg) {
+  return fmt::format("{}:{}", leg.address(), leg.port());
+}
+
 }  // namespace
 
 void KeptGroups::add(const pb::Connection& connection, FlowId flow) {
   for (const pb::Connection::Leg& leg : connection.legs()) {
-    if (is_multicast(leg.address())) add(leg.address(), flow);
+    if (is_multicast(leg.address())) {
+      add(leg.address(), flow);
+    } else if (connection.enabled() && leg.enabled()) {
+      add(place_of(leg), flow);
+    }
   }
+}
+
+bool KeptGroups::is_anothers_port(const Plant& plant, FlowId flow, const pb::Connection::Leg& leg) const {
+  const auto kept = keepers_.find(place_of(leg));
+  return kept != keepers_.end() && !kept->second.contains(flow) &&
+         std::ranges::any_of(kept->second, [&](FlowId other) {
+           return other < plant.flows.size() &&
+                  plant.flows[other].format.essence == plant.flows[flow].format.essence;
+         });
+}
+
+void KeptGroups::find_ports(const std::string& host, Keepers& out) const {
+  out.insert(keepers_.lower_bound(host + ":0"), keepers_.upper_bound(host + ":99999"));
 }
 
 bool KeptGroups::is_anothers(FlowId flow, const std::string& group) const {

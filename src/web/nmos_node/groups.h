@@ -1,4 +1,4 @@
-// The multicast groups that "auto" gives to senders.
+// The multicast groups, or else the ports, that "auto" gives to senders.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@
 namespace fabric::nmos_node {
 
 inline constexpr std::string_view kGroupJustTaken =
-    "another sender has just been given the group that this node chose; send it again";
+    "another sender has just been given the group or port that this node chose; send it again";
 
 // Each flow has a group of its own on each leg. Another plant file numbers the flows differently, while
 // senders keep the groups that they were given. So a sender whose own group another has kept takes that
@@ -37,6 +37,12 @@ class KeptGroups {
 
   // Adds those that `choose` has to pass over.
   void find_in_the_way(const Plant& plant, FlowId flow, std::size_t leg, Keepers& out) const;
+
+  // Whether only other senders of its essence send there by unicast. No receiver could tell them from it.
+  bool is_anothers_port(const Plant& plant, FlowId flow, const pb::Connection::Leg& leg) const;
+
+  // Adds the ports of that host which senders keep, each in a group's place.
+  void find_ports(const std::string& host, Keepers& out) const;
 
   bool empty() const { return keepers_.empty(); }
   bool operator==(const KeptGroups&) const = default;

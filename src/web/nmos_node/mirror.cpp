@@ -6,6 +6,7 @@
 #include "control/digest.h"
 #include "control/input_stream.h"
 #include "plant/networks.h"
+#include "plant/prune.h"
 #include "plant/units.h"
 #include "web/api/router.h"
 #include "web/nmos_node/staging.h"
@@ -50,7 +51,7 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   }
   std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
   senders_.clear();
-  plant_inputs_.reset();
+  plant_ports_.reset();
   for (End& end : ends_) {
     if (end.removed) continue;
     end.planes = planes_of(end);
@@ -217,11 +218,12 @@ void Mirror::note_kept_groups() {
     }
   }
   for (End& end : ends_) {
-    const auto is_taken = [&](const pb::Connection::Leg& leg) {
-      return kept_groups_.is_anothers(end.flow, leg.address()) || feeds_an_input(leg);
+    const auto may_move = [&](const pb::Connection::Leg& leg) {
+      const bool has_moved = leg.port() >= kUsualPort + 4U;
+      return has_moved || kept_groups_.is_anothers(end.flow, leg.address()) || is_port_taken(end, leg);
     };
     if (end.is_sender() && end.active.salvo == 0 &&
-        std::ranges::any_of(end.active.connection.legs(), is_taken))
+        std::ranges::any_of(end.active.connection.legs(), may_move))
       end.active.connection = made_up(end).connection;
   }
 }
@@ -304,24 +306,33 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   const std::string group =
       kept_groups_.choose(plant(), end.flow, leg, holds ? legs[static_cast<int>(leg)].address() : "");
   usual.set_address(group.empty() ? address_in(end.planes[leg]) : group);
-  while (feeds_an_input(usual)) usual.set_port(usual.port() + 4);
+  if (holds && group.empty()) {  // its receivers still listen there
+    const pb::Connection::Leg& held = legs[static_cast<int>(leg)];
+    if (held.automatic() && held.address() == usual.address()) usual.set_port(held.port());
+  }
+  while (is_port_taken(end, usual)) usual.set_port(usual.port() + 4);
   return usual;
 }
 
-// Its stream would then play as that source.
+bool Mirror::is_port_taken(const End& sender, const pb::Connection::Leg& leg) const {
+  return feeds_an_input(leg) || kept_groups_.is_anothers_port(plant(), sender.flow, leg);
+}
+
+// Its stream would then play as that source, or wherever a destination's output does.
 bool Mirror::feeds_an_input(const pb::Connection::Leg& leg) const {
   const auto is_near = [&](std::uint32_t port) { return port + 1 >= leg.port() && port <= leg.port() + 1; };
-  if (!plant_inputs_) {
-    plant_inputs_.emplace();
+  if (!plant_ports_) {
+    plant_ports_.emplace();
     for (const Flow& flow : plant().flows) {
       for (const auto* input : {&flow.input, &flow.second_input}) {
-        if (*input && !flow.removed) plant_inputs_->emplace((*input)->address, (*input)->port);
+        if (*input && !flow.removed) plant_ports_->emplace((*input)->address, (*input)->port);
       }
     }
+    for (const EdgeAddress& output : outputs_of(plant())) plant_ports_->emplace(output.address, output.port);
   }
   const auto is_listened_on = [&](const std::string& address) {
-    const auto input = plant_inputs_->lower_bound({address, leg.port() - 1});
-    return input != plant_inputs_->end() && input->first == address && is_near(input->second);
+    const auto input = plant_ports_->lower_bound({address, leg.port() - 1});
+    return input != plant_ports_->end() && input->first == address && is_near(input->second);
   };
   const auto has_it = [&](const auto& spare) {
     return std::ranges::any_of(spare.second.legs(), [&](const pb::Connection::Leg& each) {

@@ -111,6 +111,7 @@ class Mirror {
   void each_resource(nmos::Kind kind, const std::function<void(boost::json::object)>& use) const;
 
  private:
+  bool is_port_taken(const End& sender, const pb::Connection::Leg& leg) const;
   bool feeds_an_input(const pb::Connection::Leg& leg) const;
   void add_ends(std::size_t known_flows, std::size_t known_destinations);
   void add(End end);
@@ -138,7 +139,7 @@ class Mirror {
   std::map<DestinationId, DestinationView> views_;
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
-  mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_inputs_;  // found when needed
+  mutable std::optional<std::set<std::pair<std::string, std::uint32_t>>> plant_ports_;  // found when needed
   SettingsByKey of_sources_;  // delays, inputs and colours
   std::vector<FlowId> lent_;
   std::vector<FlowId> busy_;

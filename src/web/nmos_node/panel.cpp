@@ -159,7 +159,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     spares_[flow].begins =
         values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
     spares_[flow].stored.tag = tag_of(found);
-    spares_[flow].stored.is_third_partys = !latest_connection(found).peer().empty();
+    spares_[flow].stored.sender_id = latest_connection(found).peer();
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -246,7 +246,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
     edges_.inputs().set_stream(flow, spare.captured.tag);
-    edges_.inputs().set_third_partys(flow, spare.captured.is_third_partys);
+    edges_.inputs().name_sender(flow, spare.captured.sender_id);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }

@@ -98,7 +98,7 @@ class Panel final : private AgentWatcher {
   struct Stream {
     edge::Binding binding;
     StreamTag tag = kUntagged;
-    bool is_third_partys = false;  // it names its sender, which is not the plant's
+    std::string sender_id;
   };
   struct Spare {
     Stream stored;

@@ -15,6 +15,7 @@ using nmos::Kind;
 
 constexpr Nanos kHeartbeat = 5s;
 constexpr Nanos kUsualLease = 12s;
+constexpr int kRepeats = 4;  // which outlast a lease
 constexpr auto kTimeout = 3s;
 constexpr Nanos kBackOff = 2s;  // once every registry has failed
 constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
@@ -31,6 +32,14 @@ void Registrar::start() {
     if (!registered_) return;
     gone_.insert(gone_.end(), gone.begin(), gone.end());
     outdated_ = true;
+    for (const End& end : service_.mirror().ends()) {
+      if (end.removed) {
+        versions_.erase(&end);
+      } else if (!versions_.contains(&end)) {
+        newcomers_.insert(&end);
+        repeats_ = kRepeats;
+      }
+    }
     if (!sending_ && is_attached()) send_next(200);
   });
   on_found({});
@@ -126,6 +135,18 @@ void Registrar::list_all(Kind from) {
   }
 }
 
+// What has moved here keeps its ids, and its old node may delete those after this one has sent them.
+void Registrar::list_newcomers() {
+  const nmos::Resources& resources = service_.mirror().resources();
+  std::erase_if(newcomers_, [](const End* end) { return end->removed; });
+  for (const End* end : newcomers_) {
+    changed_.insert(end);
+    if (!end->is_sender()) continue;
+    fixed_.emplace_back(Kind::source, resources.source(end->flow, {}));
+    fixed_.emplace_back(Kind::flow, resources.flow(end->flow, end->picture));
+  }
+}
+
 void Registrar::on_gone(int /*status*/) {
   gone_.pop_front();
   sending_ = false;
@@ -179,6 +200,10 @@ void Registrar::on_beat(int status) {
     gone_ = removed_;
     fixed_.clear();
     list_all(Kind::node);
+    repeats_ = kRepeats;
+  } else if (repeats_ > 0 && !sending_) {
+    --repeats_;
+    list_newcomers();
   }
   if (!sending_) send_next(status);
 }

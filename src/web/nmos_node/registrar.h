@@ -23,6 +23,7 @@ class Registrar {
   void register_node();
   void on_node(int status);
   void list_all(nmos::Kind from);
+  void list_newcomers();
   void on_deleted(int status);
   void on_gone(int status);
   void send_next(int status);
@@ -58,6 +59,8 @@ class Registrar {
   std::deque<std::pair<nmos::Kind, std::string>> gone_;           // still to be deleted
   std::deque<std::pair<nmos::Kind, std::string>> removed_;        // by any edition since the start
   std::set<const End*> changed_;
+  std::set<const End*> newcomers_;  // that any edition since the start has brought
+  int repeats_ = 0;                 // of those, at the coming heartbeats
   const End* on_its_way_ = nullptr;
   std::map<const End*, PlantTime> versions_;      // as last sent
   std::map<const End*, std::uint64_t> pictures_;  // their order(), as last put in `fixed_`

@@ -54,6 +54,18 @@ Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, Destinat
              : Fit::free;
 }
 
+// A group is one stream, whatever its sender is called. A unicast port may get two.
+bool is_for_another_sender(Service& service, FlowId flow, const pb::Connection& connection) {
+  const auto claim = service.claimed.find(flow);
+  const pb::Connection& input =
+      claim == service.claimed.end() ? service.mirror().input(flow) : claim->second.input;
+  const auto is_unicast = [](const pb::Connection::Leg& leg) {
+    return leg.enabled() && leg.address().empty();
+  };
+  return !input.peer().empty() && !connection.peer().empty() && input.peer() != connection.peer() &&
+         std::ranges::any_of(connection.legs(), is_unicast);
+}
+
 Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
   const Plant& plant = service.plant();
   const Format& format = receiver.format;
@@ -78,7 +90,9 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   Fit best = Fit::none;
   for (const FlowId flow : service.mirror().node().flows) {
     if (!plant.is_open_spare(flow) || !can_feed(plant.flows[flow].format, format)) continue;
-    const Fit fit = fit_of(service, flow, *choice.binding, receiver.receiver.destination, beside);
+    Fit fit = fit_of(service, flow, *choice.binding, receiver.receiver.destination, beside);
+    if (fit != Fit::none && !is_free(service, flow) && is_for_another_sender(service, flow, connection))
+      fit = Fit::none;
     if (fit < best) std::tie(best, choice.flow) = std::pair(fit, flow);
   }
   if (best == Fit::none) {

@@ -227,11 +227,13 @@ pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patc
   if (!end.is_sender()) connection.set_sdp(text_of(staged.at("transport_file").at("data")));
   for (const json::value& params : staged.at("transport_params").get_array()) {
     pb::Connection::Leg leg = mirror.usual_leg(end, connection.legs_size());
+    const std::uint32_t usual_port = leg.port();
     leg.set_enabled(params.at("rtp_enabled").get_bool());
     if (const json::value& port = params.at("destination_port"); port.is_int64())
       leg.set_port(port.get_int64());
     const std::string address = text_of(params.at(end.is_sender() ? "destination_ip" : "multicast_ip"));
-    leg.set_automatic(end.is_sender() && (address == "auto" || address == leg.address()));
+    leg.set_automatic(end.is_sender() && (address == "auto" || address == leg.address()) &&
+                      (is_multicast(leg.address()) || leg.port() == usual_port));
     if (address != "auto") leg.set_address(address);
     if (!end.is_sender()) leg.set_source(text_of(params.at("source_ip")));
     *connection.add_legs() = std::move(leg);

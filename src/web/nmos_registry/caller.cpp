@@ -42,10 +42,20 @@ Called failure_of(std::string_view whom, const http::Result& result) {
   return called;
 }
 
-std::optional<PlantTime> time_of_activation(const http::Result& parameters, std::string_view key) {
+// Empty unless the reply's activation has that text.
+std::string of_activation(const http::Result& parameters, std::string_view key) {
   const json::value activation = member(parameters, "activation");
-  const json::value* time = activation.is_object() ? activation.get_object().if_contains(key) : nullptr;
-  return time != nullptr && time->is_string() ? parse_tai(time->get_string()) : std::nullopt;
+  const json::value* text = activation.is_object() ? activation.get_object().if_contains(key) : nullptr;
+  return text != nullptr && text->is_string() ? std::string(text->get_string()) : "";
+}
+
+std::optional<PlantTime> time_of_activation(const http::Result& parameters, std::string_view key) {
+  return parse_tai(of_activation(parameters, key));
+}
+
+bool is_stale(const http::Result& active, const StaleSigns& signs) {
+  if (const auto asked = time_of_activation(active, "requested_time")) return signs.instants.contains(*asked);
+  return of_activation(active, "mode").empty() && signs.if_untold;
 }
 
 std::optional<PlantTime> pending_time(const http::Result& staged) {
@@ -105,8 +115,8 @@ void Caller::call(const Device& device, const stored::Order& order, const Earlie
                                           std::move(halt)}] { find_api(forwarded); });
 }
 
-void Caller::put_right(const Device& device, const stored::Order& order, std::set<PlantTime> former,
-                       Nanos patience, Done done, Halt halt) {
+void Caller::put_right(const Device& device, const stored::Order& order, StaleSigns former, Nanos patience,
+                       Done done, Halt halt) {
   const ForwardedRequest forwarded{
       device, order, {}, Steady::now() + patience, std::move(done), std::move(halt), std::move(former)};
   boost::asio::post(worker_.context(), [this, forwarded] { find_api(forwarded); });
@@ -154,9 +164,9 @@ void Caller::look_first(const ForwardedRequest& forwarded) {
 void Caller::look_for_stale_take(const ForwardedRequest& forwarded) {
   send(forwarded, forwarded.receiver + "active", {.method = "GET"}, false,
        [this, forwarded](const http::Result& active) {
-         if (!succeeded(active)) return forwarded.done(failure_of("the receiver", active));
-         const auto asked = time_of_activation(active, "requested_time");
-         asked&& forwarded.former->contains(*asked) ? hand_over(forwarded) : forwarded.done({});
+         const Called called = succeeded(active) ? Called{} : failure_of("the receiver", active);
+         if (called.worth_repeating || !is_stale(active, *forwarded.former)) return forwarded.done(called);
+         hand_over(forwarded);
        });
 }
 

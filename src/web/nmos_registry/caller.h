@@ -26,6 +26,13 @@ struct Earlier {
   bool may_yet_cut = false;  // a device can activate a little after the time that it was given
 };
 
+// How a receiver is known to have been switched by a stale request of the fabric's, and not by another
+// controller.
+struct StaleSigns {
+  std::set<PlantTime> instants;  // of its earlier takes
+  bool if_untold = false;        // the verdict if it does not say how it was activated
+};
+
 struct Device {
   std::vector<std::string> apis;  // its Connection API, on each of its networks; each ends in a slash
   std::function<bool(std::string_view)> may_follow;  // as in WebCall
@@ -48,8 +55,8 @@ class Caller {
   void call(const Device& device, const stored::Order& order, const Earlier& earlier, Nanos patience,
             Done done, Halt halt = nullptr);
 
-  // Hands a delivered order over again, if the receiver has left it for one of its `former` takes' instants.
-  void put_right(const Device& device, const stored::Order& order, std::set<PlantTime> former, Nanos patience,
+  // Hands a delivered order over again, if the receiver has left it for a stale request.
+  void put_right(const Device& device, const stored::Order& order, StaleSigns former, Nanos patience,
                  Done done, Halt halt);
 
  private:
@@ -62,8 +69,8 @@ class Caller {
     Steady::time_point deadline;
     Done done;
     Halt halt;
-    std::optional<std::set<PlantTime>> former = {};  // if the order has been delivered
-    std::string receiver = {};                       // its address, at the API that is used
+    std::optional<StaleSigns> former = {};  // if the order has been delivered
+    std::string receiver = {};              // its address, at the API that is used
   };
 
   void find_api(const ForwardedRequest& forwarded);

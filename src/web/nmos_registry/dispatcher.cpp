@@ -33,6 +33,7 @@ constexpr std::size_t kMaxCalls = 768;
 constexpr std::size_t kCallsToStrays = 16;
 constexpr int kTriesOfAStray = 10;
 constexpr std::size_t kRecentTakes = 20'000;
+constexpr Nanos kLongestPause = 10min;  // after which a device has closed a paused leader's connection
 
 // The next take that shares the first one's frame and has not been withdrawn, or null.
 const stored::Order* next_on_its_frame(const stored::Routing& routing) {
@@ -58,6 +59,8 @@ std::string undelivered(const stored::Order& order, const std::string& reason, b
 }  // namespace
 
 SteadyTime Dispatcher::poll() {
+  if (std::exchange(term_, context_.log->applied_term()) != context_.log->applied_term())
+    note_change_of_leader();
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
   const bool has_work = !awaiting.empty() || !strays_.empty();
   if (context_.steady() < next_look_ && has_work) return next_look_;
@@ -78,6 +81,15 @@ SteadyTime Dispatcher::poll() {
   });
   for (auto& [id, stray] : strays_) put_right(*ledger_.find(id), stray);
   return next_look_;
+}
+
+void Dispatcher::note_change_of_leader() {
+  std::erase_if(left_by_leaders_, [&](const auto& each) { return each.second < context_.steady(); });
+  for (const std::string& id : ledger_.awaiting_orders()) {
+    const stored::Order& order = ledger_.find_or_departed(id)->routing().waiting(0);
+    if (time_of(order) <= context_.time() + timing::kRelayLead)
+      left_by_leaders_[{id, order.sender()}] = context_.steady() + kLongestPause;
+  }
 }
 
 // Every replica keeps count of them, since any may lead next.
@@ -113,26 +125,30 @@ void Dispatcher::forget_stray(const std::string& receiver) {
 }
 
 // IS-05 cannot refuse a stale request, so one that a paused leader or the network has held up still acts.
-// It is known by its instant, which tells it from another controller's.
+// It is known by its instant, which tells it from another controller's. A device that gives no instant
+// is put right only if it has gone to the sender of a take that a leader left unfinished, and only once.
 void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
   if (stray.halt || context_.steady() < stray.next_try || calls_to_strays_ >= kCallsToStrays) return;
-  ++stray.tries;
   stray.next_try = context_.steady() + kLastAnswer;
   stored::Order last = receiver.routing().delivered();
   const bool has_next = attempts_.contains(receiver.id()) && attempts_.at(receiver.id()).salvo != 0;
   if (has_next || stray.salvo != last.salvo() || !renew(context_, ledger_, *names_, last).empty()) return;
+  ++stray.tries;
   ++calls_to_strays_;
+  const std::pair route{receiver.id(), receiver.peer()};
+  const bool was_left = left_by_leaders_.contains(route) && context_.steady() < left_by_leaders_.at(route);
   stray.halt = std::make_shared<std::atomic<bool>>();
-  const auto done = [this, id = receiver.id(), halt = stray.halt](const Called& called) {
-    on_machine_([this, id, halt, again = called.worth_repeating] {
+  const auto done = [this, route, halt = stray.halt](const Called& called) {
+    on_machine_([this, route, halt, again = called.worth_repeating] {
       --calls_to_strays_;
-      const auto found = strays_.find(id);
+      if (!again) left_by_leaders_.erase(route);
+      const auto found = strays_.find(route.first);
       if (found == strays_.end() || found->second.halt != halt) return;
       found->second.halt = nullptr;
       if (!again) strays_.erase(found);
     });
   };
-  caller_->put_right(device_of(receiver), last, instants_before(last), kGiveUp, done, stray.halt);
+  caller_->put_right(device_of(receiver), last, {instants_before(last), was_left}, kGiveUp, done, stray.halt);
 }
 
 Device Dispatcher::device_of(const stored::Resource& receiver) const {

@@ -57,6 +57,7 @@ class Dispatcher {
   };
 
   void consider(const stored::Resource& receiver);
+  void note_change_of_leader();
   void put_right(const stored::Resource& receiver, Stray& stray);
   Device device_of(const stored::Resource& receiver) const;
   std::set<PlantTime> instants_before(const stored::Order& order) const;
@@ -85,6 +86,9 @@ class Dispatcher {
   std::map<std::string, Stray> strays_;
   std::deque<std::pair<std::string, PlantTime>> recent_takes_;  // their receivers and instants
   std::map<std::string, std::string> peers_;                    // the sender that each receiver last named
+  // The receivers and senders of takes that a leader lost the lead over, and until when it may send them.
+  std::map<std::pair<std::string, std::string>, SteadyTime> left_by_leaders_;
+  std::uint64_t term_ = 0;
   std::size_t calls_to_strays_ = 0;
   std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;

@@ -100,12 +100,13 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
     const auto [index, column] = place;
     const bool is_one_word =
         table.rows[index][column].find_first_of(std::string{separator, '\r', '\n'}) == std::string::npos;
-    if (is_one_word && !text.starts_with('\r') && !text.starts_with('\n')) continue;
+    const bool in_dittos = text.starts_with('\r') || text.starts_with('\n');
+    if (is_one_word && !in_dittos) continue;
     std::vector<std::string> lines;
     boost::split(lines, text, boost::is_any_of("\r\n"));
     lines.front().insert(0, column, separator);
     const auto swallowed = [&](const std::string& line) {
-      return std::ranges::any_of(split_cells(line, separator).rows, is_row);
+      return std::ranges::any_of(split_cells(line, separator).rows, std::bind_front(is_row, in_dittos));
     };
     // The closing mark may have been part of a name, as in MON 55".
     if (table.ill_closed.contains(index) || std::ranges::any_of(lines, swallowed) ||
@@ -117,13 +118,38 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
   }
 }
 
+// Either name gives one away, since the other may be mistyped.
+bool is_route_under(const Row& keys, const Row& row, const IsName& is_destination, const IsName& is_source) {
+  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
+  for (std::size_t column = 0; column < std::min(row.size(), keys.size()); ++column) {
+    const std::string& cell = row[column];
+    if (cell.empty() || !names_source(keys[column])) continue;
+    if (key_of(cell) == kNothing || (named_in < row.size() && is_destination(row[named_in])) ||
+        is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
+      return true;
+  }
+  return false;
+}
+
+bool has_both_names(const Row& row, const IsName& is_destination, const IsName& is_source) {
+  const auto named = std::ranges::find_if(
+      row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });
+  return named != row.end() && std::ranges::any_of(row, [&](const std::string& cell) {
+           return &cell != &*named && !cell.empty() && is_source(cell);
+         });
+}
+
 // A row with another separator passes for remarks, if those columns come first.
-bool hides_a_row(const Row& remarks, char separator, const IsName& is_destination, const IsName& is_source) {
+bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsName& is_destination,
+                 const IsName& is_source) {
   for (const char other : kSeparators) {
     for (const std::string& remark : remarks) {
       Row cells;
       boost::split(cells, remark, [&](char each) { return each == other && other != separator; });
       for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \""));
+      if (&remark == remarks.data() && cells.size() > 1 &&
+          is_route_under(keys, cells, is_destination, is_source))
+        return true;
       std::erase(cells, "");
       if (cells.size() > 1 && (is_header(cells) || (std::ranges::any_of(cells, is_destination) &&
                                                     std::ranges::any_of(cells, is_source))))
@@ -138,9 +164,10 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
   const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
-  const auto is_row = [&](const Row& cells) {
-    return is_header(cells) || (cells.size() > std::max<std::size_t>(named_in, 1) &&
-                                !cells[named_in].empty() && is_destination(cells[named_in]));
+  const auto is_row = [&](bool in_dittos, const Row& cells) {
+    return is_header(cells) || (in_dittos && is_route_under(keys, cells, is_destination, is_source)) ||
+           (cells.size() > std::max<std::size_t>(named_in, 1) && !cells[named_in].empty() &&
+            is_destination(cells[named_in]));
   };
   const IsName names_a_source = [&](std::string_view cell) {
     return key_of(std::string(cell)) == kNothing || is_source(cell) ||
@@ -156,8 +183,10 @@ Sheet read_table(const Table& table, std::size_t header, char separator, const I
       fail(index, "it is a second header, with other columns; give the sheet one header");
     }
     json::object route = read_route(keys, row, index);
-    if (route.empty() && hides_a_row(row, separator, is_destination, names_a_source))
+    if (route.empty() && hides_a_row(row, keys, separator, is_destination, names_a_source))
       fail(index, "it has another separator than the header; save the sheet as one");
+    if (route.empty() && has_both_names(row, is_destination, names_a_source))
+      fail(index, "its names are under columns that are skipped; move them under their own headings");
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
     if (route.size() == 1) {
@@ -187,25 +216,13 @@ void check_for_earlier_sheet(std::string_view text, std::size_t header, const Is
   }
 }
 
-// Nor may they be routes, as they are once the header has been sorted in among them. Either name gives one
-// away, since the other may be mistyped.
+// Nor may they be routes, as they are once the header has been sorted in among them.
 void check_for_earlier_routes(std::string_view text, std::size_t header, const Row& keys,
                               const IsName& is_destination, const IsName& is_source) {
-  const std::size_t named_in = std::ranges::find(keys, "destination") - keys.begin();
   const auto is_route = [&](const Row& row) {
-    for (std::size_t column = 0; column < std::min(row.size(), keys.size()); ++column) {
-      const std::string& cell = row[column];
-      if (cell.empty() || !names_source(keys[column])) continue;
-      if (key_of(cell) == kNothing || (named_in < row.size() && is_destination(row[named_in])) ||
-          is_source(cell) || is_source(cell.substr(0, cell.rfind(':'))))
-        return true;
-    }
     // Those of a sheet that was joined on above may be in other columns.
-    const auto named = std::ranges::find_if(
-        row, [&](const std::string& cell) { return !cell.empty() && is_destination(cell); });
-    return named != row.end() && std::ranges::any_of(row, [&](const std::string& cell) {
-             return &cell != &*named && !cell.empty() && is_source(cell);
-           });
+    return is_route_under(keys, row, is_destination, is_source) ||
+           has_both_names(row, is_destination, is_source);
   };
   for (const char separator : kSeparators) {
     const std::vector<Row> above = rows_above(header, text, separator);

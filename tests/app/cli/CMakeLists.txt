@@ -35,6 +35,12 @@ foreach(suite Uploads Exports)
   set_tests_properties(cli.Limits.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
 
+add_test(NAME cli.Pipelining COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/pipelining.py)
+set_tests_properties(cli.Pipelining PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
+add_test(NAME cli.StalledReader COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/stalled_reader.py)
+set_tests_properties(cli.StalledReader PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.Measuring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/measuring.py)
 set_tests_properties(cli.Measuring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 import urllib.request
 from pathlib import Path
@@ -18,10 +19,10 @@ class AsRun(unittest.TestCase):
         self.plant = RunningPlant()
         self.addCleanup(self.plant.stop)
 
-    def kill(self, name: str) -> None:
+    def kill(self, name: str, how: signal.Signals = signal.SIGKILL) -> None:
         pid = self.plant.processes[name]["pid"]
         with open(os.pidfd_open(pid)) as ended:
-            os.kill(pid, signal.SIGKILL)
+            os.kill(pid, how)
             wait_until(lambda: select.select([ended], [], [], 0)[0], f"{name} is gone")
 
     def start(self, name: str) -> None:
@@ -52,6 +53,17 @@ class AsRun(unittest.TestCase):
         self.start("reg3")
         wait_until(lambda: {"cut", "unheard"} <= set(self.results("reg3")), "reg3 has the outage")
         wait_until(lambda: not {"missing", "horizon"} & set(self.results("reg3")), "reg3 has no gap")
+
+    def test_a_clean_stop_leaves_no_gap(self) -> None:
+        replicas = ("reg1", "reg2", "reg3")
+        time.sleep(4)  # so that the log has a horizon, after which a gap can lie
+        for name in replicas:
+            self.kill(name, signal.SIGTERM)
+        time.sleep(4)
+        for name in replicas:
+            self.start(name)
+        for name in replicas:
+            wait_until(lambda: {"started", "missing"} & set(self.results(name)) == {"started"}, "no gap")
 
     def test_a_cue_that_fell_in_an_outage_is_dated_by_the_frame_that_played(self) -> None:
         node = self.plant.get("/api/v1/destinations/mon1")["node"]

@@ -58,6 +58,12 @@ def true_time() -> float:
     return time.monotonic() + RunningPlant.time_anchor
 
 
+def anchor_by_the_date() -> tuple[float, float]:
+    """The least and the most that TAI can be ahead of the monotonic clock, by the host's date."""
+    before, date, after = time.monotonic(), time.time() + 37, time.monotonic()
+    return date - after, date - before
+
+
 def print_logs(folder: Path) -> None:
     """CTest shows them only if the test has failed. Each line of a process begins with its time."""
     logs = [log.read_text(errors="replace") for log in folder.glob("logs/*.log")]
@@ -87,17 +93,20 @@ class RunningPlant:
         if stored:
             shutil.copytree(stored, self.dir, dirs_exist_ok=True)
         try:
+            anchors = list(anchor_by_the_date())
             self.claim = socket.socket(socket.AF_UNIX)
             while not self.start(claim_ports(self.claim)):
                 self.claim.close()
                 self.claim = socket.socket(socket.AF_UNIX)
+            anchors += anchor_by_the_date()  # the date may have been stepped meanwhile
+            anchor = RunningPlant.time_anchor = int((self.dir / "time-anchor").read_text().split()[0]) / 1e9
+            assert min(anchors) - 0.02 < anchor < max(anchors) + 0.02, f"{anchor} is not in {anchors}"
         except BaseException:
             self.stop()
             raise
         self.processes = {
             each["name"]: each for each in json.loads((self.dir / "plant.json").read_text())["processes"]
         }
-        RunningPlant.time_anchor = int((self.dir / "time-anchor").read_text().split()[0]) / 1e9
         self.url: str = next(each["url"] for each in self.processes.values() if each["role"] == "registry")
 
     def start(self, base_port: int) -> bool:
@@ -185,11 +194,11 @@ class RunningPlant:
             error.add_note(self.fabric("why", name).stdout + self.fabric("history").stdout)
             raise
 
-    def inject(self, **fault: Any) -> None:
-        """At every replica, from now on, in a plant of 25 frames a second that allows faults."""
+    def inject(self, roles: Sequence[str] = ("registry",), **fault: Any) -> None:
+        """At each of those roles, from now on, in a plant of 25 frames a second that allows faults."""
         fault["start_ns"] = self.get("/api/v1/plant")["frame"] * 40_000_000
         for each in self.processes.values():
-            if each["role"] != "registry":
+            if each["role"] not in roles:
                 continue
             with closing(http.client.HTTPConnection(urlsplit(each["url"]).netloc, timeout=PATIENCE_S)) as to:
                 to.request("POST", "/debug/faults", json.dumps(fault))

@@ -510,6 +510,19 @@ class Restarts(Hosts):
         self.up("main")
         self.await_live("mon2", "cam2")
 
+    def test_so_it_is_if_the_new_name_once_waited_in_vain(self) -> None:
+        self.start(with_one_replica(PLANT), "main")
+        self.stop("main")
+        self.file.write_text(PLANT.replace("r1", "first"))
+        self.launch("first", "vain", "registry", "--name", "first")
+        wait_until(lambda: self.answers("r1"), "it waits for the others")
+        self.stop("first")
+        (self.folder / "vain/data/first").rename(self.folder / "main/data/first")
+        self.file.write_text(with_one_replica(PLANT).replace("r1", "first"))
+        self.up("main")
+        self.assertEqual(self.running["main"].wait(PATIENCE_S), 1)
+        self.assertIn("Rename that folder", self.said("main"))
+
     def test_one_replica_of_three_carries_on_only_by_a_recovery_which_outlasts_their_return(self) -> None:
         text = on_host("away", "r2", "r3")
         self.start(text, "main", "away")

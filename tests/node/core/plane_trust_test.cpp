@@ -196,14 +196,49 @@ TEST_F(PlaneTrustTest, APlaneIsDoubtedBetweenRareLossesUntilTheNextIsOverdue) {
   EXPECT_TRUE(trusted(old_));
 }
 
-TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareBursts) {
-  const test::KnownIssue issue("between its bursts");
+TEST_F(PlaneTrustTest, APlaneIsDoubtedBetweenRareBursts) {
   pass(old_, 2s);
   for (int burst = 0; burst < 10; ++burst) {
     pass(old_, 50ms, Fate::lost);
     pass(old_, 6s);
   }
   EXPECT_FALSE(trusted(old_)) << "between its bursts";
+  pass(old_, 7s);
+  EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, APlaneIsDoubtedBetweenIrregularLosses) {
+  for (const Nanos lull : {2s, 7s, 1s, 4s}) {
+    pass(old_, lull);
+    pass(old_, 1ms, Fate::lost);
+  }
+  for (const Nanos lull : {1s, 9s, 2s, 1s, 5s, 4s, 12s}) {
+    pass(old_, lull);
+    EXPECT_FALSE(trusted(old_)) << lull.count();
+    pass(old_, 1ms, Fate::lost);
+  }
+}
+
+TEST_F(PlaneTrustTest, TheSeamsOfMovesAreNoHabit) {
+  pass(old_, 2s);
+  for (int move = 0; move < 5; ++move) {
+    pass(old_, 3s);
+    pass(old_, 10ms, Fate::lost);
+    old_.watch.moved_by = next_;
+    pass(old_, 1100ms);
+    EXPECT_TRUE(trusted(old_)) << move;
+  }
+}
+
+TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareOutages) {
+  const test::KnownIssue issue("between its outages");
+  pass(old_, 2s);
+  for (int outage = 0; outage < 10; ++outage) {
+    pass(old_, 500ms, Fate::lost);
+    old_.watch.moved_by = next_;
+    pass(old_, 6s);
+  }
+  EXPECT_FALSE(trusted(old_)) << "between its outages";
 }
 
 }  // namespace

@@ -260,6 +260,31 @@ TEST(SharedSound, PlaysWithAPictureThatOnlyALaterCameraShowsItInStepWith) {
   }
 }
 
+TEST(DelayedSound, OfASpareIsMarkedUntilItHasCaughtUpWithANewPhase) {
+  constexpr int kDelay = 14'400;
+  Spares studio({});
+  studio.edges.inputs().pair(1, 0, false);
+  studio.video({.until = 2s});
+  studio.video({.from = 2s, .phase = 13ms});
+  studio.audio({});
+  Input& camera = *studio.edges.input(0);
+  edge::AudioDelay delay(*studio.edges.input(1), studio.plant.flows[1].format);
+  delay.set({{kBegin, kDelay}});
+  int played = 0;
+  for (PlantTime time = kBegin + 987ms; time < kBegin + 5s; time += 1ms) {
+    studio.deliver(time + 1ms);
+    Packet sound(4 * 48);
+    Packet picture(studio.sent_format.max_frame_bytes());
+    if (!delay.samples(sample_at(time), {}, sound) || time.time_since_epoch() % 40ms != 0ns ||
+        !camera.picture(frame_at(time, {25, 1}), {}, picture) ||
+        !delay.cohort(time).is_in_step_with(camera.cohort(time)))
+      continue;
+    ++played;
+    ASSERT_EQ(wrapped_lead(wire::get32(picture.data()), wire::get32(sound.data())), kDelay);
+  }
+  EXPECT_GT(played, 60);
+}
+
 TEST(SharedSound, ThatArrivalPlacesIsMarkedBesideAPictureThatItsReportsPartItFrom) {
   Spares studio({Essence::video}, kByArrival);
   studio.edges.inputs().pair(1, 0, false);
@@ -279,10 +304,10 @@ TEST(SharedSound, IsMarkedThoughARowOfNearTimingsLiesBetween) {
   Spares studio(std::vector(10, Essence::audio));
   studio.send(0, {.until = 2s}, true);
   for (FlowId flow = 3; flow < 13; ++flow)
-    studio.send(flow, {.until = 2s, .offset = flow * 123'456'789, .delay = (flow - 3) * 2ms}, true);
+    studio.send(flow, {.until = 2s, .offset = flow * 123'456'789, .delay = (flow - 3) * 2ms - 1ms}, true);
   studio.play(1500ms);
   EXPECT_FALSE(studio.are_kept_apart(3, 0));
-  for (FlowId flow = 5; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
+  for (FlowId flow = 4; flow < 13; ++flow) EXPECT_TRUE(studio.are_kept_apart(flow, 0)) << flow;
 }
 
 // The sound is placed by the first camera, and is in step with the second. The third comes a frame later.

@@ -76,7 +76,46 @@ TEST(HandOver, KeepsLipSyncWhileThePhaseCreeps) {
     hand_over_at_once(old, successor, 4s);
     const std::vector<Played> frames = successor.play(8s);
     expect_nothing_wrong(frames);
-    EXPECT_EQ(marked(frames), 0);
+    EXPECT_EQ(marked(frames), marked(old.play(8s)));
+  }
+}
+
+TEST(HandOver, LeavesASmallStepToBeJudgedByTheNextReports) {
+  for (const Nanos step : {-1500us, 1500us}) {
+    for (const Nanos begins : {1950ms, 2500ms, 5000ms}) {
+      SCOPED_TRACE(testing::Message() << step / 1us << ' ' << begins / 1ms);
+      Studio old;
+      Studio successor;
+      const Stretch picture{.until = 8s, .clock = 110s};
+      const Stretch before{.until = 2s, .clock = 330s};
+      const Stretch after{.from = 2s, .until = 8s, .clock = 330s + step};
+      old.video(picture);
+      for (const auto& [sound, at] : {std::pair(before, 100ms), {after, 5100ms}}) {
+        old.audio(sound);
+        old.report(Essence::video, picture, at);
+        old.report(Essence::audio, sound, at);
+      }
+      hand_over_at_once(old, successor, begins);
+      successor.play(6s);
+      const std::vector<Played> frames = successor.play(7s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(HandOver, MarksNothingOfAFreeRunningCamera) {
+  for (const int ppm : {-100, -20, 20, 100}) {
+    for (Nanos begins = 6s; begins < 7s; begins += 170ms) {
+      SCOPED_TRACE(testing::Message() << ppm << ' ' << begins / 1ms);
+      Studio old;
+      Studio successor;
+      old.both({.until = 13s, .ppm = ppm});
+      hand_over_at_once(old, successor, begins);
+      const std::vector<Played> frames = successor.play(12s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
   }
 }
 

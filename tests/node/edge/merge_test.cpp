@@ -74,7 +74,7 @@ TEST(Drawn, TwoLegsPlayWhatOneWouldGivenTheMergedPackets) {
       ASSERT_EQ(frames[i].picture, wanted[i].picture) << "frame " << i << ", " << since_step / 1ms << " ms";
       ASSERT_EQ(frames[i].sound, wanted[i].sound) << "frame " << i << ", " << since_step / 1ms << " ms";
     }
-    expect_nothing_wrong(frames, house, house.den == 1 ? 1 : 2);
+    expect_nothing_wrong(frames, house.den == 1 ? 1 : 2);
   }
 }
 
@@ -279,7 +279,7 @@ TEST(Step, OfALatePictureByAboutItsLatenessShiftsNoLipSync) {
   studio.video({.until = 2s, .delay = 30ms});
   studio.video({.from = 2s, .clock = 30ms, .delay = 30ms});
   studio.audio({});
-  expect_nothing_wrong(studio.play(5900ms), {50, 1});
+  expect_nothing_wrong(studio.play(5900ms));
 }
 
 // Two senders whose packets come at the same times with the same headers. One's stream is late and steps

@@ -69,7 +69,7 @@ TEST(OddPacket, OfSoundThatIsTooLongOrShortShiftsNothing) {
       packet.resize(std::ssize(packet) + 4 * samples, 0xEE);
       studio.play(1s);
       const std::vector<Played> played = studio.play(4s);
-      expect_nothing_wrong(played, {25, 1}, 0);
+      expect_nothing_wrong(played, 0);
       EXPECT_LE(marked(played), 2);
     }
   }

@@ -18,7 +18,6 @@ class Venue : public Studio {
 
   void send(FlowId flow, Stretch stretch, bool reported = false) {
     const Essence essence = plant.flows[flow].format.essence;
-    if (reported) reported_.insert(flow);
     stretch.socket = 10 + 10 * flow;
     essence == Essence::video ? video(stretch) : audio(stretch);
     for (Nanos at = stretch.from + 300ms; reported && at < stretch.until; at += 500ms)
@@ -65,8 +64,7 @@ class Venue : public Studio {
       deliver(frame_start(frame, plant.house_rate) + 1ms);
       for (const FlowId picture : kPictures) {
         for (const FlowId sound : kSounds) {
-          ASSERT_LE(std::abs(error(picture, sound).value_or(0)),
-                    reported_.contains(picture) && reported_.contains(sound) ? 3 * 48 : 1)
+          ASSERT_LE(std::abs(error(picture, sound).value_or(0)), 1)
               << "flows " << picture << " and " << sound << " at " << (now - kBegin) / 1ms << " ms";
         }
       }
@@ -74,8 +72,6 @@ class Venue : public Studio {
   }
 
  private:
-  std::set<FlowId> reported_;  // reports are good to 3 ms
-
   FrameNumber last_frame() const { return frame_at(now - plant.flows[0].lag, plant.house_rate); }
 
   static std::string sources(const std::array<bool, 4>& locked) {
@@ -208,6 +204,19 @@ TEST(Reports, OfASenderThatIsFarBehindItsOwnClockRelateItsStreams) {
   EXPECT_EQ(venue.error(0, 1), 0);
 }
 
+TEST(Reports, ThatPutSharedSoundAMillisecondFromASecondPictureMarkItThere) {
+  for (const Nanos phase : {0ms, 1ms, 2ms}) {
+    Venue venue;
+    for (const FlowId flow : {0, 3, 7}) {
+      venue.send(flow, {.until = 2s, .clock = (flow + 1) * 110s, .phase = flow == 3 ? phase : 0ms}, true);
+      venue.edges.inputs().pair(flow, flow == 7 ? 0 : flow, false);
+    }
+    venue.expect_no_pair_wrong(1500ms);
+    EXPECT_EQ(venue.error(0, 7), 0);
+    EXPECT_EQ(venue.error(3, 7).has_value(), phase == 0ms);
+  }
+}
+
 TEST(Step, OfAPictureByWholeFramesIsTakenOffThoughItsFirstPacketIsLate) {
   for (const Nanos step : {40ms, 80ms}) {
     Venue venue;
@@ -243,6 +252,14 @@ TEST(DelayedSound, IsMarkedUntilItHasCaughtUpWithAMoveOfItsPicture) {
   EXPECT_GT(played, 60);
 }
 
+TEST(LipSync, LimitRandomTimestampsThatLieCloseSendWhatOneClockDoes) {
+  Studio random;
+  Studio one_clock;
+  random.audio({.from = 0s, .until = 2s, .clock = 110'090ms, .delay = 90ms});
+  one_clock.audio({.from = 90ms, .until = 2090ms, .clock = 110s, .renumbered = 65'536 - 90});
+  EXPECT_TRUE(headers_of(random) == headers_of(one_clock));
+}
+
 TEST(LipSync, KnownIssueRandomTimestampsThatHappenToLieCloseAreNoEvidence) {
   const test::KnownIssue issue("flows 0 and 1");
   Venue venue;
@@ -262,17 +279,28 @@ TEST(LipSync, KnownIssueComesBackAfterOneStreamsTimestampsAreCorrected) {
   EXPECT_EQ(venue.error(0, 1), 0);
 }
 
-TEST(Breakaway, KnownIssueOfCommentaryThatIsStampedFromTheEpochIsMovedToItsPicture) {
+TEST(Breakaway, OfCommentaryThatIsStampedFromTheEpochPlaysIfItComesWithItsPicture) {
+  for (const Nanos clock : {0s, -37s}) {
+    for (const Nanos delay : {0ms, 15ms, 45ms}) {
+      Venue venue;
+      for (const FlowId flow : {0, 7}) venue.send(flow, {.clock = clock, .delay = delay});
+      venue.expect_no_pair_wrong(2s);
+      EXPECT_EQ(venue.error(0, 7), 0);
+    }
+  }
+}
+
+TEST(Breakaway, KnownIssueOfCommentaryThatComesAFrameLaterPlaysToo) {
   const test::KnownIssue issue("venue.error(0, 7)");
   Venue venue;
-  for (const FlowId flow : {0, 7}) venue.send(flow, {});
+  venue.send(0, {});
+  venue.send(7, {.delay = 30ms});
   venue.expect_no_pair_wrong(2s);
   ASSERT_TRUE(venue.captured(0) && venue.captured(7));
   EXPECT_EQ(venue.error(0, 7), 0);
 }
 
-TEST(Breakaway, KnownIssueOfTwoCamerasOnUtcPlaysIfTheyLieOnTheSameFrame) {
-  const test::KnownIssue issue("venue.error(0, 4)");
+TEST(Breakaway, OfTwoCamerasOnUtcPlaysIfTheyLieOnTheSameFrame) {
   Venue venue;
   for (const FlowId flow : {0, 1, 3, 4}) venue.send(flow, {.clock = -37s});
   venue.expect_no_pair_wrong(2s);

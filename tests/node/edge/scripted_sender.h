@@ -47,11 +47,20 @@ struct Stretch {
   bool paced = true;             // or else a picture's packets all leave at once
   std::int64_t other_sound = 0;  // added to what its samples hold
   Packet top = {};               // repeated over the first quarter of each picture
+
+  // Its crystal is so many parts in a million slow, and began so late, though PTP stamps it. Its content then
+  // states the crystal's time.
+  int ppm = 0;
+  Nanos late{0};
+
+  PlantTime truly(PlantTime time) const { return time + late + (time - kBegin) * ppm / 1'000'000; }
 };
 
 struct Played {
+  FrameNumber frame;
   std::optional<std::uint32_t> picture;  // the sample on which it was captured
   std::optional<std::uint32_t> sound;    // its first sample
+  std::uint32_t next_sound = 0;          // the sample after its last
   bool assumed = false;
 
   bool clean() const { return picture && sound; }
@@ -115,7 +124,7 @@ class Studio : public EdgeBench {
     const Nanos lag = plant.flows[0].lag;
     std::vector<Played> frames;
     for (; frame_start(next_, rate) + lag < kBegin + until; ++next_) {
-      Played& played = frames.emplace_back();
+      Played& played = frames.emplace_back(Played{next_});
       deliver(frame_start(next_, rate) + lag);
       Packet bytes(plant.flows[0].format.max_frame_bytes());
       played.assumed = edges.input(0)->assumed();
@@ -138,6 +147,7 @@ class Studio : public EdgeBench {
       }
       if (!whole) continue;
       played.sound = wire::get32(sound.data());
+      played.next_sound = *played.sound + sound.size() / 4;
       EXPECT_TRUE(sound == words(sound.size() / 4, *played.sound, 1)) << "the sound jumps, unmarked";
     }
     return frames;
@@ -169,7 +179,8 @@ class Studio : public EdgeBench {
 
  private:
   static std::uint32_t stamp(const Stretch& stretch, Essence essence, PlantTime time) {
-    return scale_floor(epoch_ns(time + stretch.clock), clock_rate(essence), kNanosPerSecond) + stretch.offset;
+    return scale_floor(epoch_ns(stretch.truly(time) + stretch.clock), clock_rate(essence), kNanosPerSecond) +
+           stretch.offset;
   }
 
   static EdgeSocket socket_for(const Stretch& stretch, Essence essence) {
@@ -181,7 +192,8 @@ class Studio : public EdgeBench {
     header.ssrc = stretch.ssrc;
     header.sequence += stretch.renumbered;
     auto& queue = stretch.peer == 0 ? arrivals : elsewhere[stretch.peer];
-    queue.insert({time + stretch.delay, {socket_for(stretch, essence), rtp_packet(header, payload)}});
+    queue.insert(
+        {stretch.truly(time) + stretch.delay, {socket_for(stretch, essence), rtp_packet(header, payload)}});
   }
 
   bool has_tops_ = false;
@@ -221,15 +233,21 @@ inline void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSe
 }
 
 // What holds of any run: unmarked frames are in step, and nothing is skipped or repeated between two of them.
-inline void expect_nothing_wrong(const std::vector<Played>& frames, Rate rate = {25, 1}, int tolerance = 1) {
+inline void expect_nothing_wrong(const std::vector<Played>& frames, int tolerance = 1) {
   for (std::size_t i = 0; i < frames.size(); ++i) {
     if (!frames[i].clean()) continue;
     ASSERT_LE(std::abs(frames[i].sync_error()), tolerance) << "frame " << i << " of " << frames.size();
     if (i == 0 || !frames[i - 1].clean()) continue;
-    ASSERT_NEAR(wrapped_lead(frames[i].sound.value_or(0), frames[i - 1].sound.value_or(0)),
-                max_samples_per_frame(rate), 1)
-        << "frame " << i;
+    ASSERT_EQ(frames[i].sound, frames[i - 1].next_sound) << "frame " << i;
   }
+}
+
+// All that a node can read of what is to arrive, but for the content.
+inline auto headers_of(const Studio& studio) {
+  std::set<std::tuple<PlantTime, EdgeSocket, Packet>> headers;
+  for (const auto& [at, sent] : studio.arrivals)
+    headers.emplace(at, sent.first, Packet(sent.second.begin(), sent.second.begin() + wire::kRtpHeaderBytes));
+  return headers;
 }
 
 inline int drawn_seeds() {

@@ -1,13 +1,14 @@
 // Senders whose timestamps, reports and paths misbehave.
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
 namespace {
 
 void expect_recovers(Studio& studio, Nanos by = 4500ms, int tolerance = 1) {
-  expect_nothing_wrong(studio.play(by), studio.plant.house_rate, tolerance);
+  expect_nothing_wrong(studio.play(by), tolerance);
   const std::vector<Played> after = studio.play(6s);
-  expect_nothing_wrong(after, studio.plant.house_rate, tolerance);
+  expect_nothing_wrong(after, tolerance);
   EXPECT_EQ(marked(after), 0);
 }
 
@@ -165,6 +166,31 @@ TEST(SharedSound, ThatWasMutedBeforeItWasSharedLeavesThePictureOnAir) {
   studio.play(2s);
   studio.edges.inputs().pair(1, 0, true);
   for (const Played& frame : studio.play(5s)) EXPECT_TRUE(frame.picture);
+}
+
+TEST(Drift, KnownIssueLeavesTheWholeBufferForAStall) {
+  const test::KnownIssue issue("at 2000 ppm");
+  for (const int ppm : {0, 2000}) {
+    Studio studio("", "50");
+    studio.video({.until = 30s, .paced = false});
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const Nanos due = at - kBegin + (at - kBegin) * ppm / 1'000'000;
+      const Nanos stalled = due < 1s ? due : std::max<Nanos>(due, due / 1s * 1s + 70ms);
+      studio.arrivals.insert({kBegin + stalled, std::move(sent)});
+    }
+    studio.play(1s);
+    for (const Played& frame : studio.play(29s)) ASSERT_TRUE(frame.picture) << "at " << ppm << " ppm";
+  }
+}
+
+TEST(WrongRate, KnownIssueIsNotFoundInTimestampsOfTimescale600) {
+  const test::KnownIssue issue("frame.picture");
+  Studio studio("", "29.97");
+  studio.video({.until = 10s});
+  for (auto& [time, each] : studio.arrivals)
+    wire::put32(&each.second[4], wire::get32(&each.second[4]) / 150 * 150);
+  studio.play(6s);
+  for (const Played& frame : studio.play(9s)) ASSERT_TRUE(frame.picture);
 }
 
 TEST(WrongRate, OfOneInAThousandIsFoundThoughTimestampsAreRounded) {
@@ -518,7 +544,7 @@ TEST(Drift, RepeatsOrDropsOnePictureAndShowsNoBlack) {
         studio.arrivals.insert({time + (time - kBegin) / one_in, std::move(packet)});
       studio.play(1s);
       const std::vector<Played> frames = studio.play(59s);
-      expect_nothing_wrong(frames, studio.plant.house_rate, studio.plant.house_rate.den == 1 ? 1 : 2);
+      expect_nothing_wrong(frames, studio.plant.house_rate.den == 1 ? 1 : 2);
       EXPECT_GE(studio.count("edge_stream_slips"), 1);
       for (std::size_t i = 1; i < frames.size(); ++i) {
         ASSERT_TRUE(frames[i].picture) << i;

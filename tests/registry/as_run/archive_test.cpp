@@ -9,7 +9,6 @@
 #include "host/store/database.h"
 #include "registry/evidence/status.h"
 #include "registry/log/storage.h"
-#include "tests/known_issue.h"
 
 namespace fabric::as_run {
 namespace {
@@ -177,12 +176,23 @@ TEST_F(StoredLog, DamagedTermsAndSightingsHideNoLines) {
 }
 
 // As release 0.7.0 wrote them.
-TEST_F(StoredLog, KnownIssueDamagedTermsWithoutASealHideLines) {
-  const test::KnownIssue issue("stored(");
+TEST_F(StoredLog, DamagedTermsWithoutASealHideNoLines) {
   write({{5, "a"}}, seconds(0, 10));
   reopen();
   store::Database(folder_ / "as-run.sqlite").run("UPDATE blocks SET terms = zeroblob(4)");
   EXPECT_THAT(stored(*options_.storage, {0, 2 * kStart, true, {destination_term("a")}}), ElementsAre(5));
+}
+
+TEST_F(StoredLog, AnOldFileIsSealedFromItsItems) {
+  write({{5, "a"}, {6, "b"}, {kDay, "a"}}, seconds(0, 10));
+  reopen();
+  for (const char* damage :
+       {"UPDATE blocks SET terms = zeroblob(4)", "DROP TABLE sightings_again", "DELETE FROM sightings"})
+    store::Database(folder_ / "as-run.sqlite").run(damage);
+  const Search search{0, 2 * kStart, true, {destination_term("a")}};
+  EXPECT_THAT(stored(*options_.storage, search), ElementsAre(kDay, 6, 5));
+  write({}, seconds(10, 11));
+  EXPECT_THAT(stored(*options_.storage, search), ElementsAre(kDay, 5));
 }
 
 TEST_F(StoredLog, NoFlippedBitOfASecondHidesLinesUnnoticed) {

@@ -1,5 +1,4 @@
 // What the as-run log says of outputs that `apply` adds and removes.
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 #include "tests/web/editions/apply.h"
 
@@ -119,10 +118,9 @@ TEST_F(LoggedEdition, HasTheRemovalOfAnOutputWithItsNode) {
   EXPECT_THAT(logged("far1"), ElementsAre("removed cam1"));
 }
 
-TEST_F(LoggedEdition, KnownIssueARemovalWithItsNodeIsEarlyIfItsEntryWaits) {
-  const KnownIssue issue("logged(");
+TEST_F(LoggedEdition, SoDoesARemovalWithItsNode) {
   cut_while_a_change_waits("far1", without_out2_);
-  EXPECT_THAT(logged("far1").back(), testing::StartsWith("removed"));
+  EXPECT_THAT(logged("far1"), ElementsAre(testing::AnyOf("cut", "unconfirmed"), "removed cam2"));
 }
 
 TEST_F(LoggedEdition, AReplacedOutputIsRemovedBeforeItStarts) {
@@ -164,20 +162,21 @@ TEST_F(LoggedEdition, ARemovedOutputKeepsAStall) {
   EXPECT_EQ(logged("mon1").back(), "removed cam1");
 }
 
-TEST_F(LoggedEdition, KnownIssueACutOffNodeKeepsOnlyAThousandRuns) {
-  const KnownIssue issue("runs_logged");
+TEST_F(LoggedEdition, ACutOffNodeKeepsThousandsOfRuns) {
   change({{"mon{1..4}", "mon{1..100}"}});
   run(2s);
-  const auto runs_logged = [&] { return std::ranges::count(logged("mon1"), "marked"); };
   cut_off("out1");
-  for (int loss = 0; loss < 14; ++loss) {
+  for (int loss = 0; loss < 34; ++loss) {
     lose_picture("cam1", 100ms);
     run(600ms);
   }
   run(5s);
   tap = nullptr;
   run(2s);
-  EXPECT_EQ(runs_logged(), 14);
+  for (const char* output : {"mon1", "mon100"}) {
+    EXPECT_EQ(std::ranges::count(logged(output), "marked"), 34);
+    EXPECT_EQ(std::ranges::count(logged(output), "clear"), 34);
+  }
 }
 
 // reg3 is away during the change, and returns with its own as-run file.

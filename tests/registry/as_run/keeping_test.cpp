@@ -1,7 +1,6 @@
 // The as-run log of a whole plant, through restarts, lost disks and outages.
 #include "control/codec.h"
 #include "registry/as_run/outages.h"
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -107,14 +106,50 @@ TEST_F(KeptLog, HasTheRunsOfALongCut) {
               ElementsAre("unheard", "marked cam1", "clear cam1", "marked cam1", "clear cam1", "heard cam1"));
 }
 
-TEST_F(KeptLog, KnownIssueAPeriodThatBeginsInAnOutageLacksItsFirstLine) {
-  const test::KnownIssue issue("lines(");
+TEST_F(KeptLog, APeriodThatBeginsInAnOutageHasItsFirstLine) {
   begin_loss("cam1", 0, 10s);
   wait(2s);
   const std::string since = now();
   wait(2s);
   ASSERT_THAT(all(), Contains("marked cam1"));
   EXPECT_THAT(lines("all=true&since=" + since), Contains("marked cam1"));
+}
+
+TEST_F(KeptLog, SoHasOneThatBeginsMinutesIntoIt) {
+  begin_loss("cam1", 0, 220s);
+  std::vector<std::pair<std::string, Lines>> periods;
+  wait(130s);
+  periods.push_back({now(), {"marked cam1", "unheard", "clear cam1", "heard cam1"}});
+  wait(1s);
+  cut_off("out", 170s);
+  wait(80s);
+  periods.push_back({now(), periods.back().second});
+  wait(85s);
+  periods.push_back({now(), {"unheard", "heard cam1"}});
+  wait(10s);
+  periods.push_back({now(), {}});
+  kill("reg3");
+  lose_disk("reg3");
+  start("reg3");
+  wait(15s);
+  EXPECT_EQ(get("/api/v1/as-run?all=true&since=" + periods[0].first),
+            get("/api/v1/as-run?all=true&since=" + began_));
+  for (const auto& [since, expected] : periods) {
+    for (const char* replica : kReplicas) {
+      EXPECT_EQ(lines("all=true&since=" + since, replica), expected);
+      EXPECT_EQ(lines("all=true&destination=pgm&since=" + since, replica), expected);
+    }
+  }
+}
+
+TEST_F(KeptLog, AnOutageThatEndedWithItsRouteIsInNoLaterPeriod) {
+  begin_loss("cam1", 0, 20s);
+  wait(2s);
+  request("reg1", "POST", "/api/v1/salvos",
+          R"({"id": "off", "routes": [{"destination": "pgm", "source": null}]})");
+  wait(2s);
+  ASSERT_THAT(all(), ElementsAre("marked cam1", "clear cam1", "off cut"));
+  EXPECT_THAT(lines("all=true&since=" + now()), IsEmpty());
 }
 
 TEST_F(KeptLog, HasTheStartAndEndOfALostPictureWithinLostSound) {
@@ -191,6 +226,16 @@ TEST_F(KeptLog, SaysWhenANodeWasCutOffAndWhatItThenPlayed) {
   cut_off("aux", 8s);  // which plays nothing
   wait(12s);
   EXPECT_THAT(all(), ElementsAre("unheard", "heard cam1"));
+}
+
+TEST_F(KeptLog, ANodeWhoseClockAloneStepsIsNotUnheard) {
+  wait(10s);
+  for (const Nanos step : {-9s, 9s}) {
+    world_.inject(
+        {.kind = FaultKind::clock_step, .start = world_.now(), .targets = {id_of("out")}, .amount = step});
+    wait(30s);
+    EXPECT_THAT(all(), Not(Contains(testing::AnyOf("unheard", "heard"))));
+  }
 }
 
 TEST_F(KeptLog, AFullDiskHoldsUpNoTakeAndLosesNoLine) {

@@ -6,6 +6,7 @@
 
 #include <boost/json.hpp>
 
+#include "app/roles/replica_role.h"
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
 
@@ -46,6 +47,10 @@ class KeptLog : public testing::Test {
   void wait(Nanos time) { world_.run_until(world_.now() + time); }
   static ProcessId id_of(const char* name) { return three_replicas().process_ids.at(name); }
   void kill(const char* name) { world_.kill(id_of(name), true); }
+  void stop_cleanly(const char* replica) {
+    dynamic_cast<ReplicaRole&>(*machines_.at(id_of(replica))).registry().stop_as_run();
+    kill(replica);
+  }
   void start(const char* name) { world_.start(id_of(name)); }
 
   as_run::MemoryStorage& disk(const char* replica) { return *disk_of(id_of(replica)); }
@@ -129,12 +134,15 @@ class KeptLog : public testing::Test {
   }
 
   std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> disks_;
+  std::map<ProcessId, Machine*> machines_;  // the latest that were started
   std::optional<Nanos> retention_;
   std::string began_;
   Simulation world_{three_replicas(), 1, TrueTime{} + 1'700'000'000s,
                     [this](const Plant& plant, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
                       options.as_run = {disk_of(id), retention_};
-                      return start_role(plant, id, io, at, options);
+                      RunningRole role = start_role(plant, id, io, at, options);
+                      machines_[id] = role.machine.get();
+                      return role;
                     }};
 };
 

@@ -103,6 +103,19 @@ TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
   expect_it_to_start_on("cam2 cam2");
 }
 
+TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
+  const KnownIssue issue("it starts on the absent source");
+  const std::string cue = take("cam2", 3s);
+  lose("cam2", 60s);
+  run(2s);
+  sim.kill(process("out1"), true);
+  run(3s);
+  sim.start(process("out1"));
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1") << "it starts on the absent source";
+  EXPECT_EQ(state(cue), TakeState::failed);
+}
+
 // The parameter is the cue's second destination.
 class WholeCueInPowerCut : public DeadNode, public testing::WithParamInterface<std::string> {
  protected:

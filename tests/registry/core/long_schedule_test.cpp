@@ -55,7 +55,7 @@ TEST_F(LongSchedule, APushLeavesOutWhatTheNodeHolds) {
   EXPECT_EQ(std::ranges::count(held(0).takes, false, &Take::immediate), 199);
 }
 
-TEST_F(LongSchedule, ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt) {
+TEST_F(LongSchedule, ACueIsStoppedWholeIfAnotherFileRemovesPartOfIt) {
   static const Plant edited = parse_plant(std::string(kHall) + R"(
       source = [{ name = "cam{1..4}" }]
       destination = [{ name = ["mon{1..39}", "spare"], node = "out1", route = "cam1" }])");
@@ -66,10 +66,6 @@ TEST_F(LongSchedule, ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt) {
   }
   start(6s);
   EXPECT_EQ(lookup("cue0")->routes.back().state, TakeState::cancelled);
-  EXPECT_EQ(held(1).takes.size(), 1U);
-  ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam1")}, .intent = ask::Lock{}})->outcome,
-            Outcome::accepted);
-  run(1s);
   EXPECT_EQ(held(1).takes.size(), 0U);
 }
 

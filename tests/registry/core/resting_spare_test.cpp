@@ -1,7 +1,6 @@
 // A spare that nothing plays stops listening, and a take of it must wait for its buffer to fill again.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
@@ -34,8 +33,7 @@ int stream_after_waking(Nanos to_store) {
 
 TEST(SpareAtRest, ATakeWaitsForItsLongBuffer) { EXPECT_EQ(stream_after_waking(1ms), 1); }
 
-TEST(SpareAtRest, KnownIssueATakeThatIsStoredLateFails) {
-  const KnownIssue issue("its stream never stopped");
+TEST(SpareAtRest, SoDoesOneThatIsStoredLate) {
   EXPECT_EQ(stream_after_waking(2s), 1) << "its stream never stopped";
 }
 

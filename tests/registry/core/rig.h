@@ -48,6 +48,7 @@ class Rig {
   std::function<bool(ProcessId from, ProcessId to, std::string_view message)> tap;
 
   std::map<ProcessId, const Plant*> other_files;  // which those processes start with, in place of `plant`
+  bool keeps_as_run = false;  // through a replica's restart, if it is set before its start
 
   void start(Nanos settle = 3s) {
     for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.start(id);
@@ -168,8 +169,9 @@ class Rig {
     std::unique_ptr<Machine> role;
   };
 
-  RunningRole start_tapped(const Plant& of, ProcessId self, Io& io, LocalTime now,
-                           const RoleOptions& options) {
+  RunningRole start_tapped(const Plant& of, ProcessId self, Io& io, LocalTime now, RoleOptions options) {
+    if (keeps_as_run)
+      options.as_run.storage = as_run_disks_.try_emplace(self, options.as_run.storage).first->second;
     const bool differs = other_files.contains(self);
     if (differs) others_kept_[self] = lab::needed_by(self, *other_files.at(self));
     RunningRole started = start_role(differs ? *others_kept_[self] : of, self, io, now, options);
@@ -179,6 +181,7 @@ class Rig {
   }
 
   std::vector<Running> running_;
+  std::map<ProcessId, std::shared_ptr<as_run::Storage>> as_run_disks_;
 };
 
 }  // namespace fabric::test

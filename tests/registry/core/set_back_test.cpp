@@ -174,6 +174,19 @@ TEST_F(SetBack, ATakeOfASpareInputThatHadYetToCutHoldsNoneUp) {
   expect_a_take_to_cut();
 }
 
+TEST_F(SetBack, APlanesLossesStillCount) {
+  set_back();
+  const ProcessId node = process("out1");
+  const std::uint64_t before = counter(node, "packets_lost_red");
+  sim.inject({.kind = FaultKind::link_impair,
+              .start = sim.now(),
+              .targets = {process("hub")},
+              .peers = {node},
+              .impairment = {.loss = 0.05}});
+  run(3s);
+  EXPECT_GT(counter(node, "packets_lost_red"), before);
+}
+
 TEST_F(SetBack, MarkedFramesAreRecordedBefore) { expect_an_outage_on_record(); }
 
 TEST_F(SetBack, MarkedFramesAreRecordedAfterwardsToo) {
@@ -304,6 +317,71 @@ TEST_F(SetBack, KnownIssueSoItDoesIfTheLeaderSeesThatDatePutRight) {
     run(10s);
     sim.start(process("out1"));
   });
+}
+
+TEST_F(SetBack, KnownIssueALockLeavesATakeThatCutBeforeThePowerWent) {
+  const KnownIssue issue("it starts on the earlier source");
+  take("cam2");
+  cut_unheard("cam2");
+  for (const char* name : kFast) sim.kill(process(name), true);
+  tap = {};
+  for (const char* name : {"border", "hub", "in"}) sim.start(process(name));
+  run(4s);
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  run(5s);
+  ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam2")}, .intent = ask::Lock{}})->outcome,
+            Outcome::accepted);
+  sim.start(process("out1"));
+  run(6s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::resumed);
+  submit({.id = "unlock", .routes = {route("mon1", "cam2")}, .intent = ask::Unlock{}});
+  expect_a_take_to_cut();
+}
+
+TEST_F(SetBack, KnownIssueOldDisksAreNoticedAfterwards) {
+  const KnownIssue issue("the old disks go unnoticed");
+  set_back();
+  std::map<ProcessId, log::MemoryStorage> copies;
+  const auto start_on_copies = [&] {
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+    run(1s);
+    for (const ProcessId replica : plant.replicas) {
+      sim.disk(replica) = copies.try_emplace(replica, sim.disk(replica)).first->second;
+      sim.start(replica);
+    }
+    run(4s);
+  };
+  start_on_copies();
+  expect_a_take_to_cut();
+  start_on_copies();
+  EXPECT_EQ(submit({.id = "next", .routes = {route("mon1", "cam4")}})->outcome, Outcome::rejected)
+      << "the old disks go unnoticed";
+}
+
+TEST_F(SetBack, KnownIssueARecoveryDoesNotCancelACueThatIsOnAir) {
+  const KnownIssue issue("it is on air");
+  const ProcessId survivor = follower();
+  submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
+  run(300ms);
+  sim.kill(survivor, false);
+  run(2s);
+  RouteRequest sound = route("mon1", "cam3");
+  sound.flows[0] = kKeepFlow;
+  submit(leader(), {.id = "sound", .routes = {sound}});
+  run(1s);
+  set_back();
+  for (const ProcessId replica : plant.replicas) {
+    if (replica != survivor) sim.kill(replica, true);
+  }
+  sim.start(survivor);
+  run(4s);
+  on(survivor, [&](LocalTime now) { registry(survivor).start_epoch(now, nullptr, [](bool) {}); });
+  run(4s);
+  ASSERT_EQ(playing("mon1"), "cam2 cam3");
+  const Answer cue = ask<SalvoResult>(
+      survivor, [&](LocalTime now, auto done) { registry(survivor).lookup(now, "cue", done); });
+  EXPECT_EQ(cue->routes.at(0).state, TakeState::unknown) << "it is on air";
 }
 
 class UnseenSetBack : public SetBack {

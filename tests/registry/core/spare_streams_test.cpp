@@ -1,6 +1,7 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
@@ -104,6 +105,17 @@ TEST_F(SpareStreams, ASavedSalvoIsRefusedOneForAsLongAsItHasAnotherStream) {
   leave("mon2");
   connect("mon2", 1);
   EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::accepted);
+}
+
+TEST_F(SpareStreams, KnownIssueItStillIsAfterAnEditThatLeavesThatRouteAlone) {
+  const KnownIssue issue("it airs the other stream");
+  submit({.id = "save", .intent = ask::Save{.name = "show", .routes = "[]", .count = 1}});
+  leave("mon1");
+  connect("mon2", 2);
+  submit(
+      {.id = "edit", .intent = ask::Save{.name = "show", .description = "new", .routes = "[]", .count = 1}});
+  const ask::Fire fire{.name = "show", .revision = registry(follower()).library()->find("show")->revision()};
+  EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::rejected) << "it airs the other stream";
 }
 
 TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {

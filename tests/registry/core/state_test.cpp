@@ -273,6 +273,38 @@ TEST_F(Stored, WhatARestoreLeftToAdoptFollowsItsDestinationsToNewIds) {
   EXPECT_EQ(names, (std::vector<std::string>{"mon4", "mon1"}));
 }
 
+// Only an entry without `splits_no_cue` leaves such a cue.
+TEST_F(Stored, ALockStopsACueWholeThoughAnotherFileHasRemovedPartOfIt) {
+  SalvoResult cue{.id = "cue", .outcome = Outcome::accepted, .time = PlantTime{2s}};
+  cue.require_all = true;
+  pb::Entry scheduled;
+  for (const DestinationId id : {0, 1, 2}) {
+    cue.routes.push_back({.destination = id, .frame = {100}});
+    append_flows(*scheduled.mutable_salvo()->mutable_flows(), plant.sources[1].flows);
+  }
+  encode(cue, *scheduled.mutable_salvo()->mutable_result());
+  apply(scheduled);
+
+  pb::Catalog next = make_catalog(plant);
+  next.mutable_destinations(2)->set_name("spare");
+  pb::Entry restart;
+  restart.set_made(1);
+  restart.mutable_catalog()->set_catalog(next.SerializeAsString());
+  restart.mutable_catalog()->set_thorough(true);
+  restart.mutable_catalog()->set_stops_cues(true);
+  apply(restart);
+  EXPECT_EQ(state.history().record(digest("cue"))->result.routes.back().state, TakeState::cancelled);
+  EXPECT_EQ(state.timeline(1).takes.size(), 1U);
+
+  pb::Entry lock;
+  encode({.id = "lock", .outcome = Outcome::accepted, .routes = {{.destination = 0}}, .verb = Verb::lock},
+         *lock.mutable_salvo()->mutable_result());
+  encode(Intent{ask::Lock{}}, *lock.mutable_salvo()->mutable_intent());
+  apply(lock);
+  ASSERT_EQ(state.history().record(digest("lock"))->result.outcome, Outcome::accepted);
+  EXPECT_EQ(state.timeline(1).takes.size(), 0U);
+}
+
 TEST_F(Stored, ARestartStopsACueWhoseSourceIsGoneAndAllThatWasRequiredWithIt) {
   for (const DestinationId first : {0, 2}) {
     SalvoResult cue{.id = first == 0 ? "all" : "any", .outcome = Outcome::accepted};

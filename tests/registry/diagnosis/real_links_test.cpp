@@ -153,13 +153,41 @@ TEST(RealLinks, ForceTakesNoRouteThatThePlantFileShowsToBeTooLong) {
   EXPECT_EQ(forced->routes.at(0).state, TakeState::rejected);
 }
 
-TEST(RealLinks, KnownIssueAQueueOnTheMediasWayCountsInFull) {
-  const test::KnownIssue issue("take_spare(rig)");
+TEST(RealLinks, AQueueOnTheMediasWayCountsInFull) {
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
   delay(rig, "venue", "room", 60ms, 10s, true);
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
   EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
+  EXPECT_THAT(why(rig).at(0).cause, HasSubstr("takes up to 6"));
+}
+
+TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
+  const test::KnownIssue issue("it is accepted");
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
+  rig.sim.inject({.kind = FaultKind::link_impair,
+                  .start = rig.sim.now(),
+                  .targets = {rig.process("in")},
+                  .peers = {rig.process("venue-red"), rig.process("venue-blue")},
+                  .one_way = true,
+                  .impairment = {.delay = 45ms}});
+  rig.run(3s);
+  ASSERT_EQ(rig.row("mon").status, Liveness::marked);
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected) << "it is accepted";
+}
+
+// Within minutes the clocks hide half of it, and lean by that half.
+TEST(RealLinks, AQueueThatLastsIsNotCountedTwice) {
+  SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 28));
+  delay(rig, "venue", "room", 20ms, 1000s, true);
+  for (int take = 0; take < 20; ++take) {
+    rig.run(15s);
+    const Answer answer =
+        rig.submit(rig.process("reg"),
+                   {.id = std::to_string(take), .dry_run = true, .routes = {rig.route("spare", "cam")}});
+    EXPECT_EQ(answer->routes.at(0).state, TakeState::accepted) << take << answer->routes.at(0).reason;
+    EXPECT_EQ(rig.row("mon").status, Liveness::live) << take;
+  }
 }
 
 // The root is in the venue, so the room's clock leans both ways.

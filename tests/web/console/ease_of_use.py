@@ -16,11 +16,6 @@ return [...controls].filter((each) => !each.closest(".grid, .paths")).filter((ea
     || corners.some((point) => !each.contains(document.elementFromPoint(...point)));
 }).map((each) => each.outerHTML);
 """
-# A cut link soon comes back, and a slow browser may have missed it.
-HAS_ALARM = """
-if (document.querySelector(".alarms li")) return true;
-[...document.querySelectorAll(".banner button")].find((each) => each.textContent === "Cut a link")?.click();
-"""
 
 
 class Typing(WithConsole):
@@ -104,6 +99,8 @@ class LongNames(WithConsole):
         self.page.take()
         self.page.see(".preset-row .bad")
         self.page.click(".banner button", "Cut a link")
+        # That cut mends itself, perhaps before a slow browser has shown its alarm.
+        self.plant.inject(("node", "router"), kind="link_cut", target="out", peer="red", duration_s=600)
         for key, part in zip("12345678", "panel salvos saved wall multiviewer map clocks as-run".split()):
             self.page.type(key)
             self.page.see(f".{part}")
@@ -111,7 +108,7 @@ class LongNames(WithConsole):
                 self.page.click(".salvo-row")
                 self.page.see(".preset-row")
             if part == "wall":
-                wait_until(lambda: self.page.run(HAS_ALARM), "there is an alarm")
+                self.page.see(".alarms li")
                 self.page.see(".why small")
             if folder := os.environ.get("FABRIC_SCREENSHOTS"):
                 self.page.driver.save_screenshot(f"{folder}/{part}.png")

@@ -49,6 +49,13 @@ class Breakaways(WithSaved):
         wanted = {"video": "cam1", "audio": "cam1", "audio2": "cam3", "data": "cam3"}
         self.assertEqual(self.plant.wanted()["dual"], wanted)
 
+    def test_a_level_button_leaves_the_other_levels_of_a_route_alone(self) -> None:
+        self.open()
+        self.preset("mon1", "cam2")
+        self.page.type("d", "mon2", Keys.ENTER, Keys.ESCAPE, "v", "d", "mon1", Keys.ENTER, Keys.ESCAPE)
+        self.page.type("x", "x")
+        self.assertEqual(self.rows(), ["mon1 cam2"])
+
     def test_a_second_sound_level_that_is_on_alone_takes_a_sources_only_sound(self) -> None:
         self.open()
         self.page.type("v", "a", "x")

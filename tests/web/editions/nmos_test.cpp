@@ -21,6 +21,55 @@ TEST(Versions, OfAReceiverGrowWithEachCutOnEitherSideOfAnEdition) {
   }
 }
 
+class LargeNode : public Apply {
+ protected:
+  void change(const nmos::stored::Change& change) {
+    ++open;
+    static_cast<nmos::Registrar&>(annex(follower())).change(change, [this](const nmos::Verdict& verdict) {
+      EXPECT_LT(verdict.status, 300);
+      --open;
+    });
+  }
+
+  void put(nmos::Kind kind, const std::string& id, const std::string& parent) {
+    nmos::stored::Change put;
+    put.mutable_put()->set_kind(static_cast<std::uint32_t>(kind));
+    put.mutable_put()->set_id(id);
+    put.mutable_put()->set_parent(parent);
+    change(put);
+  }
+
+  void settle() {
+    while (open > 0) run(1ms);
+  }
+
+  int open = 0;
+};
+
+// Work takes no time here, so the size of an entry stands for that: 128 resources are about 2 ms.
+TEST_F(LargeNode, ThatLeavesHoldsUpNoTakeFor40Ms) {
+  constexpr int kReceivers = 5000;
+  put(nmos::Kind::node, "node", "");
+  put(nmos::Kind::device, "box", "node");
+  for (int number = 1; number <= kReceivers; ++number) {
+    put(nmos::Kind::receiver, std::to_string(number), "box");
+    if (number % 100 == 0) settle();
+  }
+  const auto applied = [&] { return get("/api/v1/admin/log").at("applied").to_number<int>(); };
+  const int before = applied();
+  nmos::stored::Change removal;
+  removal.mutable_remove()->set_id("node");
+  change(removal);
+  int takes = 0;
+  for (; open > 0; ++takes) {
+    const TrueTime sent = sim.now();
+    ASSERT_EQ(verdict(await(take(follower(), "mon1", "cam2"))), "\"accepted\"");
+    EXPECT_LT(sim.now() - sent, 40ms);
+  }
+  EXPECT_GE(takes, kReceivers / (4 * 128));
+  EXPECT_GE(applied() - before - takes, kReceivers / (2 * 128));
+}
+
 using NameLists = Apply;
 
 TEST_F(NameLists, AreNotSplitAtACommaWithASpaceAfterItOrABackslashBefore) {

@@ -53,6 +53,79 @@ TEST_F(OtherFile, AScheduledSalvoKeepsItsTimecodeAtAnotherHouseRate) {
   EXPECT_EQ(after.at("frame"), 2 * before.at("frame").as_int64());
 }
 
+TEST_F(OtherFile, TheAsRunLogHasTheEndOfWhatItDrops) {
+  keeps_as_run = true;
+  restart_with({});
+  await(take(leader(), "mon2", "cam4"));
+  run(3s);
+  const std::string since = get("/api/v1/plant").at("time").as_string().c_str();
+  run(2s);
+  restart_with({kFewerCameras, kFewerMonitors});
+  run(2s);
+  for (const auto& [output, source] : {std::pair{"mon1", "cam1"}, {"mon2", "cam4"}}) {
+    const json::value log = get("/api/v1/as-run?all=true&since=" + since + "&destination=" + output);
+    ASSERT_EQ(log.as_array().size(), 3U) << log;
+    EXPECT_EQ(log.at(0).at("result"), "removed");
+    EXPECT_EQ(log.at(0).at("from"), source);
+    EXPECT_EQ(log.at(2).at("result"), "unheard");
+  }
+  EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon3")), testing::Not(HasSubstr("removed")));
+}
+
+TEST_F(OtherFile, AnOutputThatItMovesOffADeadNodeIsInNoLaterOutage) {
+  keeps_as_run = true;
+  restart_with({});
+  for (const char* node : {"in", "out1"}) {
+    sim.kill(process(node), false);
+    run(4s);
+  }
+  restart_with({{"out1", "out0"}, {"out1", "out0"}, {"out1", "out0"}});
+  for (const Nanos time : {3s, 70s}) {
+    run(time);
+    const std::string since = get("/api/v1/plant").at("time").as_string().c_str();
+    EXPECT_EQ(serialize(get("/api/v1/as-run?all=true&destination=mon1&since=" + since)), "[]");
+  }
+}
+
+TEST_F(OtherFile, AnOutputWhoseFirstCueCameDueMeanwhileIsNotLoggedAsRemoved) {
+  keeps_as_run = true;
+  restart_with({});
+  const json::object off{{"destination", "mon1"}, {"source", nullptr}};
+  await(send(leader(), "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
+  run(10s);
+  submit({.id = "cue", .frame = frame_in(3s), .routes = {route("mon1", "cam2")}});
+  stop();
+  run(6s);
+  restart_with({kMoreCameras});
+  run(2s);
+  EXPECT_EQ(shown("mon1"), R"(live "cam2")");
+  EXPECT_THAT(serialize(get("/api/v1/as-run?all=true&destination=mon1")), testing::Not(HasSubstr("removed")));
+}
+
+TEST_F(OtherFile, ATakeThatNeverPlayedKeepsItsFrame) {
+  const FrameNumber frame = frame_in(1s);
+  for (const char* source : {"cam2", "cam3"})
+    submit({.id = source, .frame = frame, .routes = {route("mon1", source)}});
+  run(3s);
+  const auto replaced = [&] { return get("/api/v1/history/cam2").at("routes").at(0); };
+  const json::value before = replaced();
+  ASSERT_THAT(serialize(before), HasSubstr("replaced"));
+  restart_with({{"40ms", "200ms"}});
+  EXPECT_EQ(replaced(), before);
+}
+
+TEST_F(OtherFile, AnAllOrNothingCueThatLosesADestinationIsCancelledWhole) {
+  submit({.id = "whole",
+          .frame = frame_in(60s),
+          .require_all = true,
+          .routes = {route("mon1", "cam2"), route("mon2", "cam2")}});
+  submit({.id = "loose", .frame = frame_in(70s), .routes = {route("mon1", "cam3"), route("mon3", "cam3")}});
+  restart_with({kFewerMonitors});
+  EXPECT_EQ(lookup("whole")->routes.at(1).state, TakeState::cancelled);
+  EXPECT_THAT(lookup("whole")->routes.at(1).reason, HasSubstr("\"mon1\" was removed"));
+  EXPECT_EQ(lookup("loose")->routes.at(1).state, TakeState::accepted);
+}
+
 TEST_F(OtherFile, TheAsRunLogKeepsTheFramesAndTimesOfWhatHasPlayed) {
   await(take(leader(), "mon1", "cam2"));
   run(2s);

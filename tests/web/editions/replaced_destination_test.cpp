@@ -83,6 +83,56 @@ TEST_F(ReplacedDestination, WaitsForACueThatIsTooNearToCancel) {
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
 }
 
+constexpr std::pair<std::string_view, std::string_view> kSlowerMon1{
+    R"({ name = "mon{1..4}")",
+    R"({ name = "mon1", node = "out1", link_offset = "80ms" }, { name = "mon{2..4}")"};
+
+TEST_F(Apply, AnUndoNamesADestinationThatHasBeenReplacedSince) {
+  await(send(leader(), "POST", "/api/v1/salvos", json::parse(R"({"id": "both", "routes": [
+    {"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "source": "cam2"}]})")));
+  run(1s);
+  ASSERT_EQ(apply({kSlowerMon1}, {{"force", true}}), "\"accepted\"");
+  run(2s);
+  const auto undo = [&](const char* require) {
+    return await(send(leader(), "POST", "/api/v1/undo", json::object{{"id", require}, {"require", require}}));
+  };
+  ASSERT_EQ(undo("all").at("outcome"), "rejected");
+  const json::value partly = undo("any");
+  EXPECT_EQ(partly.at("routes").at(0).at("destination"), "mon1");
+  EXPECT_THAT(verdict(partly.at("routes").at(0)), testing::HasSubstr("removed or replaced"));
+  run(1s);
+  EXPECT_EQ(shown("mon1") + shown("mon2"), R"(live "cam2"live "cam1")");
+}
+
+TEST_F(Apply, ForceSplitsNoAllOrNothingCue) {
+  const auto cue = [&](const char* id, bool all, std::vector<RouteRequest> routes) {
+    submit({.id = id, .frame = frame_in(60s), .require_all = all, .routes = std::move(routes)});
+    run(100ms);
+  };
+  cue("whole", true, {route("mon1", "cam2"), route("mon2", "cam2")});
+  cue("loose", false, {route("mon1", "cam3"), route("mon2", "cam3")});
+  cue("alone", true, {route("mon1", "cam4")});
+  for (const bool dry_run : {true, false})
+    ASSERT_THAT(apply({kSlowerMon1}, {{"force", true}, {"dry_run", dry_run}}), testing::HasSubstr("whole"));
+  cancel("whole");
+  EXPECT_EQ(apply({kSlowerMon1}, {{"force", true}}), "\"accepted\"");
+}
+
+TEST_F(Apply, ForceSplitsNoAllOrNothingCueThatIsStillBeingStored) {
+  sim.inject({.kind = FaultKind::disk_slow,
+              .start = sim.now(),
+              .end = sim.now() + 1s,
+              .targets = plant.replicas,
+              .amount = 50ms});
+  const SalvoRequest cue{.id = "whole",
+                         .frame = frame_in(60s),
+                         .require_all = true,
+                         .routes = {route("mon1", "cam2"), route("mon2", "cam2")}};
+  on(leader(), [this, cue](LocalTime now) { registry(leader()).submit(now, cue, [](const auto&) {}); });
+  run(5ms);
+  EXPECT_THAT(verdict(await(order(leader(), {kSlowerMon1}, {{"force", true}}))), testing::HasSubstr("whole"));
+}
+
 // A replica holds a marked run for a while, in case it goes on, and its node repeats it for longer.
 TEST_F(ReplacedDestination, AnOutageKeepsTheNameOfASourceThatIsRemovedJustAfter) {
   await(take(leader(), "pgm", "cam4"));

@@ -45,6 +45,99 @@ TEST_F(Restore, MayFillALinkButReplacesWhatFillsItOnlyAsASalvoCould) {
   EXPECT_EQ(playing("mon2"), "cam2");
 }
 
+// In either order the lock must stand: one that came first is named and left, and the other is just later.
+TEST_F(Apply, ARestoreKeepsALockThatIsStillBeingStored) {
+  const json::value backup = get("/api/v1/admin/backup");
+  const auto edit = [&](const std::string& verb, json::object body) {
+    body["id"] = std::to_string(++ids_);
+    body["destinations"] = json::array{"mon1"};
+    return send(leader(), "POST", "/api/v1/" + verb, body);
+  };
+  int left = 0;
+  for (Nanos delay = 0ms; delay < 100ms; delay += 10ms) {
+    ASSERT_EQ(verdict(await(take(leader(), "mon1", "cam2"))), "\"accepted\"");
+    run(1s);
+    const std::string epoch = serialize(get("/api/v1/admin/log").at("epoch"));
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + 1s,
+                .targets = plant.replicas,
+                .amount = 30ms});
+    const Reply lock = edit("locks", {{"reason", "on air"}});
+    run(delay);
+    const Reply restore = send(leader(), "POST", "/api/v1/admin/restore?confirm=" + epoch, backup);
+    const bool locked = verdict(await(lock)) == "\"accepted\"";
+    ASSERT_EQ(verdict(await(restore)), "\"accepted\"");
+    run(3s);
+    EXPECT_TRUE(!locked || !get("/api/v1/locks").as_array().empty()) << delay / 1ms;
+    if (!restore->at("skipped").as_array().empty()) {
+      ++left;
+      EXPECT_EQ(playing("mon1"), "cam2 cam2");
+    }
+    await(edit("unlock", {}));
+  }
+  EXPECT_GT(left, 0);
+}
+
+// The backup has mon1 on cam1.
+class FreshPreview : public Apply {
+ protected:
+  bool lists_mon1(ProcessId via) {
+    const json::value preview = await(send(via, "POST", "/api/v1/admin/restore", backup_));
+    return std::ranges::any_of(preview.at("differences").as_array(), [](const json::value& row) {
+      return row.at("destination") == "mon1" && row.at("now").at("audio") == "cam2";
+    });
+  }
+
+  void take_mon1(ProcessId via, const char* source) {
+    ASSERT_EQ(verdict(await(take(via, "mon1", source))), "\"accepted\"");
+  }
+
+ private:
+  const json::value backup_ = get("/api/v1/admin/backup");
+};
+
+TEST_F(FreshPreview, ListsATakeAtEveryMomentFromItsAnswerOn) {
+  for (const ProcessId via : plant.replicas) {
+    take_mon1(leader(), "cam2");
+    for (const TrueTime end = sim.now() + 600ms; sim.now() < end;) ASSERT_TRUE(lists_mon1(via));
+    take_mon1(via, "cam1");
+    run(600ms);
+    EXPECT_FALSE(lists_mon1(via));
+  }
+}
+
+TEST_F(FreshPreview, ListsATakeThatHadMissedFromWhenItCuts) {
+  sim.inject({.kind = FaultKind::essence_loss,
+              .start = sim.now(),
+              .end = sim.now() + 300ms,
+              .targets = {process("in")},
+              .flows = route("mon1", "cam2").flows});
+  run(30ms);
+  take_mon1(leader(), "cam2");
+  run(250ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam1");
+  for (int ms = 0; ms < 2000 && playing("mon1") != "cam2 cam2"; ++ms) run(1ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  const Destination& mon1 = plant.destinations[plant.destination_ids.at("mon1")];
+  const PlantTime now{sim.now().time_since_epoch()};
+  run(due_at(mon1, first_due(mon1, now - 1ms)) + 1ms - now);  // a frame is written just before it is due
+  for (const TrueTime end = sim.now() + 600ms; sim.now() < end;) ASSERT_TRUE(lists_mon1(follower()));
+}
+
+TEST_F(Apply, APreviewListsTheCueOfASilentNodeAtEveryMoment) {
+  const json::value backup = get("/api/v1/admin/backup");
+  submit({.id = "cue", .frame = frame_in(500ms), .routes = {route("mon1", "cam2")}});
+  run(200ms);
+  tap = [node = process("out1")](ProcessId from, ProcessId to, auto) { return from != node && to != node; };
+  run(500ms);
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  for (const TrueTime end = sim.now() + 5s; sim.now() < end; run(100ms)) {
+    const json::value preview = await(send(leader(), "POST", "/api/v1/admin/restore", backup));
+    ASSERT_THAT(serialize(preview.at("differences")), testing::HasSubstr("mon1"));
+  }
+}
+
 constexpr std::string_view kHomeAndVenue = R"(
   house_rate = 25
   allow_faults = true
@@ -179,6 +272,18 @@ TEST_F(RestoreAfterAChange, ARouteMeansTheLevelsThatItsSourceHadThen) {
   EXPECT_EQ(shown("mon1"), "live \"cam\"");
   EXPECT_EQ(get("/api/v1/destinations/mon2").at("active"),
             json::parse(R"({"video": "gains", "audio": null})"));
+}
+
+TEST_F(RestoreAfterAChange, ARouteDoesNotMeanASourceThatIsNamedLikeItsLevel) {
+  const json::value backup = get("/api/v1/admin/backup");
+  await(take(leader(), "mon1", "cam"));
+  ASSERT_EQ(apply({{R"({ name = "cam" })", R"({ name = "cam" }, { name = "loses:audio" })"}}),
+            "\"accepted\"");
+  run(2s);
+  await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0", backup));
+  run(3s);
+  EXPECT_EQ(get("/api/v1/destinations/mon1").at("active"),
+            json::parse(R"({"video": "loses", "audio": "loses"})"));
 }
 
 TEST_F(ForcedRecovery, AnUndoDoesNotPassOverASalvoThatTheLogHadLost) {

@@ -65,6 +65,19 @@ class NodeSettings : public Apply {
   }
 };
 
+TEST_F(NodeSettings, EachStartAndStopOfASenderIsAcceptedThoughEveryDiskTakes950Ms) {
+  sim.inject({.kind = FaultKind::disk_slow, .start = sim.now(), .targets = plant.replicas, .amount = 950ms});
+  const std::string key = setting_key::sender("guest", "audio");
+  for (int turn = 0; turn < 8; ++turn) {
+    const std::string value = connection(turn % 2 == 0);
+    const Answer answer =
+        submit(process("out2"), {.id = std::to_string(++ids_), .settings = {{"out2", key, value}}});
+    ASSERT_EQ(answer->outcome, Outcome::accepted) << answer->reason;
+    run(100ms);
+    EXPECT_EQ(held("out2", key), value);
+  }
+}
+
 TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
   const auto objection = [&] { return serialize(get("/api/v1/nodes/out2/drain")); };
   const std::string key = setting_key::sender("guest", "audio");

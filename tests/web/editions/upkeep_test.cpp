@@ -1,6 +1,5 @@
 // Drains and changes that meet: what is drained may still play, and will come back.
 #include "plant/change.h"
-#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
@@ -132,16 +131,6 @@ TEST_F(UpkeepOnOldDisks, ARouterDoesNotGoBackToADrainThatHasEnded) {
   EXPECT_EQ(get("/api/v1/destinations/mon1").at("status"), "live");
 }
 
-TEST_F(Upkeep, KnownIssueASaveOfTheCurrentRoutesOvertakesATakeThatHasNoAnswerYet) {
-  const KnownIssue issue("it has the source from before the take");
-  const Reply taken = take(follower(), "mon1", "guest");
-  const json::object body{{"id", "save"}, {"current", json::array{"mon1"}}};
-  ASSERT_EQ(verdict(await(send(follower(), "PUT", "/api/v1/saved/now", body))), "\"accepted\"");
-  ASSERT_EQ(verdict(await(taken)), "\"accepted\"");
-  EXPECT_THAT(serialize(get("/api/v1/saved/now")), HasSubstr("guest"))
-      << "it has the source from before the take";
-}
-
 TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfTheRing) {
   std::shared_ptr<const Plant> next;
   Rig rig(R"(
@@ -163,6 +152,28 @@ TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfThe
   rig.sim.start(node);
   rig.run(100ms);
   EXPECT_FALSE(is_named());
+}
+
+class SilentCamera : public Apply {
+ protected:
+  SilentCamera()
+      : Apply(R"(
+          source = [{ name = "silent", audio = false }]
+          destination = [{ name = "mon1", node = "out1" }])") {}
+};
+
+// It stored a digest of the flows, and cleared a level that the source lacks.
+TEST_F(SilentCamera, AResendMatchesWhatRelease05Stored) {
+  RouteRequest as_then = route("mon1", "silent");
+  as_then.flows.push_back(kNoFlow);
+  ASSERT_EQ(submit({.id = "old", .routes = {as_then}})->outcome, Outcome::accepted);
+  const auto resend = [&](const char* key) {
+    const json::object route{{"destination", "mon1"}, {key, "silent"}};
+    return verdict(await(send(leader(), "POST", "/api/v1/salvos",
+                              json::object{{"id", "old"}, {"routes", json::array{route}}})));
+  };
+  EXPECT_EQ(resend("source"), "\"accepted\"");
+  EXPECT_THAT(resend("video"), testing::HasSubstr("already used"));
 }
 
 }  // namespace

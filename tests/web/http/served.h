@@ -11,7 +11,7 @@ namespace fabric::test {
 class Served {
  public:
   explicit Served(web::Handler handler, const http::Limits& limits = {}, std::uint16_t port = 0)
-      : server_(context_, {.port = port, .limits = limits}, std::move(handler)) {
+      : server_(context_, {.port = port, .limits = limits, .pipelines = pipelines_}, std::move(handler)) {
     for (auto& thread : threads_) thread = std::jthread([this] { context_.run(); });
   }
 
@@ -20,7 +20,10 @@ class Served {
   std::uint16_t port() const { return server_.port(); }
   std::string url() const { return "http://127.0.0.1:" + std::to_string(port()); }
 
+  bool holds_requests() const { return pipelines_->hold_requests(); }
+
  private:
+  std::shared_ptr<http::Pipelines> pipelines_ = std::make_shared<http::Pipelines>();
   boost::asio::io_context context_;
   http::Server server_;
   std::jthread threads_[2];

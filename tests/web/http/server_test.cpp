@@ -10,7 +10,6 @@
 #include <list>
 #include <semaphore>
 
-#include "tests/known_issue.h"
 #include "tests/web/http/served.h"
 #include "web/http/client.h"
 
@@ -29,6 +28,12 @@ void echo(web::Request request, const web::Reply& reply) {
   reply([request = std::move(request)] {
     return web::Response{.body = request.method + ' ' + request.target + ' ' + request.body};
   });
+}
+
+web::Handler holding_a_read(std::promise<web::Reply>& held) {
+  return [&held](web::Request request, const web::Reply& reply) {
+    request.method == "GET" ? held.set_value(reply) : echo(std::move(request), reply);
+  };
 }
 
 auto message(std::string text) { return std::make_shared<const std::string>(std::move(text)); }
@@ -63,9 +68,7 @@ struct RawClient {
 // The second waits in the socket, as it would for a process that is frozen.
 TEST(Server, DoesNotLookAtAChangeThatWaitedForSeconds) {
   std::promise<web::Reply> first;
-  const Served served([&](web::Request request, const web::Reply& reply) {
-    request.method == "GET" ? first.set_value(reply) : echo(std::move(request), reply);
-  });
+  const Served served(holding_a_read(first));
   RawClient client(served, "GET / HTTP/1.1\r\n\r\nPOST /api/v1/salvos HTTP/1.1\r\nConnection: close\r\n\r\n");
   const web::Reply reply = first.get_future().get();
   std::this_thread::sleep_for(2600ms);
@@ -147,22 +150,37 @@ TEST(Server, DoesNotCountASlowUploadAgainstAChange) {
   EXPECT_THAT(client.read_all(), StartsWith("HTTP/1.1 200"));
 }
 
-// The handler cannot know of the change, so it says on another connection that there is none.
-TEST(Server, KnownIssueAPipelinedChangeActsAfterA404) {
-  const test::KnownIssue issue("it acted after the 404");
+void await_holding(const Served& served, bool holds) {
+  for (int tries = 0; tries < 3000 && served.holds_requests() != holds; ++tries)
+    std::this_thread::sleep_for(10ms);
+}
+
+TEST(Server, SaysThatItHoldsAPipelinedRequest) {
+  for (const bool together : {true, false}) {
+    std::promise<web::Reply> slow;
+    const Served served(holding_a_read(slow));
+    RawClient client(served, "GET /slow HTTP/1.1\r\n\r\n" + (together ? change_of(10) : ""));
+    const web::Reply reply = slow.get_future().get();
+    if (!together) client.send(change_of(10));
+    await_holding(served, true);
+    EXPECT_TRUE(served.holds_requests());
+    reply(web::Ready{});
+    client.read_all();
+    client.socket.close();
+    await_holding(served, false);
+    EXPECT_FALSE(served.holds_requests());
+  }
+}
+
+TEST(Server, DoesNotTakeAPipelinedChangeForNewBecauseAnotherFollowsIt) {
   std::promise<web::Reply> slow;
-  std::atomic<bool> acted = false;
-  const Served served([&](const web::Request& request, const web::Reply& reply) {
-    if (request.target == "/slow") return slow.set_value(reply);
-    if (request.method == "POST") acted = true;
-    reply(web::Ready{{.status = acted ? 200 : 404}});
-  });
+  const Served served(holding_a_read(slow));
   RawClient client(served, "GET /slow HTTP/1.1\r\n\r\n" + change_of(10));
   const web::Reply reply = slow.get_future().get();
-  ASSERT_THAT(RawClient(served, "GET /it HTTP/1.0\r\n\r\n").read_all(), HasSubstr(" 404 "));
+  std::this_thread::sleep_for(2600ms);
+  client.send(change_of(10));
   reply(web::Ready{});
-  client.read_all();
-  EXPECT_FALSE(acted) << "it acted after the 404";
+  EXPECT_THAT(client.read_all(), HasSubstr("the request was not looked at"));
 }
 
 // Answers with a stream, and hands it to the test.

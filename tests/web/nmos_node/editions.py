@@ -258,6 +258,21 @@ class WithTwoRegistries(PlantTest):
         )
 
 
+class Moved(WithTwoRegistries, Applying):
+    def test_a_sender_is_registered_again_after_its_old_node_has_deleted_it(self) -> None:
+        self.wait_until_told()
+        heard, sender = self.outside[0].heard, self.resource("senders", "small video")["id"]
+
+        def calls() -> list[str]:
+            return [verb for verb, path, body in heard if sender in (body["data"]["id"] if body else path)]
+
+        wait_until(calls, "it is registered")
+        heard.clear()
+        self.apply('name = "small", node = "in"', 'name = "small", node = "out"')
+        wait_until(lambda: "DELETE" in calls(), "its old node deletes it")
+        wait_until(lambda: calls().count("POST") > 1 and calls()[-1] == "POST", "it is sent again")
+
+
 class Clustered(WithTwoRegistries):
     share_a_store = True
 

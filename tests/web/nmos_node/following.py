@@ -7,6 +7,7 @@ from typing import Any
 from urllib.request import urlopen
 
 from keeping import Keeping
+from known_issue import known_issue
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
 from running_plant import PATIENCE_S, wait_until
 
@@ -107,7 +108,7 @@ class NextDevice(WithBox):
             self.hear(0x33)
 
 
-class RestoredDevice(WithBox, Keeping):
+class Restoring(WithBox, Keeping):
     def call(self, method: str, path: str) -> None:
         """A restore has already dropped every registration."""
         status, reply = request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
@@ -122,7 +123,7 @@ class RestoredDevice(WithBox, Keeping):
         self.restore(backup)
         self.assertGreater(self.epoch_of_senders(), before)
 
-    def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
+    def restore_under_a_later_device(self) -> None:
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
@@ -139,8 +140,22 @@ class RestoredDevice(WithBox, Keeping):
             self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
-        with tone(0x11, leg):
+
+
+class RestoredDevice(Restoring):
+    def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
+        self.restore_under_a_later_device()
+        with tone(0x11, self.legs["/A"]):
             self.hear(0x11)
+
+
+class RestoredAndMoved(Restoring):
+    @known_issue("the later device plays")
+    def test_known_issue_the_later_device_plays_from_another_source_port(self) -> None:
+        self.restore_under_a_later_device()
+        with tone(0x22, self.legs["/A"]):
+            heard = itertools.islice(packets(self.outputs["audio"]), 20_000)
+            self.assertFalse(any(set(each[12:]) == {0x22} for each in heard), "the later device plays")
 
 
 class RestoredAndRestarted(RestoredDevice):

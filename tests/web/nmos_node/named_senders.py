@@ -63,6 +63,23 @@ class Newcomer(WithStranger):
             self.call("DELETE", f"resource/senders/{newcomer}")
 
 
+class IdleSender(WithStranger):
+    def test_one_that_sends_to_its_port_before_it_registers_is_not_heard_under_its_name(self) -> None:
+        own = self.add_own()
+        self.plant.take("speaker", "booth", force=True)
+        with tone(0x11, self.legs["/A"]):
+            self.hear(0x11)
+        self.add_sender(self.owner, self.box, "A", "Booth", False, id=own, version=f"{next(self.versions)}:0")
+
+        def is_silent() -> bool:
+            return not any(each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 4000))
+
+        with tone(0x22, self.legs["/B"]):
+            time.sleep(0.5)
+            self.add_sender(self.owner, self.box, "B", "Talkback")
+            wait_until(is_silent, "the newcomer is kept out")
+
+
 class HandedOver(WithStranger):
     def test_a_node_that_restarts_on_air_does_not_take_a_stranger_for_its_first_sender(self) -> None:
         own = self.add_own()

@@ -251,7 +251,9 @@ class PlantTest(unittest.TestCase):
             "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
         )
 
-    def add_sender(self, owner: str, url: str, label: str, group: str, **more: Any) -> str:
+    def add_sender(
+        self, owner: str, url: str, label: str, group: str, active: bool = True, **more: Any
+    ) -> str:
         return self.register(
             "sender",
             label=label,
@@ -261,7 +263,7 @@ class PlantTest(unittest.TestCase):
             manifest_href=f"{url}/{label}",
             transport="urn:x-nmos:transport:rtp",
             interface_bindings=[],
-            subscription={"receiver_id": None, "active": True},
+            subscription={"receiver_id": None, "active": active},
             **more,
         )
 

@@ -6,6 +6,7 @@ from typing import Any
 
 from editions import Applying
 from keeping import Keeping
+from known_issue import known_issue
 from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, listener, packets, port_of, request, rtp
 from nmos_plant import sending, tone, with_file
 from running_plant import true_time, wait_until
@@ -29,18 +30,19 @@ class Receiving(Keeping, Applying):
         """Every byte of the speaker's next 2 s."""
         return {byte for each in itertools.islice(packets(self.outputs["audio"]), 2000) for byte in each[12:]}
 
+    def ports_of(self, sender: str) -> list[int]:
+        return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
+
     def spare_of(self, destination: str) -> str:
         wait_until(lambda: "spare" in str(self.plant.wanted()[destination]["audio"]), "the replica shows it")
         return str(self.plant.wanted()[destination]["audio"])
 
 
 class OwnSenders(Receiving):
-    def ports_of(self, sender: str) -> list[int]:
-        return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
-
     def test_a_receiver_of_a_third_party_does_not_hear_one_that_sends_to_its_port(self) -> None:
         sender, leg = self.sender("cam1 audio"), ("127.0.0.1", 5004)
         self.patch(sender, {"master_enable": True, "activation": NOW})
+        self.addCleanup(self.patch, sender, {"master_enable": False, "activation": NOW})
         self.assertEqual(self.ports_of(sender)[0], 5004)
         self.join("speaker", leg, audio_sdp(leg).replace("101", "97"))  # the plant's payload type
         self.assertEqual(self.heard(), {0})
@@ -67,6 +69,90 @@ class OwnSenders(Receiving):
         self.assertEqual(self.ports_of(sender)[1], 5006)
         self.apply("\nsource = [", '\nsource = [{ name = "visitor", audio = { input = 5006 } },')
         wait_until(lambda: self.ports_of(sender)[1] == 5010, "it has moved")
+
+
+class SharedPorts(Receiving):
+    def enable(self, name: str) -> int:
+        self.patch(self.sender(name), {"master_enable": True, "activation": NOW})
+        return self.ports_of(self.sender(name))[0]
+
+    def test_two_senders_of_one_essence_get_ports_of_their_own(self) -> None:
+        ports = [self.enable(f"{name} audio") for name in ("cam1", "cam2", "small")]
+        self.assertEqual(len(set(ports)), 3)
+        self.patch(self.sender("cam2 audio"), {"master_enable": False, "activation": NOW})
+        self.assertEqual(self.enable("small audio"), ports[2], "it has left its receivers")
+
+    @known_issue("they share a port")
+    def test_two_that_are_enabled_together_do_too(self) -> None:
+        names, patch = ("cam1 video", "small video"), {"master_enable": True, "activation": NOW}
+        bulk = [{"id": self.resource("senders", name)["id"], "params": patch} for name in names]
+
+        def are_enabled() -> bool:
+            status, replies = request("POST", f"{self.url('in')}{CONNECTION}/bulk/senders", bulk)
+            return status == 200 and all(each["code"] == 200 for each in replies)
+
+        wait_until(are_enabled, "both are enabled")
+        self.assertEqual(len({self.ports_of(self.sender(name))[0] for name in names}), 2, "they share a port")
+
+    def test_a_sender_keeps_off_the_port_of_another_nodes_output(self) -> None:
+        sender = self.sender("cam2 video")
+        port = self.ports_of(sender)[0]
+        recorder = f'{{ name = "recorder", audio = false, video.output = {port} }},'
+        self.apply("\ndestination = [", "\ndestination = [" + recorder)
+        wait_until(lambda: self.ports_of(sender)[0] != port, "it has moved")
+
+    def test_a_source_that_is_added_on_a_senders_port_does_not_play_it(self) -> None:
+        port = self.enable("cam1 audio")
+        level = f'{{ channels = 2, encoding = "L24", input = {port} }}'
+        self.apply("\nsource = [", f'\nsource = [{{ name = "visitor", audio = {level} }},')
+        self.plant.take("speaker", "visitor", force=True)
+        with sending(250, lambda n: [(rtp(97, n, 192 * n, bytes([0x11]) * 1152), ("127.0.0.1", port))]):
+            self.hear(0x11)
+
+
+class NextSender(Receiving):
+    def test_two_on_one_port_each_play_only_where_they_were_connected(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            first = self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            back = with_file(sdp, sender_id=first, activation=NOW)
+            self.patch(self.receiver("single audio"), back)
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.join("speaker", leg, sdp)
+                self.hear(0x22)
+                self.assertNotIn(0x11, self.heard())
+                self.patch(self.receiver("speaker audio"), back)
+                self.hear(0x11)
+
+
+class EarlierSender(Receiving):
+    def test_it_plays_again_though_its_successors_spare_had_heard_it_first(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        legs = [leg]
+        with sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([0x11]) * 1152), each) for each in legs]):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            legs.clear()
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.hear(0x22)
+                self.heard()
+                legs.append(leg)
+                self.join("speaker", leg, sdp)
+                self.hear(0x11)
+
+
+class RenamedSender(Receiving):
+    @known_issue("it is silent")
+    def test_it_plays_under_its_new_id_while_another_receiver_has_the_old(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.join("single", leg)
+            self.plant.wait_for("single", audio=self.spare_of("single"))
+            self.join("speaker", leg)
+            self.assertIn(0x11, self.heard() | self.heard(), "it is silent")
 
 
 class BarredSender(Receiving):

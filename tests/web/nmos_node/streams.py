@@ -8,6 +8,7 @@ import time
 import unittest
 import uuid
 from typing import Any
+from urllib.parse import quote
 
 from nmos_plant import (
     NOW,
@@ -88,8 +89,7 @@ class Streams(PlantTest):
     def tearDown(self) -> None:
         self.patch(self.receiver("speaker audio"), self.to(None))
 
-    def lateness(self, label: str, payload_type: int, rate: int, activation: dict[str, str]) -> int:
-        """Starts and stops a sender, and checks all but how many ticks late it began."""
+    def start_and_stop(self, label: str, payload_type: int, rate: int, activation: dict[str, str]) -> None:
         sender = self.sender(label)
         with listener() as red, listener() as blue:
             self.patch(sender, sending_to(red, blue, activation), 200 if activation == NOW else 202)
@@ -103,16 +103,13 @@ class Streams(PlantTest):
             self.assertIn(f" {port_of(blue)} RTP/AVP {payload_type}", self.get(sender + "/transportfile"))
             self.patch(sender, {"master_enable": False, "activation": NOW})
         self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
-        late = ticks_after(active, first[0][0], rate)
-        self.assertGreaterEqual(late, 0)
-        return late
+        self.assertEqual(ticks_after(active, first[0][0], rate), 0)
 
     def test_a_sender_sends_the_same_well_formed_packets_on_both_legs(self) -> None:
         soon = {"mode": "activate_scheduled_relative", "requested_time": "2:0"}
         for level in (("cam1 video", 96, 90_000), ("cam1 audio", 97, 48_000)):
-            self.assertEqual(self.lateness(*level, soon), 0)
-            tries = (self.lateness(*level, NOW) for _ in range(10))  # a stall makes one late: see LateSender
-            self.assertTrue(0 in tries, f"{level[0]} always starts late")
+            for activation in (soon, NOW):
+                self.start_and_stop(*level, activation)
 
     def test_every_sender_and_node_names_the_one_clock(self) -> None:
         with listener() as red:
@@ -229,27 +226,51 @@ class LateSender(PlantTest):
     def edited(cls, plant: str) -> str:
         return "allow_faults = true\n" + plant
 
-    def attempt(self, sender: str, body: Any) -> Any:
-        """Nothing if it got no verdict. With such disks, a busy host can outlast a request's life."""
+    def was_stored(self, error: str) -> bool:
+        if "has accepted it" in error:
+            return True
+        path = "/api/v1/salvos/" + quote(error.split("as the salvo ")[1], safe="")
+        statuses: list[int] = []
+
+        def has_verdict() -> bool:
+            statuses.append(self.plant.call("GET", path)[0])
+            return statuses[-1] in (200, 404)
+
+        wait_until(has_verdict, "the registry has a verdict")
+        return statuses[-1] == 200
+
+    def activate(self, sender: str, body: Any) -> Any:
+        """Nothing if it never acts. With such disks a busy host can give 504, which is then followed up."""
+        before = self.get(sender + "/active")["activation"]
+        self.plant.slow_down_disks(950, 0.9)  # if it lasted, a busy host's election would outlast requests
+        over = time.monotonic() + 0.9
         status, reply = request("PATCH", sender + "/staged", body)
+        time.sleep(max(0, over - time.monotonic()))  # or the next stall would add to this one
         self.assertIn(status, (200, 503, 504), reply)
-        return reply if status == 200 else None
+        if status == 200:
+            return reply
+        if status == 503 or not self.was_stored(reply["error"]):
+            return None
+        wait_until(lambda: self.get(sender + "/active")["activation"] != before, "it shows")
+        active = self.get(sender + "/active")
+        self.assertEqual(active["master_enable"], body["master_enable"])
+        return active
 
     def start(self, sender: str) -> Any:
-        wait_until(lambda: self.attempt(sender, {"master_enable": False, "activation": NOW}), "it is off")
+        wait_until(lambda: self.activate(sender, {"master_enable": False, "activation": NOW}), "it is off")
         with listener() as red, listener() as blue:
-            active = self.attempt(sender, sending_to(red, blue, NOW))
+            active = self.activate(sender, sending_to(red, blue, NOW))
             if active:
                 self.assertEqual(ticks_after(active, red.recv(2000), 48_000), 0)
         return active
 
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
-        self.plant.slow_down_disks(950, 200)
         tries = (self.start(sender) for _ in range(5))
         starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
         self.assertEqual(len(starts), 4)
         active = starts[-1]
+        self.plant.slow_down_disks(950, 200)
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written
         self.restart("in")
         self.assertEqual(self.get(sender + "/active")["activation"], active["activation"])

@@ -10,7 +10,6 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +41,13 @@ class Takes(WithBox):
         self.failure_of(salvo)
         return self.routes_of(salvo)[1]["state"] in ("cancelled", "withdrawn")
 
+    def is_stopped_if_there_was_time(self, salvo: Json) -> bool:
+        """A second call shows that the leader had been refused while there was time, and went on."""
+        stopped, due = self.is_stopped(salvo), due_of(salvo)
+        calls = [each for each in self.box.times if due - 0.48 < each < due - 0.15]
+        self.assertTrue(stopped or len(calls) < 2, "the salvo cut in part")
+        return stopped
+
     def handed_over(self, salvo: Json) -> None:
         def has_it() -> bool:
             self.beat(self.node)
@@ -71,24 +77,56 @@ class StaleRequests(Takes):
         """Each is news, though it names the same sender."""
         super().says({**receiver, "description": str(uuid.uuid4())}, sender)
 
+    def play(self, salvo: Json, instead: Json | None = None) -> Json:
+        """Returns the take's patch, once the device has said that it plays that, or the other patch."""
+        self.handed_over(salvo)
+        self.pass_frame_of(salvo)
+        patch = self.box.patches(self.speaker)[-1]
+        self.says(self.speaker, (instead or patch)["sender_id"])
+        return patch
+
     def cut_twice(self, follows_last: bool = True) -> tuple[Json, Json]:
         """The patches of two takes."""
-        patches = []
-        for source in ("mic", "cam1"):
-            salvo = self.take(source, frame=self.frame_in(3))
-            self.handed_over(salvo)
-            self.pass_frame_of(salvo)
-            patches.append(self.box.patches(self.speaker)[-1])
-            self.says(self.speaker, patches[-1 if follows_last else 0]["sender_id"])
+        earlier = self.play(self.take("mic", frame=self.frame_in(3)))
+        later = self.play(self.take("cam1", frame=self.frame_in(3)), None if follows_last else earlier)
         self.box.requests.clear()
         self.addCleanup(setattr, self.box, "active", None)
-        return patches[0], patches[1]
+        return earlier, later
 
     def test_a_device_that_a_paused_leader_switches_back_is_put_right(self) -> None:
         """The device does as it would if that leader's patch came now."""
         self.box.active, later = self.cut_twice()
         self.says(self.speaker, self.mic["id"])
         wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_so_is_one_that_does_not_say_how_it_was_activated(self) -> None:
+        self.box.may_answer.clear()
+        salvo = self.take("mic", frame=self.frame_in(5))
+        wait_until(lambda: self.beat(self.node) and self.box.requests, "the leader is calling the device")
+        self.kill_leader()
+        wait_until(lambda: self.plant.call("GET", f"/api/v1/salvos/{salvo['id']}")[0] == 200, "another leads")
+        self.box.may_answer.set()
+        self.play(salvo)
+        later = self.play(self.take("cam1", frame=self.frame_in(3)))
+        self.box.requests.clear()
+        self.says(self.speaker, self.mic["id"])
+        wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_so_is_one_whose_sender_is_away_for_a_while(self) -> None:
+        self.box.active = self.play(self.take("cam1", frame=self.frame_in(3)))
+        later = self.play(self.take("mic", frame=self.frame_in(3)))
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/senders/{self.mic['id']}")[0], 204)
+        self.box.requests.clear()
+        self.says(self.speaker, self.box.active["sender_id"])
+        for _ in range(11):
+            time.sleep(1)
+            self.beat(self.node)
+        self.add("sender", self.mic)
+        wait_until(lambda: later in self.box.patches(self.speaker), "it is given the later take again")
+
+    def test_one_that_does_not_say_is_left_alone_if_no_leader_was_lost(self) -> None:
+        self.cut_twice()
+        self.assert_left_alone()
 
     def test_one_that_another_controller_switches_is_left_alone(self) -> None:
         earlier, _ = self.cut_twice()
@@ -176,22 +214,11 @@ class Waiting(Takes):
         self.assertNotIn("alarm", self.row("other"))
 
     def assert_that_a_lasting_refusal_stops_a_salvo(self) -> None:
-        """A round is made again if the leader changed (see NewLeader), and once if the host stalled."""
-        pauses: list[float] = []
-
-        def is_stopped() -> bool:
-            term = self.plant.get("/api/v1/admin/log")["term"]
+        for _ in range(2):  # a busy host can stall through the 0.4 s in which it is stopped
             salvo = self.take("mic", frame=self.frame_in(3), require="all")
-            if self.is_stopped(salvo):
-                return True
-            if self.plant.get("/api/v1/admin/log")["term"] == term:
-                due = due_of(salvo)
-                calls = [due - 1, *(each for each in self.box.times if due - 1 < each < due), due]
-                pauses.append(max(later - each for each, later in pairwise(calls)))
-                self.assertTrue(len(pauses) == 1 and pauses[0] > 0.06, f"it was not stopped: {pauses}")
-            return False
-
-        wait_until(is_stopped, "one leader meets all the refusals")
+            if self.is_stopped_if_there_was_time(salvo):
+                return
+        self.fail("it was not stopped")
 
     def test_a_lasting_500_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [500] * 10_000
@@ -598,10 +625,7 @@ class NewLeader(Takes):
             time.sleep(max(0, due - 0.59 - time.monotonic()))
             self.kill_leader()
             killed = time.monotonic()
-            stopped = self.is_stopped(salvo)
-            # A second call shows that the new leader had been refused while there was time, and went on.
-            calls = [each for each in self.box.times if due - 0.48 < each < due - 0.15]
-            self.assertTrue(stopped or len(calls) < 2, "the salvo cut in part")
+            stopped = self.is_stopped_if_there_was_time(salvo)
             if stopped and killed < due - 0.5:
                 return
             self.doCleanups()

@@ -43,6 +43,11 @@ TEST(Sheet, ARemarkMayNameDestinations) {
             1U);
 }
 
+TEST(Sheet, ARemarkMayListSources) {
+  for (const std::string notes : {"\"Order:\ncam1, cam2, cam1\"", "\n,,standby: cam1; cam2"})
+    EXPECT_EQ(read_sheet("destination,source,notes\nmon1,cam2," + notes).routes.size(), 1U);
+}
+
 TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
   std::string little = "\xFF\xFE";
   std::string big = "\xFE\xFF";
@@ -80,11 +85,15 @@ TEST(Sheet, NamesTheCause) {
        "row 3: it is a second header"},
       {"destination;source\nmon1;a\ndestination,source\nmon2,b\n", "row 3: it is a second header"},
       {"No.;destination;source\n1;mon1;a\n2,mon2,cam2\n", "row 3: it has another separator"},
+      {"No.;destination;source\n1;mon1;a\n2,mon2,cma2\n", "row 3: it has another separator"},
+      {"No.;destination;source\n1;mon1;a\n2,nom2,cam2\n", "row 3: it has another separator"},
       {"notes,destination,source\n,mon1,a\n\tmon2\tcam2\n", "row 3: it has another separator"},
       {"No.,destination,source\n1,mon1,a\ndestination;source\nmon2;b\n", "row 3: it has another separator"},
       {"No.,Notes,destination,source\n1,,mon1,a\n2;tight, left;mon2;cam2\n",
        "row 3: it has another separator"},
       {"Notes,destination,source\n,mon1,a\nmon2;cam2\n", "row 3: it has another separator"},
+      {"No.,label,destination,source\n1,Left,mon1,cam1\nmon2,cam2\n", "row 3: its names are under"},
+      {"destination,source,notes\nmon1,cam1,\"\nmno2,cam2,\"\n", "row 2: a quotation mark"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},

@@ -1,0 +1,166 @@
+// Sound that its reports place, and whose timestamps jump a little, as between the clips of a playlist.
+#include "tests/known_issue.h"
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+constexpr Nanos kJoin = 2s;
+
+// Each stream is reported every 5 s, as ffmpeg's are.
+void send_picture_and_reports(Studio& studio, Nanos sounds_step = 0ns) {
+  const Stretch picture{.until = 8s, .clock = 110s};
+  studio.video(picture);
+  for (const Nanos at : {100ms, 5100ms}) {
+    studio.report(Essence::video, picture, at);
+    studio.report(Essence::audio, {.clock = 330s + (at > kJoin ? sounds_step : 0ns)}, at);
+  }
+}
+
+// Each block of packets leaves as its first is due. Their numbers run on from the clip before.
+void send_clip(Studio& studio, Nanos from, Nanos until, Nanos gap, Nanos block) {
+  for (Nanos at = from; at < until; at += 1ms) {
+    studio.audio({.from = at + gap,
+                  .until = at + gap + 1ms,
+                  .clock = 330s,
+                  .delay = -((at - from) % block),
+                  .renumbered = static_cast<std::uint16_t>(at / 1ms - (at + gap) / 1ms)});
+  }
+}
+
+TEST(Playlist, KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate) {
+  for (const Nanos gap : {-30'000us, -2500us, -125us, 125us, 2500us, 14'500us, 40'000us}) {
+    for (const auto& [first, second] :
+         {std::pair(1ms, 1ms), {1ms, 24ms}, {21ms, 21ms}, {21ms, 32ms}, {32ms, 1ms}}) {
+      SCOPED_TRACE(testing::Message() << gap / 1us << ' ' << first.count() << ' ' << second.count());
+      Studio studio;
+      send_picture_and_reports(studio);
+      send_clip(studio, 0s, kJoin, 0ns, first);
+      send_clip(studio, kJoin, 8s, gap, second);
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(7s);
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 5);
+    }
+  }
+}
+
+void send_reported_step(Studio& studio, Nanos step) {
+  send_picture_and_reports(studio, step);
+  studio.audio({.until = kJoin, .clock = 330s});
+  studio.audio({.from = kJoin, .until = 8s, .clock = 330s + step});
+}
+
+TEST(Playlist, IsToldFromASmallStepByTheNextReports) {
+  for (const Nanos step : {-20'000us, -1500us, -125us, 125us, 1500us, 20'000us}) {
+    SCOPED_TRACE(step / 1us);
+    Studio studio;
+    send_reported_step(studio, step);
+    studio.play(5300ms);
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Playlist, WhoseOverlapPassedForAStepIsPutRightByTheNextReports) {
+  Studio studio;
+  send_picture_and_reports(studio);
+  studio.audio({.until = kJoin, .clock = 330s});
+  studio.audio({.from = kJoin - 2500us, .until = 8s, .clock = 330s, .delay = 2500us, .renumbered = 3});
+  studio.play(5300ms);
+  const std::vector<Played> frames = studio.play(7s);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(Playlist, IsNotFoundInAStepOfBothStreams) {
+  for (const Nanos step : {-20'000us, -1500us, -500us, 500us, 1500us, 20'000us}) {
+    SCOPED_TRACE(step / 1us);
+    Studio studio;
+    for (const auto& [essence, clock] : {std::pair(Essence::video, 110s), {Essence::audio, 330s}}) {
+      const Stretch before{.until = kJoin, .clock = clock};
+      const Stretch after{.from = kJoin, .until = 8s, .clock = clock + step};
+      for (const Stretch& each : {before, after})
+        essence == Essence::video ? studio.video(each) : studio.audio(each);
+      studio.report(essence, before, 100ms);
+      studio.report(essence, after, 5100ms);
+    }
+    expect_nothing_wrong(studio.play(3s));
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Playlist, IsNotFoundInABigStepAfterOneHiccup) {
+  for (const Nanos step : {-80ms, 80ms}) {
+    for (Nanos hiccup = 1400ms; hiccup < 1950ms; hiccup += 45ms) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << ' ' << hiccup / 1ms);
+      Studio studio;
+      send_reported_step(studio, step);
+      decltype(studio.arrivals) held_up;
+      for (const auto& [at, packet] : studio.arrivals)
+        held_up.emplace(at < kBegin + hiccup ? at : std::max(at, kBegin + hiccup + 50ms), packet);
+      studio.arrivals = held_up;
+      studio.play(1s);
+      const std::vector<Played> frames = studio.play(6s);
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 2);
+    }
+  }
+}
+
+// The first jump alone is the known issue below. Reports come between any two, and lead their packets.
+TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
+  for (const Nanos wobble : {-250us, 250us}) {
+    for (const Nanos from : {2300ms, 2800ms, 3605ms, 4605ms, 4800ms}) {
+      SCOPED_TRACE(testing::Message() << wobble / 1us << ' ' << from / 1ms);
+      const auto off = [&](Nanos at) { return (at - from) / 500ms % 2 == 0 ? wobble : 0ns; };
+      Studio studio;
+      send_picture_and_reports(studio, off(5110ms));
+      studio.audio({.until = from, .clock = 330s});
+      for (Nanos at = from; at < 8s; at += 500ms)
+        studio.audio({.from = at, .until = at + 500ms, .clock = 330s + off(at)});
+      studio.play(from + 800ms);
+      const std::vector<Played> frames = studio.play(from + 3s);
+      expect_nothing_wrong(frames);
+      EXPECT_LE(marked(frames), 5);
+    }
+  }
+}
+
+// As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
+TEST(RoundedSound, KnownIssuePlaysUnmarked) {
+  const test::KnownIssue issue("marked(frames)");
+  Studio studio;
+  studio.video({});
+  for (Nanos at = 0s; at < 4s; at += 21ms)
+    studio.audio({.from = at, .until = at + 21ms, .offset = static_cast<std::uint32_t>(at / 21ms % 3 * 16)});
+  studio.play(2s);
+  const std::vector<Played> frames = studio.play(3s);
+  ASSERT_TRUE(frames.back().picture);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(SoundAlone, KeepsMostOfAShortBufferWhateverItsPath) {
+  for (Nanos path = 0ms; path < 40ms; path += 3ms) {
+    SCOPED_TRACE(path / 1ms);
+    Studio studio(", input_buffer = '40ms'");
+    studio.audio({.until = 2s, .delay = path});
+    for (Nanos at = 2s; at < 4s; at += 1ms)
+      studio.audio({.from = at, .until = at + 1ms, .delay = path + 30ms - at % 30ms});
+    studio.play(1s);
+    EXPECT_EQ(std::ranges::count_if(studio.play(3500ms), [](const Played& each) { return !each.sound; }), 0);
+  }
+}
+
+TEST(Playlist, KnownIssueIsToldFromASmallStepAtOnce) {
+  const test::KnownIssue issue("sync_error()");
+  Studio studio;
+  send_reported_step(studio, 125us);
+  expect_nothing_wrong(studio.play(5s));
+}
+
+}  // namespace
+}  // namespace fabric::scripted
