@@ -26,7 +26,9 @@ opens a sitting, named by its time. Pushes carry the sitting of their revision, 
 where each sitting began, 16 bytes an outage, so any replica can tell from one report whether that revision was its own.
 Nothing is remembered about the node, so nothing can be forgotten. Ids only grow, so a replica that lags accuses nobody.
 
-Such a node is then treated as one of another lineage, which already had its refusals, its status and its recovery.
+Where the date is behind an id that has been used, [a random step names the sitting](bugs/fast-date-hides-old-disks.md).
+
+A node of a lost history is then treated as one of another lineage, which already had its refusals, its status and its recovery.
 
 I first meant every new leader to open one. That puts a commit in front of the first take after each failover, which is
 the take that is measured. So a replica that has had a quorum throughout, and has seen an entry made in that time, opens none.

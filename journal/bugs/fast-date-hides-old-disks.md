@@ -6,6 +6,9 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** A [sitting's](../gone-back.md) id is its date, or the last id plus one if that is greater. So both histories opened the same id.
 
-**Untried.** Let the opening entry carry a least id, a random step above the last and any that a node has reported.
+**Fix.** If the date is no greater than an id that has been used, the opening entry carries `least_sitting`, a random step above that. A leader that hears a greater id from a node opens another sitting above it.
+An entry that is dated ahead no longer passes for proof that a sitting is open. Entries without the field replay as before.
 
-**Test.** `registry.SetBack.KnownIssueOldDisks*`.
+**Test.** `registry.SetBack.OldDisksAreNoticedAfterwards`.
+
+**A lead.** `has_opened_between` still reads ids as dates. By reading, a lock that is taken between such a return and its node's first report would not outlast the recovery.

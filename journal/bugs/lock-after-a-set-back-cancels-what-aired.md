@@ -6,6 +6,14 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `Withdrawer::close_takes` withdraws a stranded take without its node's word. `Crosspoint::drop` judges by frame numbers whether an earlier run may have fired it.
 
-**Untried.** Leave the take closing until its node has its routes and has reported. Let the node's note of what aired mark withdrawals too.
+**Fix.** A stranded take stays closing until its node has its routes and has reported. A node that starts on it says so before its first frame. If the take's frame draws near first, it is withdrawn as before.
+The node's note of what aired marks withdrawals too, so one that had aired is `unconfirmed`, and not `cancelled`.
 
-**Test.** `registry.SetBack.KnownIssueALock*`.
+**Cost.** A lock or cancel cannot confirm that it stopped such a take while the node is away.
+
+**Tests.** `registry.SetBack.ALockLeavesATakeThatCutBeforeThePowerWent` and `ALockStopsATakeThatItsDeadNodeNeverAired`.
+
+**What is left.** A cue that is now far ahead is withdrawn by the lock's own entry, and never closes, so its node starts on the earlier source: `SetBack.KnownIssueALockLeavesSuchACueToo`.
+By reading, so does a part of an all-or-nothing salvo.
+
+**Untried.** Close a cue that was asked for after the lock's date. Let `can_wait_whole` count a stranded take as due, once nothing can bring the salvo's other parts forward meanwhile.

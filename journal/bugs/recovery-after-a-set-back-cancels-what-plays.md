@@ -6,6 +6,8 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `Adoption::may_have_cut_until` holds that nothing can have cut later than the present time.
 
-**Untried.** Go by the node's last cut alone, for a salvo that was asked for at a time that is still to come. Stored entries must replay as before, so that needs a new field.
+**Fix.** It goes by the node's last cut alone, for a salvo that was asked for at a time that is still to come. Only entries with `heeds_set_back` do so, and older ones replay as before.
 
-**Test.** `registry.SetBack.KnownIssueARecovery*`.
+**Test.** `registry.SetBack.ARecoveryDoesNotCancelACueThatIsOnAir`.
+
+**Leads.** By reading, a recovery that is dated between the cue's request and its frame still says `cancelled`. `abandon_removed` judges by the date too.

@@ -65,6 +65,7 @@ struct Withdrawal {
   Revision entry = 0;     // that withdrew it
   Flows flows;            // which its node may still fetch
   FrameNumber new_frame;  // its last, if it had been rescheduled
+  bool aired = false;     // by its node's own note; neither sent nor stored
 };
 
 // A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.

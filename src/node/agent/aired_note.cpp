@@ -16,8 +16,8 @@ namespace {
 constexpr Nanos kBetweenSyncs = 200ms;
 
 // By what outlasts a recovery and another plant file. An id alone may be used again in the plant's next life.
-std::uint64_t mark_of(const Destination& destination, const Take& take) {
-  return digest(fmt::format("{} {} {}", take.key, take.place.value, destination.name));
+std::uint64_t mark_of(const Destination& destination, SalvoKey key, FrameNumber place) {
+  return digest(fmt::format("{} {} {}", key, place.value, destination.name));
 }
 
 }  // namespace
@@ -33,13 +33,17 @@ void AiredNote::open(AiredDisk disk) {
 
 void AiredNote::recall(const Destination& destination, Timeline& timeline) const {
   if (found_.empty()) return;
-  for (Take& take : timeline.takes) take.aired = take.aired || found_.contains(mark_of(destination, take));
+  for (Take& take : timeline.takes)
+    take.aired = take.aired || found_.contains(mark_of(destination, take.key, take.place));
+  for (Withdrawal& each : timeline.withdrawn)
+    each.aired = found_.contains(mark_of(destination, each.key, first_due(destination, each.due)));
 }
 
 void AiredNote::note(const Destination& destination, const Crosspoint& crosspoint) {
   Marks marks;
   for (std::size_t take = 0; take < crosspoint.in_sight(); ++take) {
-    if (crosspoint.has_played(take)) marks.push_back(mark_of(destination, crosspoint.timeline().takes[take]));
+    const Take& each = crosspoint.timeline().takes[take];
+    if (crosspoint.has_played(take)) marks.push_back(mark_of(destination, each.key, each.place));
   }
   if (marks.empty() || std::exchange(aired_[crosspoint.id()], marks) == marks) return;
   is_written_ = is_synced_ = false;

@@ -202,7 +202,7 @@ Crosspoint::TakeProgress Crosspoint::drop(const Withdrawal& withdrawal) {
   const bool held = take < runs_.size();
   TakeProgress run = held ? runs_[take] : TakeProgress{};
   // The time may have gone back since it was found to be over, so then its state says which it was.
-  const bool inherited = run.state == TakeState::unknown ||
+  const bool inherited = withdrawal.aired || run.state == TakeState::unknown ||
                          (run.state != TakeState::replaced &&
                           (held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_));
   lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);

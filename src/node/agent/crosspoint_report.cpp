@@ -40,13 +40,14 @@ void Crosspoint::report(pb::Report& report) const {
     const bool undecided =
         run.state == TakeState::accepted || (run.state == TakeState::resumed && run.frame == kNever);
     if (undecided) leave_open(take.frame);
+    const PlantTime due = due_at(spec_, take.place);
+    const bool is_due_again =
+        has_fired(i) && due > due_at(spec_, media_.next_frame(id_)) + timing::kLeastJump;
     // A replica that has yet to apply a take's new frame would read silence as a cut on the old one.
-    if (plain || (undecided && take.frame == take.place)) continue;
+    if (plain || (undecided && take.frame == take.place && !is_due_again)) continue;
     pb::TakeReport& reported = add_report(take.key, undecided ? TakeProgress{} : run, report);
     reported.set_named_by(take.named_by);
-    if (const PlantTime due = due_at(spec_, take.place);
-        has_fired(i) && due > due_at(spec_, media_.next_frame(id_)) + timing::kLeastJump)
-      reported.set_due_again(epoch_ns(due));
+    if (is_due_again) reported.set_due_again(epoch_ns(due));
     if (run.state == TakeState::resumed && !undecided && lost_a_take_)
       append_flows(*reported.mutable_from(), Flows(before.size(), kKeepFlow));
     if (run.state == TakeState::missed && run.short_of_media) reported.set_starved(starved(i).count());

@@ -147,6 +147,7 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_judged_at(state.revision());
   entry.set_spares_resends(true);
   entry.set_dates_locks(true);
+  entry.set_heeds_set_back(true);
   entry.set_stops_rejected(true);
   for (const pb::Timeline& timeline : held.timelines()) {
     if (!lead.covers(timeline) || !fits_node(plant, node, timeline)) continue;

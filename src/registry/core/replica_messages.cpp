@@ -149,6 +149,7 @@ bool Replica::has_lost(Era era, Revision revision, SittingId sitting) const {
 
 void Replica::check_history(ProcessId node) {
   const LatestReport& said = context.evidence.of(node);
+  if (said.era == context.era()) leader_.hear_of_sitting(said.sitting);
   if (has_lost(said.era, said.revision, said.sitting)) context.evidence.estrange(node);
 }
 

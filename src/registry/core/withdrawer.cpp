@@ -14,6 +14,7 @@ void Withdrawer::close_takes() {
     const auto salvo = context_.state.history().record(key);
     if (salvo && !amendments_.has(key)) close_takes(*salvo, since, awaited);
   }
+  std::erase_if(left_stranded_, [&](const auto& each) { return !closings_.contains(each.first); });
   if (awaited.empty() || now < next_probe_) return;
   next_probe_ = now + NodeReports::kProbeRepeat;
   for (const ProcessId node : awaited) publisher_.probe(node);
@@ -38,11 +39,16 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const PlantTime due = due_at(destination, take->frame);
     // A lock leaves a slow node the later frame that it was first given.
     const bool is_renamed = salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0;
-    const bool still_ahead = (is_renamed && due >= reachable) || stranded_.is_stranded(id, *take);
+    const bool is_stranded = stranded_.is_stranded(id, *take);
+    const bool still_ahead =
+        (is_renamed && due >= reachable) || is_stranded || left_stranded_.contains({salvo.key, id});
     const bool stands = can_be_settled(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {
       settler_.hurry();
+    } else if (is_stranded && can_wait && said == TakeState::accepted && may_have_aired(id, *take)) {
+      left_to_node = true;
+      left_stranded_.emplace(salvo.key, id);
     } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
       entry.mutable_amend()->add_withdrawn(id);
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
@@ -81,6 +87,13 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   amendments_.propose(entry);
+}
+
+// Before the time went back. A node that has restarted can tell only once it has its routes.
+bool Withdrawer::may_have_aired(DestinationId id, const Take& stranded) const {
+  const ProcessId node = context_.plant.destinations[id].node;
+  return !reports_.is_current(node) || context_.evidence.of(node).revision == 0 ||
+         context_.evidence.takes().is_due_again(node, id, stranded.key);
 }
 
 // Whether a whole salvo can wait for a silent node, which may have aired it. It cannot once any part is still

@@ -33,6 +33,7 @@ class Withdrawer {
   static constexpr std::size_t kConfirmationsAtOnce = 4'096;
 
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
+  bool may_have_aired(DestinationId id, const Take& stranded) const;
   bool can_wait_whole(const Record& salvo) const;
   void hold_supported(DestinationId id, const Take& undecided);
   bool is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped);
@@ -46,7 +47,8 @@ class Withdrawer {
   PendingStops& stops_;
   Settler& settler_;
   const StrandedTakes& stranded_;
-  std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
+  std::map<SalvoKey, SteadyTime> closings_;                     // since when each has waited for its nodes
+  std::set<std::pair<SalvoKey, DestinationId>> left_stranded_;  // they must not cut when their frames return
   SteadyTime next_probe_;
   std::set<DestinationId> confirming_;
   std::size_t confirmations_ = 0;  // for those

@@ -14,7 +14,8 @@ bool Sittings::apply(const pb::Entry& entry, Revision revision) {
   if (!entry.has_catalog()) last_active_ = decode_time(entry.made());
   reached_.note(last_active_, revision);
   if (!entry.opens_sitting()) return false;
-  known_.push_back({revision, std::max<SittingId>(known_.back().id + 1, epoch_ns(last_active_))});
+  const SittingId least = std::max<SittingId>(known_.back().id + 1, entry.least_sitting());
+  known_.push_back({revision, std::max<SittingId>(least, epoch_ns(last_active_))});
   if (known_.size() > kMostSittings) known_.pop_front();
   return true;
 }

@@ -15,7 +15,7 @@
 
 namespace fabric::registry {
 
-using SittingId = std::uint64_t;  // when it opened, so later ones are greater; 0 before the first
+using SittingId = std::uint64_t;  // when it opened, or more, since later ones are greater; 0 before the first
 
 class Sittings {
  public:
@@ -23,6 +23,7 @@ class Sittings {
   bool apply(const pb::Entry& entry, Revision revision);
 
   SittingId of(Revision revision) const;
+  SittingId last() const { return known_.back().id; }
 
   // Whether a node that holds `revision` of `sitting` got it from a history that this log has lost. A replica
   // that merely lags never says so.

@@ -52,6 +52,7 @@ class TakeChanges::Adoption {
         recovered_(entry.recovered()),
         spares_resends_(entry.spares_resends()),
         dates_locks_(entry.dates_locks()),
+        heeds_set_back_(entry.heeds_set_back()),
         now_(now),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
@@ -146,7 +147,8 @@ class TakeChanges::Adoption {
   }
 
   // A take that has cut and left the node's timeline is in its base, or is still being put back.
-  PlantTime may_have_cut_until() const {
+  PlantTime may_have_cut_until(const Take& take) const {
+    if (heeds_set_back_ && changes_.drafts_.record(take.key)->result.asked > now_) return held_.cut;
     return std::ranges::any_of(held_.takes, &Take::repair) ? now_ : std::min(now_, held_.cut);
   }
 
@@ -171,7 +173,7 @@ class TakeChanges::Adoption {
 
   // They may have rescheduled it first. The node's timeline has its last frame, while any level is still its.
   void end_as_lost_entries_did(const Take& take, RouteResult& route) {
-    changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
+    changes_.abandon(id_, take, may_have_cut_until(take), "the registry was recovered");
     if (route.state == TakeState::cancelled) {
       route.reason = "it was stopped by an entry that was lost in a forced recovery";
       recall_frame(take, route);
@@ -238,6 +240,7 @@ class TakeChanges::Adoption {
   const Revision recovered_;
   const bool spares_resends_;
   const bool dates_locks_;
+  const bool heeds_set_back_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;

@@ -86,6 +86,13 @@ PlantTime TakeReports::passed_by(ProcessId node) const {
   return said == nodes_.end() ? PlantTime{} : said->second->passed;
 }
 
+bool TakeReports::is_due_again(ProcessId node, DestinationId destination, SalvoKey key) const {
+  const auto said = nodes_.find(node);
+  if (said == nodes_.end()) return false;
+  const auto found = said->second->takes.find({destination, key});
+  return found != said->second->takes.end() && found->second.due_again() != 0;
+}
+
 bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const {
   const auto said = troubled_.find(plant.destinations[destination].node);
   return said != troubled_.end() &&

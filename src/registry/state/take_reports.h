@@ -42,7 +42,8 @@ class TakeReports {
   const Nodes& nodes() const { return nodes_; }
   const Nodes& troubled() const { return troubled_; }  // those with misses, strays or timelines set aside
 
-  PlantTime passed_by(ProcessId node) const;                            // see OfNode
+  PlantTime passed_by(ProcessId node) const;  // see OfNode
+  bool is_due_again(ProcessId node, DestinationId destination, SalvoKey key) const;
   bool is_astray(const Plant& plant, DestinationId destination) const;  // and awaits a put-back
 
   // Whether its node says that it has missed the take, or waits with it for a new frame. Once that frame

@@ -94,6 +94,20 @@ class SetBack : public testing::Test, public Rig {
     ASSERT_EQ(submit({.id = source, .routes = {route("mon1", source)}})->outcome, Outcome::accepted);
   }
 
+  void lock_after_a_power_cut() {
+    cut_unheard("cam2");
+    for (const char* name : kFast) sim.kill(process(name), true);
+    tap = {};
+    for (const char* name : {"border", "hub", "in"}) sim.start(process(name));
+    run(4s);
+    for (const ProcessId replica : plant.replicas) sim.start(replica);
+    run(5s);
+    ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam2")}, .intent = ask::Lock{}})->outcome,
+              Outcome::accepted);
+    sim.start(process("out1"));
+    run(6s);
+  }
+
   void expect_an_outage_on_record() {
     const auto recorded = [&] { return registry(leader()).annals().of(registry::Topic::blemish).end(); };
     const std::size_t before = recorded();
@@ -319,28 +333,24 @@ TEST_F(SetBack, KnownIssueSoItDoesIfTheLeaderSeesThatDatePutRight) {
   });
 }
 
-TEST_F(SetBack, KnownIssueALockLeavesATakeThatCutBeforeThePowerWent) {
-  const KnownIssue issue("it starts on the earlier source");
+TEST_F(SetBack, ALockLeavesATakeThatCutBeforeThePowerWent) {
   take("cam2");
-  cut_unheard("cam2");
-  for (const char* name : kFast) sim.kill(process(name), true);
-  tap = {};
-  for (const char* name : {"border", "hub", "in"}) sim.start(process(name));
-  run(4s);
-  for (const ProcessId replica : plant.replicas) sim.start(replica);
-  run(5s);
-  ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam2")}, .intent = ask::Lock{}})->outcome,
-            Outcome::accepted);
-  sim.start(process("out1"));
-  run(6s);
+  lock_after_a_power_cut();
   ASSERT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
   EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::resumed);
   submit({.id = "unlock", .routes = {route("mon1", "cam2")}, .intent = ask::Unlock{}});
   expect_a_take_to_cut();
 }
 
-TEST_F(SetBack, KnownIssueOldDisksAreNoticedAfterwards) {
-  const KnownIssue issue("the old disks go unnoticed");
+TEST_F(SetBack, KnownIssueALockLeavesSuchACueToo) {
+  const KnownIssue issue("it starts on the earlier source");
+  submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
+  lock_after_a_power_cut();
+  ASSERT_NE(lookup("cue")->routes[0].state, TakeState::cancelled);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
+}
+
+TEST_F(SetBack, OldDisksAreNoticedAfterwards) {
   set_back();
   std::map<ProcessId, log::MemoryStorage> copies;
   const auto start_on_copies = [&] {
@@ -359,8 +369,7 @@ TEST_F(SetBack, KnownIssueOldDisksAreNoticedAfterwards) {
       << "the old disks go unnoticed";
 }
 
-TEST_F(SetBack, KnownIssueARecoveryDoesNotCancelACueThatIsOnAir) {
-  const KnownIssue issue("it is on air");
+TEST_F(SetBack, ARecoveryDoesNotCancelACueThatIsOnAir) {
   const ProcessId survivor = follower();
   submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
   run(300ms);
@@ -444,6 +453,18 @@ TEST_P(SetBackBy, ATakeThatALockMeetsIsStoppedAndHoldsNoneUp) {
   expect_a_take_to_cut();
   run(12s);
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_F(SetBack, ALockStopsATakeThatItsDeadNodeNeverAired) {
+  take("cam2");
+  sim.kill(process("out1"), true);
+  sim.start(process("border"));
+  run(8s);
+  submit({.id = "lock", .routes = {route("mon1", "cam1")}, .intent = ask::Lock{}});
+  sim.start(process("out1"));
+  for (int looks = 0; looks < 500; ++looks, run(10ms)) ASSERT_NE(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::cancelled);
 }
 
 TEST_P(SetBackBy, TakesThatGoOnThroughTheJumpEndOnTheLast) {
