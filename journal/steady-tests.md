@@ -16,3 +16,8 @@
 Keeping the NMOS nodes' plants in memory was tried and taken back. A second reader found it less strict, and no failure had been traced to a disk.
 
 A release build compiles six files as one unit. A new test file moves the boundaries, and can uncover a missing `#include` in another. Two such were mended.
+
+## A plant that needs more than its three CPUs
+
+`cli.Limits.Exports` failed once under ASan, in a run of 44 tests at once instead of 17. Every process of its plant logged that it was short of CPU, and the lead moved about once a second, so its salvo of 21,000 routes was not accepted in 60 s.
+It now runs alone. Its workload, limits and assertions are the same.

@@ -34,6 +34,8 @@ foreach(suite Uploads Exports)
   add_test(NAME cli.Limits.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/limits.py ${suite})
   set_tests_properties(cli.Limits.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
+# Its plant of 21,000 destinations keeps a CPU busy in each of its processes, which is more than a plant reserves.
+set_tests_properties(cli.Limits.Exports PROPERTIES RUN_SERIAL ON)
 
 add_test(NAME cli.Pipelining COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/pipelining.py)
 set_tests_properties(cli.Pipelining PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
