@@ -90,6 +90,29 @@ void keep_levels_of_then(const boost::json::object& given, const Plant& then, co
   }
 }
 
+// "cam1:audio2" may have been a source's name then and be a level's now, or the other way round.
+void keep_meanings_of_then(const boost::json::object& given, const Plant& then, const Names& names,
+                           RouteRequest& route) {
+  const Plant& plant = names.plant();
+  for (std::size_t i = 0; route.refusal.empty() && i < route.flows.size(); ++i) {
+    const auto* value = given.if_contains(names.levels_of(route.destination)[i]);
+    if (value == nullptr || !value->is_string() || !is_flow(route.flows[i])) continue;
+    const std::string name(value->get_string());
+    const std::size_t colon = name.rfind(':');
+    if (colon == std::string::npos) continue;
+    if (then.source_ids.contains(name)) {
+      if (!names.sources().find(name)) route.refusal = names.sources().unknown(name, false);
+      continue;
+    }
+    const std::string source(without_colons(then, std::string_view(name).substr(0, colon)));
+    if (!then.source_ids.contains(source)) continue;
+    const auto id = names.sources().find(source);
+    route.flows[i] = id ? flow_on_level(plant, *id, name.substr(colon + 1)) : kNoFlow;
+    if (route.flows[i] == kNoFlow)
+      route.refusal = fmt::format("\"{}\" sends no {}", source, name.substr(colon + 1));
+  }
+}
+
 }  // namespace
 
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows) {
@@ -138,6 +161,7 @@ Backup read_backup(std::string_view body, const Names& names) {
   for (std::size_t place = 0; place < requests.size(); ++place) {
     RouteRequest& route = requests[place];
     if (then) keep_levels_of_then(routes.at(place).as_object(), *then, names, route);
+    if (then) keep_meanings_of_then(routes.at(place).as_object(), *then, names, route);
     const std::string cause = misfit(names.plant(), route);
     if (cause.empty()) {
       backup.routes.push_back(std::move(route));

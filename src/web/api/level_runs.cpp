@@ -19,8 +19,7 @@ std::string name_played(const Names& names, const SalvoResult& salvo, FlowId flo
   const Plant& plant = names.plant();
   if (flow >= plant.flows.size()) return kAdded;
   const std::string& source = plant.source_of(flow).name;
-  return names.flow_for(plant.flow_sources[flow], level) == flow ? source
-                                                                 : source + ':' + plant.flows[flow].level;
+  return names.flow_for(plant.flow_sources[flow], level) == flow ? source : name_with_level(plant, flow);
 }
 
 LevelRun run_of(const Names& names, const SalvoResult& salvo, const RouteResult& route,

@@ -22,6 +22,17 @@ std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
 
 }  // namespace
 
+std::string name_with_level(const Plant& plant, FlowId flow) {
+  std::string name = plant.source_of(flow).name + ':';
+  while (plant.source_ids.contains(name + plant.flows[flow].level)) name += ':';
+  return name + plant.flows[flow].level;
+}
+
+std::string_view without_colons(const Plant& plant, std::string_view start) {
+  while (start.ends_with(':') && !plant.source_ids.contains(std::string(start))) start.remove_suffix(1);
+  return start;
+}
+
 NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
   for (const auto& [name, id] : ids) {
     names_.emplace_back(name, letters_of(name));
@@ -86,7 +97,7 @@ Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string
     source_levels_.push_back(list_of(levels));
   }
   for (FlowId id = 0; id < plant.flows.size(); ++id)
-    quoted_flows_.push_back(quote(plant.source_of(id).name + ':' + plant.flows[id].level));
+    quoted_flows_.push_back(quote(name_with_level(plant, id)));
   for (const Destination& destination : plant.destinations) {
     quoted_destinations_.push_back(quote(destination.name));
     destination_fields_.push_back(fixed_fields(destination, plant));

@@ -10,6 +10,12 @@
 
 namespace fabric::api {
 
+// "cam1:audio2", with as many more colons as keep it from meaning another source.
+std::string name_with_level(const Plant& plant, FlowId flow);
+
+// The source's part of such a name, given all that is before its last colon.
+std::string_view without_colons(const Plant& plant, std::string_view start);
+
 class NameIndex {
  public:
   using Ids = std::unordered_map<std::string, std::uint32_t>;

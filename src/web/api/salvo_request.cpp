@@ -138,7 +138,7 @@ class Resolver {
                              (!source || (!is_exact(name) && is_exact(name.substr(0, colon))));
     if (names_level) {
       level = name.substr(colon + 1);
-      name = name.substr(0, colon);
+      name = without_colons(names_.plant(), name.substr(0, colon));
       source = names_.sources().find(name);
     }
     if (!source) return unknown(names_.sources(), name);

@@ -7,7 +7,10 @@ template <class FindSource>
 std::optional<FlowId> find_flow(const Plant& plant, const std::string& name, const std::string& essence,
                                 const FindSource& find_source) {
   const std::size_t colon = find_source(name) ? std::string::npos : name.rfind(':');
-  const std::optional<SourceId> source = find_source(name.substr(0, colon));
+  const std::optional<SourceId> source =
+      find_source(colon == std::string::npos
+                      ? name
+                      : std::string(api::without_colons(plant, std::string_view(name).substr(0, colon))));
   if (!source) return std::nullopt;
   for (const FlowId flow : plant.sources[*source].flows) {
     const std::string& level = plant.flows[flow].level;
@@ -32,7 +35,7 @@ std::optional<FlowId> OwnNames::flow_in_any_case(const std::string& name, const 
 
 std::string OwnNames::name_of(FlowId id, const std::string& essence) const {
   const std::string& source = plant().source_of(id).name;
-  return flow(source, essence) == id ? source : source + ':' + plant().flows[id].level;
+  return flow(source, essence) == id ? source : api::name_with_level(plant(), id);
 }
 
 FlowId OwnNames::flow_of_sender(const std::string& id) const {

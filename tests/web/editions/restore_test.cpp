@@ -286,6 +286,59 @@ TEST_F(RestoreAfterAChange, ARouteDoesNotMeanASourceThatIsNamedLikeItsLevel) {
             json::parse(R"({"video": "loses", "audio": "loses"})"));
 }
 
+class LevelNamedLikeASource : public Apply {
+ protected:
+  LevelNamedLikeASource()
+      : Apply(R"(
+    source = [{ name = "cam" }, { name = "desk", audio2 = "mono" }]
+    destination = [{ name = "mon1", node = "out1", route = "cam" }]
+  )") {}
+
+  void take_sound(const std::string& name) {
+    const json::object route{{"destination", "mon1"}, {"audio", name}};
+    const json::object body{{"id", std::to_string(++ids_)}, {"routes", json::array{route}}};
+    ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/salvos", body))), "\"accepted\"");
+    run(2s);
+  }
+
+  void edit(const std::string& from, const std::string& to) {
+    ASSERT_EQ(apply({{from, to}}), "\"accepted\"");
+    run(3s);
+  }
+
+  json::value sound_restored_from(const json::value& backup) {
+    take_sound("cam");
+    await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0", backup));
+    run(3s);
+    return get("/api/v1/destinations/mon1").at("active").at("audio");
+  }
+
+  const std::string without_ = R"({ name = "cam" })";
+  const std::string with_ = R"({ name = "cam" }, { name = "desk:audio2" })";
+};
+
+TEST_F(LevelNamedLikeASource, IsRestoredFromABackupThatHasBoth) {
+  take_sound("desk:audio2");
+  edit(without_, with_);
+  EXPECT_EQ(sound_restored_from(get("/api/v1/admin/backup")), "desk::audio2");
+}
+
+TEST_F(LevelNamedLikeASource, IsRestoredThoughThatWasAddedSince) {
+  take_sound("desk:audio2");
+  const json::value backup = get("/api/v1/admin/backup");
+  edit(without_, with_);
+  EXPECT_EQ(sound_restored_from(backup), "desk::audio2");
+}
+
+TEST_F(LevelNamedLikeASource, DoesNotStandInForOneThatHasBeenRemoved) {
+  edit(without_, with_);
+  take_sound("desk:audio2");
+  const json::value backup = get("/api/v1/admin/backup");
+  take_sound("cam");
+  edit(without_, without_);
+  EXPECT_EQ(sound_restored_from(backup), "cam");
+}
+
 TEST_F(ForcedRecovery, AnUndoDoesNotPassOverASalvoThatTheLogHadLost) {
   cut(first, "mon2", "cam3");
   lose_survivor();
