@@ -1,11 +1,15 @@
-# Saving a salvo again rebinds its spares (open)
+# Saving a salvo again rebound its spares
 
 Found by a model that tested the clients, and had written none of them.
 
-**How it shows.** A saved salvo names a spare, which is later given another stream. Firing it is rightly refused. But after an edit of any other row, it airs the new stream.
+**How it showed.** A saved salvo named a spare, which was later given another stream. Firing it was rightly refused. But after an edit of any other row, it aired the new stream.
 
-**Cause.** Each save notes the streams that all spares have then. The request has only names, so an edit looks the same as choosing that spare afresh.
+**Cause.** Each save noted the streams that all spares had then. The request has only names, so an edit looked the same as choosing that spare afresh.
 
-**Left to try.** Keeping the earlier streams would leave no way to save the new one under that name. The request must say which rows were chosen afresh, and the entry must store that. No fix was tried.
+**Fix.** The replica compares the routes with those that are saved, and the entry lists the spares that have no route in common. Only those take a new stream.
+So do all in a save of the current routes, or in one that changes nothing, which is how an operator accepts the new stream.
+An entry without the new fields replays as before. If the replica compared with an outdated revision, no spare takes a new stream.
 
-**Test.** `registry.SpareStreams.KnownIssue*` is expected to fail.
+**Cost.** A salvo keeps only digests, so an edit cannot tell which one was that spare's, and drops it. The salvo is then refused even if the spare gets its first stream back, until it is saved unchanged.
+
+**Tests.** `registry.SpareStreams.ItStillIsAfterAnEdit*` and `nmos_node.EditedSalvo`.

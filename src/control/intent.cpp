@@ -48,6 +48,8 @@ void encode(const Intent& intent, pb::Intent& out) {
                      out.set_routes(save.routes);
                      out.set_count(save.count);
                      if (save.revision) out.set_revision(*save.revision);
+                     if (save.edits) out.set_edits(*save.edits);
+                     out.mutable_afresh()->Assign(save.afresh.begin(), save.afresh.end());
                    },
                    [&](const ask::Drain& drain) {
                      out.set_note(drain.judged.objection);
@@ -77,8 +79,13 @@ Intent decode(const pb::Intent& intent) {
     case Verb::unlock:
       return ask::Unlock{};
     case Verb::save:
-      return ask::Save{subject, intent.note(), intent.routes(), intent.count(),
-                       intent.has_revision() ? std::optional(intent.revision()) : std::nullopt};
+      return ask::Save{subject,
+                       intent.note(),
+                       intent.routes(),
+                       intent.count(),
+                       intent.has_revision() ? std::optional(intent.revision()) : std::nullopt,
+                       intent.has_edits() ? std::optional(intent.edits()) : std::nullopt,
+                       {intent.afresh().begin(), intent.afresh().end()}};
     case Verb::erase:
       return ask::Erase{subject};
     case Verb::drain:

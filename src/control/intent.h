@@ -37,6 +37,11 @@ struct Save {
   std::string routes;  // JSON with names, so that they outlast an edit of the plant file
   std::uint32_t count = 0;
   std::optional<std::uint64_t> revision;  // that it must have now, or 0 if there must be none
+
+  // An edit gives no spare another stream, but for those that it has chosen `afresh`. They are known by
+  // comparing it with the revision that it `edits`. With none, every spare means the stream that it has.
+  std::optional<std::uint64_t> edits = 0;
+  std::vector<std::string> afresh = {};  // the keys of their inputs
 };
 
 struct Erase {

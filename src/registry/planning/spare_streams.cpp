@@ -63,8 +63,10 @@ std::string check_streams_meant(const Context& context, const SalvoRequest& requ
     const StreamTag carried = stream_after(context, request, flow);
     if (fire != nullptr &&
         is_saved_otherwise(context, context.state.library()->find(fire->name), flow, carried))
-      return fmt::format("{} has been given another stream since the salvo was saved; save it again",
-                         describe_flow(plant, flow));
+      return fmt::format(
+          "{} has been given another stream since the salvo was saved; save it again unchanged to mean that "
+          "one",
+          describe_flow(plant, flow));
     const std::string& sender = plant.source_of(flow).sender;
     if (route.tags[level] != kUntagged && route.tags[level] != carried &&
         (sender.empty() || sender == kAnySender))

@@ -45,7 +45,13 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
   saved.set_revision(revision_);
   saved.set_who(result.who);
   saved.set_time(epoch_ns(result.asked));
-  for (const auto& [key, tag] : input_tags()) saved.add_streams(pairing_of(key, tag));
+  const pb::Saved* edited = save.edits ? library_->find(save.name) : nullptr;
+  for (const auto& [key, tag] : input_tags()) {
+    const std::uint32_t pairing = pairing_of(key, tag);
+    if (edited == nullptr || std::ranges::count(edited->streams(), pairing) != 0 ||
+        (save.edits == edited->revision() && std::ranges::count(save.afresh, key) != 0))
+      saved.add_streams(pairing);
+  }
   Library library = *library_;
   refusal = library.put(std::move(saved));
   if (refusal.empty()) set_library(std::move(library));

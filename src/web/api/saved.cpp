@@ -38,6 +38,53 @@ boost::json::value routes_of(const pb::Saved& saved, const Names& names) {
   return with_lacking_levels_cleared(std::move(routes), names);
 }
 
+using SpareRoute = std::tuple<FlowId, DestinationId, std::size_t>;  // with the level
+
+std::set<SpareRoute> spares_in(const Plant& plant, const std::vector<RouteRequest>& routes) {
+  std::set<SpareRoute> spares;
+  for (const RouteRequest& route : routes) {
+    for (std::size_t level = 0; level < route.flows.size(); ++level) {
+      const FlowId flow = route.flows[level];
+      if (flow < plant.flows.size() && plant.is_open_spare(flow))
+        spares.emplace(flow, route.destination, level);
+    }
+  }
+  return spares;
+}
+
+bool are_alike(const std::vector<RouteRequest>& some, const std::vector<RouteRequest>& others) {
+  const auto by_destination = [](const std::vector<RouteRequest>& routes) {
+    std::multimap<DestinationId, Route> found;
+    for (const RouteRequest& route : routes) found.emplace(route.destination, route.flows);
+    return found;
+  };
+  return by_destination(some) == by_destination(others);
+}
+
+// Routes hold only names. So a spare is chosen afresh if none of its routes is as it was, or if the save has
+// no other purpose, since it changes nothing.
+void find_fresh_spares(const Front& front, SalvoRequest& request) try {
+  auto& save = std::get<ask::Save>(request.intent);
+  const Plant& plant = front.names->plant();
+  const auto library = front.registry.library();
+  const pb::Saved* saved = library->find(save.name);
+  const std::set<SpareRoute> spares = spares_in(plant, request.routes);
+  if (saved == nullptr || spares.empty()) return;
+  const std::vector<RouteRequest> before = read_routes(routes_of(*saved, *front.names), *front.names);
+  std::set<FlowId> afresh;
+  for (const SpareRoute& route : spares) afresh.insert(std::get<0>(route));
+  if (save.description != saved->description() || request.require_all != saved->require_all() ||
+      !are_alike(request.routes, before)) {
+    for (const SpareRoute& route : spares_in(plant, before)) {
+      if (spares.contains(route)) afresh.erase(std::get<0>(route));
+    }
+  }
+  save.edits = saved->revision();
+  for (const FlowId flow : afresh) save.afresh.push_back(input_key(plant, flow));
+} catch (const BadRequest&) {  // a restore can bring any routes, and a save must be able to replace them
+  std::get<ask::Save>(request.intent).edits.reset();
+}
+
 // A misspelt name is caught now, and not when the salvo is needed.
 void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
@@ -119,9 +166,11 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
   front.unless_resent(request, reply, [&] {
     if (!current.is_null()) {
+      asked.edits.reset();
       const std::vector<DestinationId> destinations = chosen_destinations(current, *front.names);
       return save_current(front, request, destinations, front.expecting(request, reply));
     }
+    find_fresh_spares(front, request);
     keep_given_routes(body.members["routes"], request);
     front.submit(request, reply);
   });

@@ -1,7 +1,6 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
-#include "tests/known_issue.h"
 #include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
@@ -107,8 +106,7 @@ TEST_F(SpareStreams, ASavedSalvoIsRefusedOneForAsLongAsItHasAnotherStream) {
   EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::accepted);
 }
 
-TEST_F(SpareStreams, KnownIssueItStillIsAfterAnEditThatLeavesThatRouteAlone) {
-  const KnownIssue issue("it airs the other stream");
+TEST_F(SpareStreams, ItStillIsAfterAnEditThatLeavesThatRouteAlone) {
   submit({.id = "save", .intent = ask::Save{.name = "show", .routes = "[]", .count = 1}});
   leave("mon1");
   connect("mon2", 2);
