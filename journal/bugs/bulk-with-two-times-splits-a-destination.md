@@ -7,7 +7,8 @@ Found by a model that tested NMOS and had written none of it.
 **Cause.** Each time is a salvo of its own, and the node kept a destination whole only against its own refusals.
 
 **Fix.** Every salvo of such a bulk is tried as a dry run before any is stored.
+That missed salvos which fit a link alone but not together, so they are then tried as one, at the last of their times.
 
-**Cost.** One more trip to the leader, for such bulks alone. They are still two salvos, so a lock or a loss that comes between them can stop one, as it can between their cuts.
+**Cost.** Two more trips to the leader, for such bulks alone. They are still two salvos, so a lock or a loss that comes between them can stop one, as it can between their cuts.
 
-**Test.** `nmos_node.ActiveSender`.
+**Tests.** `nmos_node.ActiveSender` and `NarrowLink`.

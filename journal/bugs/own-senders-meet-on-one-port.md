@@ -15,6 +15,11 @@ Senders of different essences still share a port, since their payload types tell
 
 **What the fix broke.** The next tester activated a playing sender again, once a lower port was free. It moved there, and another sender was then given the port that its receiver listened on. A sender now keeps its port.
 
-**Open.** Senders that are enabled together still meet, since only stored ports count. A node must also count its activations under way, and the leader its entries that are not yet applied. That was not tried.
+**Senders that were enabled together** still met, since only stored ports counted. There were four ways:
 
-**Test.** `nmos_node.SharedPorts`.
+- A patch that stated no port took the one that `/staged` showed, as if a controller had chosen it. It now moves on if that is taken. A node forgets which staged ports were stated when it restarts, and then keeps them all.
+- A node did not count its activations under way. It does now.
+- The leader did not count its entries under way. An activation now waits for one of another node that has its port. The nodes of a host share out the later ports, so it loses at most one race to each.
+- For a third party's take, the leader restated the port that `/active` showed, which made it a controller's own choice. It now sends `"auto"` unless a controller has stated that leg.
+
+**Tests.** `nmos_node.SharedPorts` and `PortsOfTwoNodes`, and `test_senders_that_one_salvo_enables*` in `nmos_registry.EndToEnd.Rules`.

@@ -137,8 +137,9 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   open(foreign, foreign.stream->flow(), binding);
 }
 
-void Inputs::name_sender(FlowId flow, const std::string& id) {
+void Inputs::name_sender(FlowId flow, const std::string& id, const std::string& description) {
   Foreign& foreign = flows_.at(flow);
+  foreign.description = description;
   if (std::exchange(foreign.sender_id, id) != id) foreign.own.clear();
 }
 
@@ -354,15 +355,20 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     return own == each.foreign->own.end() || abs(now - own->second.last) > kSenderGone;
   };
   const auto [first, end] = listeners_.equal_range(socket);
-  const bool is_anothers = !owns_it(listener) && std::any_of(first, end, [&](const auto& each) {
-    const Listener& other = each.second;
+  const bool may_be_renamed = !foreign.description.empty() && foreign.own.empty();
+  bool is_shared = false;
+  for (auto each = first; each != end && !owns_it(listener); ++each) {
+    const Listener& other = each->second;
     if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
         other.foreign->stream->sender_check || other.foreign->binding != foreign.binding)
-      return false;
-    return owns_it(other) || (&other > &listener && lacks_one(other));  // a newcomer is the latest id's
-  });
-  if (!is_anothers && (owns_it(listener) || lacks_one(listener))) foreign.own[listener.leg] = {sender, now};
-  return is_anothers;
+      continue;
+    if (!owns_it(other) && !(&other > &listener && lacks_one(other)))
+      continue;  // a newcomer is the latest id's
+    if (!may_be_renamed || other.foreign->description != foreign.description) return true;
+    is_shared = true;
+  }
+  if (!is_shared && (owns_it(listener) || lacks_one(listener))) foreign.own[listener.leg] = {sender, now};
+  return false;
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.

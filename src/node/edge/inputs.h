@@ -46,8 +46,9 @@ class Inputs {
   void recall(FlowId flow, Admissions admissions);
 
   // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was
-  // first heard on its port under another id.
-  void name_sender(FlowId flow, const std::string& id);
+  // first heard on its port under another id. But ids with the same `description`, unless that is empty,
+  // share a stream until each has its own.
+  void name_sender(FlowId flow, const std::string& id, const std::string& description);
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
@@ -79,6 +80,7 @@ class Inputs {
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
     std::string sender_id;
+    std::string description;
     std::map<std::uint8_t, Heard> own;  // what is taken for that sender, by leg
     std::optional<Pairing> pairing;     // as it was asked for, if only with itself
   };

@@ -82,6 +82,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
+  plan.undecided = plan.undecided || under_way_.contests_a_port(request);
   plan.moving =
       checker_.is_moving() || (is_small(request.routes.size()) ? rush_.is_near(context_.steady())
                                                                : rush_.is_near_flood(context_.steady()));

@@ -1,8 +1,25 @@
 #include "registry/planning/under_way.h"
 
+#include <fmt/format.h>
+
+#include "control/connection.pb.h"
 #include "control/setting.h"
 
 namespace fabric::registry {
+namespace {
+
+std::vector<std::string> ports_of(const SettingChange& change, bool only_automatic) {
+  pb::Connection connection;
+  if (!change.key.starts_with("sender ") || !connection.ParseFromString(change.value)) return {};
+  std::vector<std::string> ports;
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (connection.enabled() && leg.enabled() && (leg.automatic() || !only_automatic))
+      ports.push_back(fmt::format("{}:{}", leg.address(), leg.port()));
+  }
+  return ports;
+}
+
+}  // namespace
 
 void UnderWay::hold(const RouteRequest& route, FrameNumber place, bool immediate) {
   takes_[route.destination].push_back({&route, place, immediate});
@@ -52,10 +69,26 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
   }
 }
 
-void UnderWay::note_inputs(const SalvoRequest& request, int entries) {
+void UnderWay::note_settings(const SalvoRequest& request, int entries) {
   for (const SettingChange& change : request.settings) {
     if (is_input(change.key) && (inputs_[change.key] += entries) == 0) inputs_.erase(change.key);
+    for (const std::string& port : ports_of(change, false)) {
+      if (entries > 0) ports_.emplace(port, change.node);
+      if (entries < 0) ports_.erase(ports_.find({port, change.node}));
+    }
   }
+}
+
+bool UnderWay::contests_a_port(const SalvoRequest& request) const {
+  if (ports_.empty()) return false;
+  for (const SettingChange& change : request.settings) {
+    for (const std::string& port : ports_of(change, true)) {
+      for (auto each = ports_.lower_bound({port, ""}); each != ports_.end() && each->first == port; ++each) {
+        if (each->second != change.node) return true;
+      }
+    }
+  }
+  return false;
 }
 
 void UnderWay::note_locking(std::span<const DestinationId> destinations, int entries) {

@@ -29,8 +29,11 @@ class UnderWay {
 
   // While an entry that changes a spare's input is under way, nobody can say which stream a route to it
   // means.
-  void note_inputs(const SalvoRequest& request, int entries);
+  void note_settings(const SalvoRequest& request, int entries);
   bool changes_input(const std::string& key) const { return inputs_.contains(key); }
+
+  // Nor whether "auto" may give a sender the address and port which that entry gives to one of another node.
+  bool contests_a_port(const SalvoRequest& request) const;
 
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
@@ -49,7 +52,8 @@ class UnderWay {
   Reservations& reservations_;
   std::vector<boost::container::small_vector<Held, 1>> takes_;  // by destination
   std::set<DestinationId> swapping_;
-  std::map<std::string, int> inputs_;  // by key
+  std::map<std::string, int> inputs_;                         // by key
+  std::multiset<std::pair<std::string, std::string>> ports_;  // each with the node whose sender is to have it
   std::multiset<FlowId> spares_;
   std::map<DestinationId, int> locking_;  // kNoDestination stands for all third parties
 };

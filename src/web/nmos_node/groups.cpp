@@ -41,11 +41,14 @@ std::string place_of(const pb::Connection::Leg& leg) {
 
 void KeptGroups::add(const pb::Connection& connection, FlowId flow) {
   for (const pb::Connection::Leg& leg : connection.legs()) {
-    if (is_multicast(leg.address())) {
-      add(leg.address(), flow);
-    } else if (connection.enabled() && leg.enabled()) {
-      add(place_of(leg), flow);
-    }
+    if (is_multicast(leg.address())) add(leg.address(), flow);
+  }
+  add_ports(connection, flow);
+}
+
+void KeptGroups::add_ports(const pb::Connection& connection, FlowId flow) {
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (connection.enabled() && leg.enabled() && !is_multicast(leg.address())) add(place_of(leg), flow);
   }
 }
 

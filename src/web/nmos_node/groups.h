@@ -23,6 +23,7 @@ class KeptGroups {
 
   void add(const std::string& group, FlowId flow) { keepers_[group].insert(flow); }
   void add(const pb::Connection& connection, FlowId flow);
+  void add_ports(const pb::Connection& connection, FlowId flow);  // and none of its groups
 
   bool is_anothers(FlowId flow, const std::string& group) const;
 

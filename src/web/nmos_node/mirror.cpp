@@ -216,6 +216,7 @@ void Mirror::note_kept_groups() {
     for (const Record* record : {&end.active, end.pending ? &*end.pending : &end.active}) {
       if (record->salvo != 0) kept_groups_.add(record->connection, end.flow);
     }
+    if (end.asked) kept_groups_.add_ports(*end.asked, end.flow);
   }
   for (End& end : ends_) {
     const auto may_move = [&](const pb::Connection::Leg& leg) {
@@ -226,6 +227,16 @@ void Mirror::note_kept_groups() {
         std::ranges::any_of(end.active.connection.legs(), may_move))
       end.active.connection = made_up(end).connection;
   }
+}
+
+void Mirror::reserve_ports(End& sender, const pb::Connection& connection) {
+  sender.asked = connection;
+  kept_groups_.add_ports(connection, sender.flow);
+}
+
+void Mirror::release_ports(const std::vector<End*>& senders) {
+  for (End* sender : senders) sender->asked.reset();
+  if (!senders.empty()) note_kept_groups();
 }
 
 void Mirror::touch_receivers_of(FlowId flow, std::set<End*>& touched) {
@@ -310,7 +321,19 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
     const pb::Connection::Leg& held = legs[static_cast<int>(leg)];
     if (held.automatic() && held.address() == usual.address()) usual.set_port(held.port());
   }
-  while (is_port_taken(end, usual)) usual.set_port(usual.port() + 4);
+  while (feeds_an_input(usual)) usual.set_port(usual.port() + 4);
+  if (!is_port_taken(end, usual)) return usual;
+
+  // The nodes of one host share out the later ports, so that only the first is ever raced for.
+  std::uint32_t nodes = 0;
+  std::uint32_t place = 0;
+  for (const ProcessId id : present(plant().processes)) {
+    const Process& other = plant().processes[id];
+    if (id == self_) place = nodes;
+    if (id == self_ || (!other.flows.empty() && other.address == node().address)) ++nodes;
+  }
+  while (usual.port() / 4 % std::max(nodes, 1U) != place || is_port_taken(end, usual))
+    usual.set_port(usual.port() + 4);
   return usual;
 }
 

@@ -42,9 +42,11 @@ struct End {
 
   std::optional<boost::json::object> staged;  // once it has been patched
   SalvoKey staged_salvo = 0;                  // which activated it, unless it was patched since
+  std::set<std::size_t> unstated;  // a sender's legs whose address and port no such patch has stated
   // While they are only staged: that salvo and the last activation, as of the node's copy of them.
   std::optional<std::pair<SalvoKey, std::string>> copied;
-  bool busy = false;  // an activation or a cancel is on its way
+  bool busy = false;                    // an activation or a cancel is on its way
+  std::optional<pb::Connection> asked;  // a sender's, while that activation is
 
   bool is_sender() const { return kind == nmos::Kind::sender; }
   // Then the log does not keep them: those of a scheduled activation stay staged if that is cancelled.
@@ -105,6 +107,10 @@ class Mirror {
 
   // What "auto" stands for on a leg.
   pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
+
+  // A sender's ports count as kept from when it asks for them, until its activation has an answer.
+  void reserve_ports(End& sender, const pb::Connection& connection);
+  void release_ports(const std::vector<End*>& senders);
 
   // IS-04.
   boost::json::object resource(const End& end) const;

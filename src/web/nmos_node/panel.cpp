@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/input_stream.h"
 #include "plant/networks.h"
+#include "plant/sdp.h"
 #include "web/nmos_node/keys.h"
 
 namespace fabric::nmos_node {
@@ -20,6 +21,14 @@ Flows put_back_of(const Crosspoint& crosspoint) {
     if (flows[level] == (*crosspoint.active())[level]) flows[level] = kKeepFlow;
   }
   return flows;
+}
+
+// An SDP stands for one stream only if its host is known too: many senders write the same origin.
+std::string description_of(const pb::Connection& connection) {
+  const auto hears_any_host = [](const pb::Connection::Leg& leg) {
+    return leg.enabled() && (leg.source().empty() || leg.source() == kAnyHost);
+  };
+  return std::ranges::any_of(connection.legs(), hears_any_host) ? "" : connection.sdp();
 }
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
@@ -159,7 +168,9 @@ void Panel::apply(const std::string& key, PlantTime now) {
     spares_[flow].begins =
         values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
     spares_[flow].stored.tag = tag_of(found);
-    spares_[flow].stored.sender_id = latest_connection(found).peer();
+    const pb::Connection connection = latest_connection(found);
+    spares_[flow].stored.sender_id = connection.peer();
+    spares_[flow].stored.description = description_of(connection);
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -246,7 +257,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
     edges_.inputs().set_stream(flow, spare.captured.tag);
-    edges_.inputs().name_sender(flow, spare.captured.sender_id);
+    edges_.inputs().name_sender(flow, spare.captured.sender_id, spare.captured.description);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }

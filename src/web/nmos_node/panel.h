@@ -99,6 +99,7 @@ class Panel final : private AgentWatcher {
     edge::Binding binding;
     StreamTag tag = kUntagged;
     std::string sender_id;
+    std::string description;
   };
   struct Spare {
     Stream stored;

@@ -183,6 +183,30 @@ void check_hosts(Mirror& mirror, const End& end, const Offer& offer, const json:
   if (!refusal.empty() && std::ranges::none_of(legs, is_on)) throw BadRequest(refusal);
 }
 
+// A sender shows the port that "auto" would give it. Until it sends, another may be given that, and it moves
+// on unless a controller has stated it. Returns the legs for which none has.
+std::set<std::size_t> renew_ports(const Mirror& mirror, const End& sender, const json::object& patch,
+                                  json::array& legs) {
+  const Record& latest = sender.pending ? *sender.pending : sender.active;
+  std::set<std::size_t> unstated;
+  for (std::size_t index = 0; index < legs.size(); ++index) {
+    const bool was_unstated =
+        sender.is_only_staged()
+            ? sender.unstated.contains(index)
+            : latest.salvo == 0 || latest.connection.legs(static_cast<int>(index)).automatic();
+    json::object stated;
+    if (patch.contains("transport_params")) stated = patch.at("transport_params").at(index).get_object();
+    if (!was_unstated || stated.contains("destination_ip") || stated.contains("destination_port")) continue;
+    unstated.insert(index);
+    const pb::Connection::Leg usual = mirror.usual_leg(sender, index);
+    json::value& port = legs[index].at("destination_port");
+    if (!sender.active.connection.enabled() && port.is_int64() && !is_multicast(usual.address()) &&
+        text_of(legs[index].at("destination_ip")) == usual.address())
+      port = static_cast<std::int64_t>(usual.port());
+  }
+  return unstated;
+}
+
 }  // namespace
 
 Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
@@ -212,6 +236,8 @@ Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
     if (!changes.contains("transport_file"))
       offer = review_file(mirror, end, staged_json(mirror, end), patched.staged);
     check_hosts(mirror, end, offer, changes, patched.staged);
+  } else {
+    patched.unstated = renew_ports(mirror, end, changes, patched.staged["transport_params"].get_array());
   }
   patched.staged.erase("activation");
   return patched;

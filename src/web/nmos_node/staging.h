@@ -23,6 +23,7 @@ struct Activation {
 struct Patched {
   boost::json::object staged;  // without its activation
   Activation activation;
+  std::set<std::size_t> unstated = {};  // as in an End
 };
 
 inline boost::json::value or_null(std::string_view text) {

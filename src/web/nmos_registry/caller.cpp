@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 
 #include "plant/sdp.h"
+#include "plant/units.h"
 #include "web/api/json_text.h"
 #include "web/nmos/ids.h"
 #include "web/nmos_node/activation.h"
@@ -96,6 +97,16 @@ bool enable_if_all_are_off(json::value& legs) {
   if (!legs.is_array() || !std::ranges::all_of(legs.get_array(), is_off)) return false;
   for (json::value& leg : legs.get_array()) leg.get_object()["rtp_enabled"] = true;
   return true;
+}
+
+// Another sender may have been given the port that this one shows.
+void leave_ports_to_node(json::value& legs, const std::set<std::size_t>& stated) {
+  for (std::size_t index = 0; legs.is_array() && index < legs.get_array().size(); ++index) {
+    json::object* leg = legs.get_array()[index].if_object();
+    const json::value* address = leg != nullptr ? leg->if_contains("destination_ip") : nullptr;
+    if (address == nullptr || !address->is_string() || stated.contains(index)) continue;
+    if (!is_multicast(std::string(address->get_string()))) (*leg)["destination_port"] = "auto";
+  }
 }
 
 web::Request patch(const json::object& body) {
@@ -203,8 +214,10 @@ void Caller::start_sender(const ForwardedRequest& forwarded) {
   const auto go_on = [this, forwarded](const http::Result& result) {
     if (succeeded(result)) return fetch_sdp(forwarded);
     Called failed = failure_of("the source's node", result);
-    // The call for another receiver may be enabling it.
-    if (failed.failure.ends_with(nmos_node::kChangeOnItsWay)) failed.refused = false;
+    // The call for another receiver may be enabling it, or another sender.
+    if (failed.failure.ends_with(nmos_node::kChangeOnItsWay) ||
+        failed.failure.ends_with(nmos_node::kGroupJustTaken))
+      failed.refused = false;
     forwarded.done(failed);
   };
   send(forwarded, sender + "/active", {.method = "GET"}, true,
@@ -213,6 +226,7 @@ void Caller::start_sender(const ForwardedRequest& forwarded) {
          const bool had_a_leg = !enable_if_all_are_off(legs);
          if (!succeeded(result) || (member(result, "master_enable") == true && had_a_leg))
            return go_on(result);
+         leave_ports_to_node(legs, forwarded.device.stated_legs);
          send(forwarded, sender + "/staged",
               patch({{"master_enable", true},
                      {"receiver_id", member(result, "receiver_id")},

@@ -36,6 +36,8 @@ struct StaleSigns {
 struct Device {
   std::vector<std::string> apis;  // its Connection API, on each of its networks; each ends in a slash
   std::function<bool(std::string_view)> may_follow;  // as in WebCall
+  std::set<std::size_t> stated_legs =
+      {};  // of the plant's sender that it is to have: those not left to "auto"
 };
 
 // It calls whatever it is given. Its user checks the addresses.

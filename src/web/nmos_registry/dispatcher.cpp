@@ -1,6 +1,7 @@
 #include "web/nmos_registry/dispatcher.h"
 
 #include "control/timing.h"
+#include "web/nmos_node/keys.h"
 #include "web/nmos_registry/third_parties.h"
 
 namespace fabric::nmos {
@@ -148,11 +149,22 @@ void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
       if (!again) strays_.erase(found);
     });
   };
-  caller_->put_right(device_of(receiver), last, {instants_before(last), was_left}, kGiveUp, done, stray.halt);
+  caller_->put_right(device_of(receiver, last), last, {instants_before(last), was_left}, kGiveUp, done,
+                     stray.halt);
 }
 
-Device Dispatcher::device_of(const stored::Resource& receiver) const {
-  return {connection_apis(context_.plant, finder(ledger_), receiver), within_networks(context_.plant)};
+Device Dispatcher::device_of(const stored::Resource& receiver, const stored::Order& order) const {
+  const Plant& plant = context_.plant;
+  Device device{connection_apis(plant, finder(ledger_), receiver), within_networks(plant)};
+  const FlowId flow = flow_of(*names_, order, receiver.essence());
+  if (flow >= plant.flows.size()) return device;
+  const auto& settings = context_.state.settings().of(plant.processes[plant.flows[flow].node].name);
+  const pb::Connection sender =
+      nmos_node::latest_connection(find_setting(settings.by_key, nmos_node::sender_key(plant, flow)));
+  for (int leg = 0; leg < sender.legs_size(); ++leg) {
+    if (!sender.legs(leg).automatic()) device.stated_legs.insert(leg);
+  }
+  return device;
 }
 
 void Dispatcher::consider(const stored::Resource& receiver) {
@@ -182,7 +194,12 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
   if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
-  if (now > time_of(order) + kLastAnswer)
+  // An end that is away counts as a refusal, unless the device may have the take and cut alone.
+  const bool is_away = !ledger_.find(receiver.id()) || (!order.own_sender() && !order.sender().empty());
+  const bool is_final = is_away && !attempt.may_have_it &&
+                        !left_by_leaders_.contains({receiver.id(), order.sender()}) &&
+                        is_too_late_to_repeat(order, 0ns) && stops_all(order, {});
+  if (is_final || now > time_of(order) + kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
@@ -235,7 +252,7 @@ void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const
 }
 
 void Dispatcher::call(const stored::Resource& receiver, const stored::Order& order, Attempt& attempt) {
-  const Device device = device_of(receiver);
+  const Device device = device_of(receiver, order);
   const std::string servers = server_of(device.apis.front()) + ' ' + server_of(order.manifest());
   const auto known = calls_to_.find(servers);
   const std::size_t open = known == calls_to_.end() ? 0 : known->second;

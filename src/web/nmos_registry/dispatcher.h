@@ -59,7 +59,7 @@ class Dispatcher {
   void consider(const stored::Resource& receiver);
   void note_change_of_leader();
   void put_right(const stored::Resource& receiver, Stray& stray);
-  Device device_of(const stored::Resource& receiver) const;
+  Device device_of(const stored::Resource& receiver, const stored::Order& order) const;
   std::set<PlantTime> instants_before(const stored::Order& order) const;
   void forget_stray(const std::string& receiver);
   bool may_displace(const stored::Order& later);

@@ -1,8 +1,10 @@
 """What the console says is so: its banners, its account of a salvo, and its lists."""
+import json
 import unittest
 
 from as_shown import HOLD
 from in_a_hurry import NO_ANSWER
+from known_issue import known_issue
 from only_what_was_chosen import WithSaved
 from running_plant import wait_until
 from with_console import PLANT_FILE, WithConsole, named
@@ -123,6 +125,24 @@ class ChangedPlant(WithConsole):
         self.page.take()
         self.plant.wait_for("mon1", video="cam2")
         self.assertIsNotNone(self.page.run("return deadlines[0]"))
+
+
+class AddedReplica(WithConsole):
+    edits = {"reg{1..3}": "{reg1,reg2,reg3}"}
+
+    @known_issue("the page's policy forbids it")
+    def test_known_issue_an_open_page_can_ask_it(self) -> None:
+        self.open()
+        edited = self.plant.dir / "edited.toml"
+        edited.write_text(self.plant.plant_file.read_text().replace("reg3", "reg4"))
+        command = ("apply", str(edited), "--timeout", "30")
+        wait_until(lambda: self.plant.fabric(*command).returncode == 0, "it is applied")
+        self.page.see(".registry span", "reg4")
+        listed = json.loads((self.plant.dir / "plant.json").read_text())["processes"]
+        url = next(each["url"] for each in listed if each["name"] == "reg4")
+        self.page.run(f"return fetch('{url}/readyz', {{ mode: 'no-cors' }}).then(() => 1, () => 0)")
+        breaches = [each for each in self.page.errors() if url in each]
+        self.assertEqual(breaches, [], "the page's policy forbids it")
 
 
 if __name__ == "__main__":

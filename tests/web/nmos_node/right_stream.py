@@ -2,6 +2,7 @@
 import itertools
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from editions import Applying
@@ -32,6 +33,17 @@ class Receiving(Keeping, Applying):
 
     def ports_of(self, sender: str) -> list[int]:
         return [leg["destination_port"] for leg in self.get(sender + "/active")["transport_params"]]
+
+    def bulk(self, bulk: Any) -> Any:
+        """Asks again while the plant has no contact, as `patch` does."""
+        replies: list[Any] = []
+
+        def answered() -> bool:
+            replies[:] = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)
+            return replies[0] != 503 and all(each["code"] != 503 for each in replies[1])
+
+        wait_until(answered, "the node has a lease")
+        return replies[1]
 
     def spare_of(self, destination: str) -> str:
         wait_until(lambda: "spare" in str(self.plant.wanted()[destination]["audio"]), "the replica shows it")
@@ -82,7 +94,6 @@ class SharedPorts(Receiving):
         self.patch(self.sender("cam2 audio"), {"master_enable": False, "activation": NOW})
         self.assertEqual(self.enable("small audio"), ports[2], "it has left its receivers")
 
-    @known_issue("they share a port")
     def test_two_that_are_enabled_together_do_too(self) -> None:
         names, patch = ("cam1 video", "small video"), {"master_enable": True, "activation": NOW}
         bulk = [{"id": self.resource("senders", name)["id"], "params": patch} for name in names]
@@ -92,7 +103,14 @@ class SharedPorts(Receiving):
             return status == 200 and all(each["code"] == 200 for each in replies)
 
         wait_until(are_enabled, "both are enabled")
-        self.assertEqual(len({self.ports_of(self.sender(name))[0] for name in names}), 2, "they share a port")
+        self.assertEqual(len({self.ports_of(self.sender(name))[0] for name in names}), 2)
+
+    def test_so_do_two_that_were_staged_first(self) -> None:
+        senders = [self.sender(f"{name} audio") for name in ("spare1", "spare2")]
+        for patch in ({"master_enable": True}, {"activation": NOW}):
+            for sender in senders:
+                self.patch(sender, patch)
+        self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), 2)
 
     def test_a_sender_keeps_off_the_port_of_another_nodes_output(self) -> None:
         sender = self.sender("cam2 video")
@@ -108,6 +126,26 @@ class SharedPorts(Receiving):
         self.plant.take("speaker", "visitor", force=True)
         with sending(250, lambda n: [(rtp(97, n, 192 * n, bytes([0x11]) * 1152), ("127.0.0.1", port))]):
             self.hear(0x11)
+
+
+class PortsOfTwoNodes(Receiving):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        return "allow_faults = true\n" + plant
+
+    def test_senders_that_are_enabled_at_once_get_their_own(self) -> None:
+        senders = [self.sender(f"{name} audio") for name in ("cam1", "cam2", "spare1", "spare2")]
+        patch = {"master_enable": True, "activation": NOW}
+
+        def enable(sender: str) -> None:
+            wait_until(lambda: request("PATCH", sender + "/staged", patch)[0] == 200, "it is enabled")
+
+        for name in ("cam1 video", "locked video"):  # so both nodes are ready
+            enable(self.sender(name))
+        self.plant.slow_down_disks(200, 2)
+        with ThreadPoolExecutor(len(senders)) as pool:
+            list(pool.map(enable, senders))
+        self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), len(senders))
 
 
 class NextSender(Receiving):
@@ -145,14 +183,95 @@ class EarlierSender(Receiving):
 
 
 class RenamedSender(Receiving):
-    @known_issue("it is silent")
-    def test_it_plays_under_its_new_id_while_another_receiver_has_the_old(self) -> None:
+    def test_it_plays_under_its_new_id_until_that_has_a_stream_of_its_own(self) -> None:
         leg = ("127.0.0.1", free_port())
         with tone(0x11, leg):
             self.join("single", leg)
-            self.plant.wait_for("single", audio=self.spare_of("single"))
+            first = self.spare_of("single")
+            self.plant.wait_for("single", audio=first)
             self.join("speaker", leg)
+            self.hear(0x11)
+            with tone(0x22, leg):
+                self.hear(0x22)
+                self.assertNotIn(0x11, self.heard())
+            self.assertNotIn(0x11, self.heard())
+            self.take("speaker", first)
+            self.hear(0x11)
+
+
+class RenamedFromAnyHost(Receiving):
+    @known_issue("it is silent")
+    def test_it_plays_under_its_new_id_while_another_receiver_has_the_old(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            self.join("single", leg, sdp)
+            self.plant.wait_for("single", audio=self.spare_of("single"))
+            self.join("speaker", leg, sdp)
             self.assertIn(0x11, self.heard() | self.heard(), "it is silent")
+
+
+class EditedSalvo(Receiving):
+    def fires_after_a_save(self, **sources: str) -> bool:
+        def ask(method: str, path: str, **body: Any) -> Any:
+            body["id"] = str(uuid.uuid4())
+            wait_until(lambda: self.plant.call(method, path, body)[0] < 500, "it has a verdict")
+            return self.plant.call(method, path, body)[1]
+
+        routes = [{"destination": name, "audio": source} for name, source in sources.items()]
+        self.assertEqual(ask("PUT", "/api/v1/saved/show", routes=routes)["outcome"], "accepted")
+        wait_until(lambda: self.plant.get("/api/v1/saved/show")["routes"] == routes, "the replica has it")
+        return "another stream" not in str(ask("POST", "/api/v1/saved/show/fire", dry_run=True, force=True))
+
+    def renew_spare(self) -> None:
+        self.take("speaker", "cam1")
+        source = "/api/v1/sources?name=spare1"
+        wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
+        self.join("speaker", ("127.0.0.1", free_port()))
+        self.assertEqual(self.spare_of("speaker"), "spare1")
+
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        plant = plant.replace("spare = true, data", "spare = true, audio = false, data")
+        return plant.replace("spare{1..2}", "spare1")
+
+    def test_a_spare_means_its_new_stream_only_if_it_is_chosen_afresh(self) -> None:
+        self.join("speaker", ("127.0.0.1", free_port()))
+        self.assertTrue(self.fires_after_a_save(single="spare1", far="cam1"))
+        self.assertTrue(self.fires_after_a_save(single="spare1", far="cam2"))
+        self.renew_spare()
+        self.assertFalse(self.fires_after_a_save(single="spare1", far="cam1"))
+        self.assertFalse(self.fires_after_a_save(single="spare1", far="spare1"))
+        self.assertTrue(self.fires_after_a_save(single="spare1", far="spare1"), "it is saved unchanged")
+        self.renew_spare()
+        self.assertTrue(self.fires_after_a_save(speaker="spare1"))
+
+
+class NarrowLink(Receiving):
+    @classmethod
+    def edited(cls, plant: str) -> str:
+        """There is room for cam1, and for either level of cam2."""
+        narrow = '{ a = "in", b = "red", plane = "red", capacity = "9Mbit/s" },'
+        plant = plant.replace("reg3,in,out", "reg3,out").replace("link = [", "link = [" + narrow)
+        return plant.replace("width = 32, height = 18", "width = 96, height = 48")
+
+    def verdicts(self, **seconds: int) -> list[bool]:
+        """Whether each of those levels of mon2 could be scheduled for cam2."""
+        bulk = [
+            {
+                "id": self.resource("receivers", f"mon2 {level}")["id"],
+                "params": self.to(f"cam2 {level}", in_seconds(each)),
+            }
+            for level, each in seconds.items()
+        ]
+        codes = [each["code"] for each in self.bulk(bulk)]
+        for level in seconds:
+            self.patch(self.receiver(f"mon2 {level}"), CANCEL)
+        return [code == 202 for code in codes]
+
+    def test_a_bulk_whose_two_times_fit_only_apart_switches_neither_level(self) -> None:
+        wait_until(lambda: self.verdicts(video=900) + self.verdicts(audio=990) == [True] * 2, "each fits")
+        self.assertEqual(self.verdicts(video=900, audio=990), [False] * 2)
 
 
 class BarredSender(Receiving):
@@ -213,28 +332,17 @@ class ActiveSender(Receiving):
         file = self.sender("locked video") + "/transportfile"
         wait_until(lambda: "colorimetry=BT2020" in self.get(file), "its sender states it")
 
-    def verdicts(self, bulk: Any) -> Any:
-        """Asks again while the plant has no contact, as `patch` does."""
-        replies: list[Any] = []
-
-        def answered() -> bool:
-            replies[:] = request("POST", f"{self.url('out')}{CONNECTION}/bulk/receivers", bulk)
-            return replies[0] != 503 and all(each["code"] != 503 for each in replies[1])
-
-        wait_until(answered, "the node has a lease")
-        return replies[1]
-
     def test_a_bulk_with_two_times_keeps_a_destination_whole(self) -> None:
         wait_until(lambda: self.plant.get("/api/v1/sources?name=guest")[0]["status"] == "absent", "it shows")
         patches = {"audio": self.to("guest audio", in_seconds(900)), "video": self.to(None, in_seconds(990))}
         ids = {level: self.resource("receivers", f"mon2 {level}")["id"] for level in patches}
         bulk = [{"id": ids[level], "params": patch} for level, patch in patches.items()]
-        audio, video = self.verdicts(bulk)
+        audio, video = self.bulk(bulk)
         self.patch(self.receiver("mon2 video"), CANCEL)
         self.assertEqual(audio["code"], 500, audio)
         self.assertGreaterEqual(video["code"], 400, "its picture is switched")
         bulk[0]["params"] = self.to("cam1 audio", in_seconds(900))
-        replies = self.verdicts(bulk)
+        replies = self.bulk(bulk)
         for level in patches:
             self.patch(self.receiver(f"mon2 {level}"), CANCEL)
         self.assertEqual([each["code"] for each in replies], [202, 202], replies)

@@ -181,6 +181,11 @@ class Waiting(Takes):
         self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
         self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
 
+    def test_a_receiver_that_stays_away_stops_a_salvo_that_requires_all(self) -> None:
+        salvo = self.take("cam1", frame=self.frame_in(4), require="all")
+        self.leave()
+        self.assertTrue(self.is_stopped(salvo))
+
     def test_a_refusal_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [400]
         salvo = self.take("mic", frame=self.frame_in(4), require="all")
@@ -479,6 +484,14 @@ class Rules(Takes):
         wait_until(lambda: call("PATCH", f"{end}/staged", params)[0] == 200, "they are staged")
         self.handed_over(self.take("cam1", frame=self.frame_in(4)))
         self.assertIn("m=audio 5004 ", self.box.patches(self.speaker)[0]["transport_file"]["data"])
+
+    def test_senders_that_one_salvo_enables_get_ports_of_their_own(self) -> None:
+        other = self.add("receiver", devices.receiver("other", self.device))
+        routes = [{"destination": "speaker", "source": "cam1"}, {"destination": "other", "source": "cam2"}]
+        self.handed_over(self.plant.post({"id": "both", "frame": self.frame_in(4), "routes": routes})[1])
+        wait_until(lambda: bool(self.box.patches(other)), "the other is given its take")
+        files = [self.box.patches(each)[0]["transport_file"]["data"] for each in (self.speaker, other)]
+        self.assertEqual(len({file.split("m=audio ")[1].split()[0] for file in files}), 2)
 
     def test_a_sender_whose_legs_are_all_off_is_given_them(self) -> None:
         node = self.plant.processes["in"]["url"]
