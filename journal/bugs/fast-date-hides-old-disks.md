@@ -11,4 +11,5 @@ An entry that is dated ahead no longer passes for proof that a sitting is open. 
 
 **Test.** `registry.SetBack.OldDisksAreNoticedAfterwards`.
 
-**A lead.** `has_opened_between` still reads ids as dates. By reading, a lock that is taken between such a return and its node's first report would not outlast the recovery.
+**What a second model found, by reading.** `has_opened_between` still read ids as dates, so a lock that was taken between such a return and its node's first report did not outlast the recovery.
+The leader now goes by the sitting of the lock's own entry, and by dates only once that record has gone: `SetBack.ALockThatIsTakenBeforeTheyAreNoticed*`.

@@ -13,7 +13,11 @@ The node's note of what aired marks withdrawals too, so one that had aired is `u
 
 **Tests.** `registry.SetBack.ALockLeavesATakeThatCutBeforeThePowerWent` and `ALockStopsATakeThatItsDeadNodeNeverAired`.
 
-**What is left.** A cue that is now far ahead is withdrawn by the lock's own entry, and never closes, so its node starts on the earlier source: `SetBack.KnownIssueALockLeavesSuchACueToo`.
-By reading, so does a part of an all-or-nothing salvo.
+**Cues, cancels and whole salvos.** That left out three cases. A lock's own entry withdrew a cue that was now far ahead, a cancel's withdrew any such take, and an all-or-nothing salvo did not wait.
+`StrandedTakes::may_have_aired` now decides all three. The leader makes such a cancel `near`, and lists such a cue as `closing` in the lock's `heard`, which no earlier entry does.
+No part of a whole salvo is brought forward while it waits. The tests are `SetBack.ALockLeavesSuchACueToo`, `ACancelLeaves*` and `WholeSalvoSetBack`.
 
-**Untried.** Close a cue that was asked for after the lock's date. Let `can_wait_whole` count a stranded take as due, once nothing can bring the salvo's other parts forward meanwhile.
+**What is left.** If the jump is shorter than the cue had waited, and no replica saw its frame come, nothing in the registry shows that the time went back past it: `HalfMinuteSetBack.KnownIssue*`.
+Only the node knows, and by then the take is withdrawn. By reading, a cancel of a salvo with a third party's take is also as before, since one that is `near` would leave that take to cut.
+
+**Rejected.** Closing every cue whose node is away. No cancel could then be confirmed while a node is down.

@@ -6,8 +6,12 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `Adoption::may_have_cut_until` holds that nothing can have cut later than the present time.
 
-**Fix.** It goes by the node's last cut alone, for a salvo that was asked for at a time that is still to come. Only entries with `heeds_set_back` do so, and older ones replay as before.
+**Fix.** It goes by the node's last cut alone. Only entries with `heeds_set_back` do so, and older ones replay as before.
 
-**Test.** `registry.SetBack.ARecoveryDoesNotCancelACueThatIsOnAir`.
+**Wrong guess.** It first did so only for a salvo that was asked for at a time that is still to come. A second model saw that a recovery can be dated between the request and the frame.
 
-**Leads.** By reading, a recovery that is dated between the cue's request and its frame still says `cancelled`. `abandon_removed` judges by the date too.
+**Cost.** Until the old time comes again, a cue that a lost entry had cancelled can be `unconfirmed`.
+
+**Tests.** `registry.*SetBack.ARecoveryDoesNotCancelACueThatIsOnAir`.
+
+**A lead.** `abandon_removed` judges by the date too.

@@ -6,7 +6,9 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `Crosspoint::starts_on` asks only whether the frame has come.
 
-**Untried.** In a node's first push, mark an unforced take that is not known to have aired as closing, if its source is absent and the earlier one is present. The node then starts on it only if its own note says that it aired.
-That is safe only if the replica was up at the take's frame, or has long been up. A node that has just started reports its own flows as absent, so those must not count.
+**Fix.** A node's first push marks an unforced take as closing, if it has come due, its source is absent, and the earlier one is present. The node then starts on it only if its own note, or a replica, says that it aired.
+Otherwise it misses, and fails as any take of an absent source does.
 
-**Test.** `registry.DeadNode.KnownIssueItsCueOfAnAbsentSourceFails`.
+**Tests.** `registry.DeadNode.ItsCueOfAnAbsentSourceFails` and `ATakeThatHadCutStaysThoughItsSourceHasSinceGone`.
+
+**What is left.** A node that has just started reports its own sources as absent, and a replica that has just started knows of none. Neither counts, or a plant that starts would air its earlier routes: `DeadNode.KnownIssueItsCue*`.

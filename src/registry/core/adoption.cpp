@@ -120,6 +120,16 @@ void add_headings(const State& state, const pb::Holdings& held, pb::AdoptEntry& 
                    [](const pb::Record* a, const pb::Record* b) { return a->entry() < b->entry(); });
 }
 
+// The entry of each, by when it was asked for.
+std::map<PlantTime, Revision> locks_on_record(const State& state) {
+  std::map<PlantTime, Revision> locks;
+  const History::Records& records = state.history().records();
+  for (std::size_t i = records.first(); i < records.end(); ++i) {
+    if (records[i]->result.verb == Verb::lock) locks[records[i]->result.asked] = records[i]->entry;
+  }
+  return locks;
+}
+
 }  // namespace
 
 const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node) {
@@ -149,12 +159,20 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_dates_locks(true);
   entry.set_heeds_set_back(true);
   entry.set_stops_rejected(true);
+  // Dates tell only once a lock's record has gone, since the time may have gone back.
+  std::optional<std::map<PlantTime, Revision>> locks;
+  const auto is_in_later_sitting = [&](PlantTime asked) {
+    if (!locks) locks = locks_on_record(state);
+    const auto found = locks->find(asked);
+    return found != locks->end() ? sittings.of(found->second) > held.sitting()
+                                 : sittings.has_opened_between(held.sitting(), asked);
+  };
   for (const pb::Timeline& timeline : held.timelines()) {
     if (!lead.covers(timeline) || !fits_node(plant, node, timeline)) continue;
     leave_out_removed(plant, *entry.add_timelines() = timeline);
     // A registry that has gone back takes locks until it hears the node, though it gives it none.
     const auto& lock = state.timeline(timeline.destination()).lock;
-    if (lead.is_in_all() && lock && sittings.has_opened_between(held.sitting(), decode_time(lock->since())))
+    if (lead.is_in_all() && lock && is_in_later_sitting(decode_time(lock->since())))
       entry.add_relocked(timeline.destination());
   }
   for (const pb::NewFrame& each : held.new_frames()) {

@@ -124,6 +124,7 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   entry.set_reach_by(salvo.binds_from());
   if (verb_of(request.intent) == Verb::lock) {
     note_heard(context_, destinations, salvo);
+    note_what_may_have_aired(destinations, salvo);
   } else if (verb_of(request.intent) == Verb::unlock) {
     std::vector<DestinationId> own = destinations;  // it concerns no other node
     std::erase(own, kNoDestination);
@@ -140,6 +141,20 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
     if (!holds) advance_change();
   };
   if (!propose(entry, finish)) finish();
+}
+
+// A cue that cut before the time went back looks as if it could still be withdrawn.
+void Leader::note_what_may_have_aired(std::span<const DestinationId> locked, pb::SalvoEntry& lock) const {
+  for (const DestinationId id : locked) {
+    if (id == kNoDestination) continue;
+    for (const Take& take : context_.state.timeline(id).takes) {
+      if (take.immediate || !may_have_aired(id, take)) continue;
+      pb::TakeReport& heard = *lock.add_heard();
+      heard.set_destination(id);
+      heard.set_key(take.key);
+      heard.set_state(static_cast<std::uint32_t>(TakeState::closing));
+    }
+  }
 }
 
 // A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.

@@ -22,6 +22,7 @@ class Reconciler {
     leader.is_out_of_order = [this, &under_way](DestinationId id) {
       return stranded_.is_out_of_order(id, under_way.is_changing(id));
     };
+    leader.may_have_aired = std::bind_front(&StrandedTakes::may_have_aired, &stranded_);
   }
 
   void on_news() { news_ = true; }

@@ -39,6 +39,27 @@ bool StrandedTakes::has_been_due(DestinationId destination, const Take& take) co
          is_stranded(destination, take);
 }
 
+bool StrandedTakes::may_have_aired(DestinationId destination, const Take& take) const {
+  const Destination& spec = context_.plant.destinations[destination];
+  const PlantTime due = due_at(spec, take.place);
+  const PlantTime ahead = context_.time() + kLeastJump;
+  if (due <= ahead || take.yields) return false;
+  if (take.aired || context_.evidence.takes().is_due_again(spec.node, destination, take.key)) return true;
+  if (has_had_its_say(spec.node)) return false;
+  const JumpBack& logged = context_.sittings.reached().jump;
+  if (is_stranded(destination, take) || (take.entry <= gone_back_after_ && due <= gone_back_from_) ||
+      (take.entry <= logged.after && due <= logged.from + timing::kContact))
+    return true;
+  const auto salvo = context_.state.history().record(take.key);
+  return salvo && salvo->result.asked > ahead;
+}
+
+// Since the last jump. A node that has restarted can tell only once it has its routes.
+bool StrandedTakes::has_had_its_say(ProcessId node) const {
+  const LatestReport& said = context_.evidence.of(node);
+  return reports_.is_current(node) && said.revision > 0 && said.proved + kTimeToHear >= nodes_heard_by_;
+}
+
 bool StrandedTakes::is_ahead(ProcessId node) const {
   return context_.evidence.takes().passed_by(node) > context_.time() + kLeastJump &&
          reports_.is_current(node);
@@ -110,7 +131,9 @@ void StrandedTakes::look_for_stranded() {
   if (!ready.empty()) next_search_ = now + NodeReports::kProbeRepeat;  // others may wait behind these
   for (const auto& [key, destinations] : ready) {
     const auto salvo = context_.state.history().record(key);
-    if (salvo && !held.contains(key) && !amendments_.has(key) && !stops_.is_stopping(*salvo) &&
+    if (!salvo || (salvo->closes_whole && !salvo->closed_by.empty() && !has_partly_aired(salvo->result)))
+      continue;
+    if (!held.contains(key) && !amendments_.has(key) && !stops_.is_stopping(*salvo) &&
         !amendments_.are_many())
       bring_forward(key, destinations);
   }

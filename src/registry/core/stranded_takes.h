@@ -19,6 +19,9 @@ class StrandedTakes {
   bool is_stranded(DestinationId destination, const Take& take) const;
   bool has_been_due(DestinationId destination, const Take& take) const;
 
+  // Whether its node has said that it aired the take before the time went back, or may yet say so.
+  bool may_have_aired(DestinationId destination, const Take& take) const;
+
   // Whether a take that was planned now could get a place before one that came first.
   bool is_out_of_order(DestinationId destination, bool is_changing);
   void forget() {
@@ -28,6 +31,7 @@ class StrandedTakes {
 
  private:
   bool is_ahead(ProcessId node) const;
+  bool has_had_its_say(ProcessId node) const;
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
 

@@ -39,14 +39,13 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const PlantTime due = due_at(destination, take->frame);
     // A lock leaves a slow node the later frame that it was first given.
     const bool is_renamed = salvo.locks.empty() ? take->frame != take->place : take->reschedules > 0;
-    const bool is_stranded = stranded_.is_stranded(id, *take);
-    const bool still_ahead =
-        (is_renamed && due >= reachable) || is_stranded || left_stranded_.contains({salvo.key, id});
+    const bool still_ahead = (is_renamed && due >= reachable) || stranded_.is_stranded(id, *take) ||
+                             left_stranded_.contains({salvo.key, id});
     const bool stands = can_be_settled(said) && said != TakeState::unknown;
     bool left_to_node = false;
     if (stands) {
       settler_.hurry();
-    } else if (is_stranded && can_wait && said == TakeState::accepted && may_have_aired(id, *take)) {
+    } else if (can_wait && said == TakeState::accepted && stranded_.may_have_aired(id, *take)) {
       left_to_node = true;
       left_stranded_.emplace(salvo.key, id);
     } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
@@ -89,13 +88,6 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   amendments_.propose(entry);
 }
 
-// Before the time went back. A node that has restarted can tell only once it has its routes.
-bool Withdrawer::may_have_aired(DestinationId id, const Take& stranded) const {
-  const ProcessId node = context_.plant.destinations[id].node;
-  return !reports_.is_current(node) || context_.evidence.of(node).revision == 0 ||
-         context_.evidence.takes().is_due_again(node, id, stranded.key);
-}
-
 // Whether a whole salvo can wait for a silent node, which may have aired it. It cannot once any part is still
 // to come, has missed, or has cut and may have to be put back.
 bool Withdrawer::can_wait_whole(const Record& salvo) const {
@@ -104,7 +96,8 @@ bool Withdrawer::can_wait_whole(const Record& salvo) const {
     if (route.destination == kNoDestination) return false;
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
     return take != nullptr &&
-           due_at(context_.plant.destinations[route.destination], take->frame) <= context_.time() &&
+           (due_at(context_.plant.destinations[route.destination], take->frame) <= context_.time() ||
+            stranded_.may_have_aired(route.destination, *take)) &&
            is_one_of(reports_.of(route.destination, *take).state, {TakeState::accepted, TakeState::resumed});
   });
 }

@@ -214,7 +214,18 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
   }
 }
 
+void Publisher::follow_time() {
+  if (!context_.knows_time()) return;
+  const PlantTime now = context_.time();
+  const Nanos passed = context_.steady() - std::exchange(followed_, context_.steady());
+  const Nanos jump = now - stretch_.until - passed;
+  if (jump < -timing::kLeastJump) before_set_back_ = stretch_;
+  if (abs(jump) > timing::kLeastJump) stretch_.from = now;
+  stretch_.until = now;
+}
+
 SteadyTime Publisher::poll() {
+  follow_time();
   if (context_.steady() >= send_by_) send_gathered();
   return send_by_;
 }
@@ -259,7 +270,7 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
 
 // Before the time went back, so a node that starts must do so on it. If the node has run since and still
 // waits with the take, only the leader had that time. The log's dates do not show a jump forward, so a take
-// that was not itself asked for under the wrong date may have come due by that jump alone.
+// may have come due by that alone, unless it was asked for under the wrong date, or this replica saw it wait.
 bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
   const Destination& spec = context_.plant.destinations[destination];
   const auto& [from, after] = context_.sittings.reached().jump;
@@ -267,7 +278,35 @@ bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take
       due_at(spec, decode_frame(take.place())) > from || !context_.knows_time())
     return false;
   const auto salvo = context_.state.history().record(take.key());
-  return salvo && salvo->result.asked > context_.time() + timing::kLeastJump;
+  return salvo && (salvo->result.asked > context_.time() + timing::kLeastJump ||
+                   (salvo->result.asked >= before_set_back_.from &&
+                    due_at(spec, decode_frame(take.place())) <= before_set_back_.until));
+}
+
+// Whether an unforced take has come due, and would put an absent source in place of a present one. A replica
+// that has only just started may not have heard of its cut, nor of its source.
+bool Publisher::would_have_failed(DestinationId destination, const Take& take) const {
+  const Destination& spec = context_.plant.destinations[destination];
+  const Evidence& evidence = context_.evidence;
+  if (take.force || take.repair || take.yields || !context_.knows_time()) return false;
+  const Nanos since_due = context_.time() - due_at(spec, take.frame);
+  if (since_due < -timing::kReportPeriod ||
+      evidence.listening_for() < std::min(since_due, timing::kProcessAge))
+    return false;
+  // Its own node has just started, and a spare sends nothing until it is wanted.
+  const auto is_present = [&](FlowId flow) {
+    if (context_.plant.flows[flow].removed) return false;
+    const ProcessId sender = context_.plant.flows[flow].node;
+    return sender == spec.node || context_.plant.is_open_spare(flow) ||
+           !(evidence.silent_for(sender, timing::kContact) || evidence.of(sender).reports_absent(flow));
+  };
+  const Flows& base = context_.state.timeline(destination).base;
+  for (std::size_t level = 0; level < base.size(); ++level) {
+    const FlowId from = base[level];
+    const FlowId to = take.flows[level];
+    if (std::max(from, to) < context_.plant.flows.size() && is_present(from) && !is_present(to)) return true;
+  }
+  return false;
 }
 
 // It is withdrawn whole unless its locked part has cut, so a node starts on no part that has not.
@@ -298,10 +337,13 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
     for (pb::Take& sent : *timeline->mutable_takes()) {
       if (sent.entry() > since && (salvos.empty() || salvos.back() != sent.key()))
         salvos.push_back(sent.key());
-      if (since == 0 && hangs_on_closing_take(sent.key())) sent.set_closing(true);
+      const auto take = [&]() -> const Take& {
+        return *context_.state.timeline(destination).find(sent.entry(), decode_frame(sent.place()));
+      };
+      if (since == 0 && (hangs_on_closing_take(sent.key()) || would_have_failed(destination, take())))
+        sent.set_closing(true);
       if (sent.closing() &&
-          context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination,
-                                                   *context_.state.timeline(destination).find(sent.entry())))
+          context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination, take()))
         sent.set_aired(true);
       if (since == 0 && came_due_unheard(destination, sent)) sent.set_aired(true);
     }

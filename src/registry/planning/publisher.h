@@ -68,6 +68,8 @@ class Publisher {
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
   bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
+  bool would_have_failed(DestinationId destination, const Take& take) const;
+  void follow_time();
   bool hangs_on_closing_take(SalvoKey key) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
@@ -80,6 +82,15 @@ class Publisher {
   std::vector<Revision> revisions_;    // by node: of the last entry that changed one of its timelines
   std::vector<Revision> ran_through_;  // by node: the log's when it was last heard to have routes
   std::vector<bool> wants_whole_;      // by node: it could not fill out an abridged one
+
+  // A stretch of the plant's time through which this replica has run, and has seen no jump.
+  struct Stretch {
+    PlantTime from;
+    PlantTime until;
+  };
+  Stretch stretch_;
+  Stretch before_set_back_;
+  SteadyTime followed_;
 
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 

@@ -147,9 +147,9 @@ class TakeChanges::Adoption {
   }
 
   // A take that has cut and left the node's timeline is in its base, or is still being put back.
-  PlantTime may_have_cut_until(const Take& take) const {
-    if (heeds_set_back_ && changes_.drafts_.record(take.key)->result.asked > now_) return held_.cut;
-    return std::ranges::any_of(held_.takes, &Take::repair) ? now_ : std::min(now_, held_.cut);
+  PlantTime may_have_cut_until() const {
+    const PlantTime cut = heeds_set_back_ ? held_.cut : std::min(now_, held_.cut);
+    return std::ranges::any_of(held_.takes, &Take::repair) ? std::max(now_, cut) : cut;
   }
 
   void end_or_keep_own_takes() {
@@ -173,7 +173,7 @@ class TakeChanges::Adoption {
 
   // They may have rescheduled it first. The node's timeline has its last frame, while any level is still its.
   void end_as_lost_entries_did(const Take& take, RouteResult& route) {
-    changes_.abandon(id_, take, may_have_cut_until(take), "the registry was recovered");
+    changes_.abandon(id_, take, may_have_cut_until(), "the registry was recovered");
     if (route.state == TakeState::cancelled) {
       route.reason = "it was stopped by an entry that was lost in a forced recovery";
       recall_frame(take, route);

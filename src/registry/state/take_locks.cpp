@@ -88,8 +88,14 @@ class TakeChanges::Locking {
         key_(digest(result.id)),
         from_(decode_time(entry.binds_from())),
         relays_from_(std::max(result.asked + 2 * timing::kRelayLead, from_ + timing::kRelayLead)) {
-    for (const pb::TakeReport& report : entry.heard())
-      heard_[{report.destination(), report.key()}] = decode_enum(report.state(), kLastTakeState);
+    for (const pb::TakeReport& report : entry.heard()) {
+      const TakeState said = decode_enum(report.state(), kLastTakeState);
+      if (said == TakeState::closing) {
+        may_have_aired_.emplace(report.destination(), report.key());
+      } else {
+        heard_[{report.destination(), report.key()}] = said;
+      }
+    }
   }
 
   void apply(const LostTakes& locked_out) {
@@ -172,7 +178,8 @@ class TakeChanges::Locking {
     if (is_blank(route)) return record.result.time < from_;
     if (route.destination == kNoDestination) return record.result.time < relays_from_;
     const Take* take = schedule_.find(route, record.entry);
-    return record.result.time < from_ || (take != nullptr && take->immediate);
+    return record.result.time < from_ || (take != nullptr && take->immediate) ||
+           may_have_aired_.contains({route.destination, record.key});
   }
 
   bool is_under_way(const Record& record) const {
@@ -257,6 +264,7 @@ class TakeChanges::Locking {
   const PlantTime from_;         // it can stop the takes that are named for then or later
   const PlantTime relays_from_;  // a device may hold a nearer one already, and the lock may have had to wait
   std::map<std::pair<DestinationId, SalvoKey>, TakeState> heard_;
+  std::set<std::pair<DestinationId, SalvoKey>> may_have_aired_;  // before the time went back
   std::set<std::pair<DestinationId, SalvoKey>> stand_ins_;
 };
 

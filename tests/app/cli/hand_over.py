@@ -17,6 +17,7 @@ from typing import Any
 from unittest import mock
 
 import running_plant
+from known_issue import known_issue
 from running_plant import FABRIC, RunningPlant, wait_until
 
 NOBODY = 65534
@@ -49,6 +50,14 @@ audio = {{ format = "sound", output = {3} }}
 def is_running(pid: int) -> bool:
     with suppress(OSError):
         return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    return False
+
+
+def has_open(pid: int, file: Path) -> bool:
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(OSError):
+            if descriptor.samefile(file):
+                return True
     return False
 
 
@@ -193,6 +202,26 @@ class HandOver(unittest.TestCase):
         self.addCleanup(self.enterContext(successor).kill)
         wait_until(lambda: "started" in log.read_text() or successor.poll() is not None, "it is answered")
         self.assertIn("started, with HTTP", log.read_text())
+
+    @known_issue("the old process waits for its disk")
+    def test_the_old_process_ends_though_its_disk_stalls(self) -> None:
+        self.start()
+        old, note = self.pid("gallery"), self.plant.dir / "aired/gallery"
+        note.parent.mkdir(exist_ok=True)
+        os.mkfifo(note)  # once it is full, a write waits as on a stalled disk
+        pipe = os.open(note, os.O_RDWR | os.O_NONBLOCK)
+        self.addCleanup(os.close, pipe)
+        self.addCleanup(os.read, pipe, 1 << 20)
+        with suppress(BlockingIOError):
+            while True:
+                os.write(pipe, bytes(4096))
+        self.plant.wait_for("monitor", video="guest")
+        self.plant.take("monitor", "guest", force=True)
+        wait_until(lambda: has_open(old, note), "it notes the cut")
+        note.unlink()
+        done = self.restart("gallery")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertFalse(is_running(old), "the old process waits for its disk")
 
     def test_another_link_key_is_refused(self) -> None:
         secrets = self.folder / "secrets"

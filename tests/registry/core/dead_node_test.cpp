@@ -103,8 +103,7 @@ TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
   expect_it_to_start_on("cam2 cam2");
 }
 
-TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
-  const KnownIssue issue("it starts on the absent source");
+TEST_F(DeadNode, ItsCueOfAnAbsentSourceFails) {
   const std::string cue = take("cam2", 3s);
   lose("cam2", 60s);
   run(2s);
@@ -114,6 +113,30 @@ TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
   run(6s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1") << "it starts on the absent source";
   EXPECT_EQ(state(cue), TakeState::failed);
+}
+
+TEST_F(DeadNode, KnownIssueItsCueFailsTooIfTheReplicasStartWithIt) {
+  const KnownIssue issue("it starts on the absent source");
+  take("cam2", 3s);
+  lose("cam2", 60s);
+  run(2s);
+  sim.kill(process("out1"), true);
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+  run(3s);
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  sim.start(process("out1"));
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1") << "it starts on the absent source";
+}
+
+TEST_F(DeadNode, ATakeThatHadCutStaysThoughItsSourceHasSinceGone) {
+  await_cut("cam2");
+  sim.kill(process("out1"), true);
+  lose("cam2", 5s);
+  run(3s);
+  sim.start(process("out1"));
+  for (int looks = 0; looks < 500; ++looks, run(10ms)) ASSERT_NE(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
 // The parameter is the cue's second destination.

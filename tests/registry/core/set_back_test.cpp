@@ -94,7 +94,7 @@ class SetBack : public testing::Test, public Rig {
     ASSERT_EQ(submit({.id = source, .routes = {route("mon1", source)}})->outcome, Outcome::accepted);
   }
 
-  void lock_after_a_power_cut() {
+  void come_back_without_the_node() {
     cut_unheard("cam2");
     for (const char* name : kFast) sim.kill(process(name), true);
     tap = {};
@@ -102,10 +102,52 @@ class SetBack : public testing::Test, public Rig {
     run(4s);
     for (const ProcessId replica : plant.replicas) sim.start(replica);
     run(5s);
+  }
+
+  void lock_after_a_power_cut() {
+    come_back_without_the_node();
     ASSERT_EQ(submit({.id = "lock", .routes = {route("mon1", "cam2")}, .intent = ask::Lock{}})->outcome,
               Outcome::accepted);
     sim.start(process("out1"));
     run(6s);
+  }
+
+  void start_replicas_on_copies() {
+    for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+    run(1s);
+    for (const ProcessId replica : plant.replicas) {
+      sim.disk(replica) = copies_.try_emplace(replica, sim.disk(replica)).first->second;
+      sim.start(replica);
+    }
+    run(4s);
+  }
+
+  void recover(ProcessId replica) {
+    on(replica, [=, this](LocalTime now) { registry(replica).start_epoch(now, nullptr, [](bool) {}); });
+    run(4s);
+  }
+
+  void expect_a_recovery_to_leave_a_cue(Nanos jump, Nanos wait) {
+    const ProcessId survivor = follower();
+    submit({.id = "cue", .frame = frame_in(jump + wait), .routes = {route("mon1", "cam2")}});
+    run(300ms);
+    sim.kill(survivor, false);
+    run(wait + 1s);
+    RouteRequest sound = route("mon1", "cam3");
+    sound.flows[0] = kKeepFlow;
+    submit(leader(), {.id = "sound", .routes = {sound}});
+    run(1s);
+    set_back();
+    for (const ProcessId replica : plant.replicas) {
+      if (replica != survivor) sim.kill(replica, true);
+    }
+    sim.start(survivor);
+    run(4s);
+    recover(survivor);
+    ASSERT_EQ(playing("mon1"), "cam2 cam3");
+    const Answer cue = ask<SalvoResult>(
+        survivor, [&](LocalTime now, auto done) { registry(survivor).lookup(now, "cue", done); });
+    EXPECT_EQ(cue->routes.at(0).state, TakeState::unknown) << "it is on air";
   }
 
   void expect_an_outage_on_record() {
@@ -124,6 +166,9 @@ class SetBack : public testing::Test, public Rig {
     EXPECT_EQ(playing("mon1"), "cam3 cam3");
     EXPECT_EQ(lookup("cam3")->routes[0].state, TakeState::cut);
   }
+
+ private:
+  std::map<ProcessId, log::MemoryStorage> copies_;  // as the disks were when they were first asked for
 };
 
 TEST_F(SetBack, ATakeCutsAtOnceThoughItsLeaderNamedOneBefore) {
@@ -342,55 +387,118 @@ TEST_F(SetBack, ALockLeavesATakeThatCutBeforeThePowerWent) {
   expect_a_take_to_cut();
 }
 
-TEST_F(SetBack, KnownIssueALockLeavesSuchACueToo) {
-  const KnownIssue issue("it starts on the earlier source");
+TEST_F(SetBack, ALockLeavesSuchACueToo) {
   submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
   lock_after_a_power_cut();
-  ASSERT_NE(lookup("cue")->routes[0].state, TakeState::cancelled);
-  EXPECT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
+  EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::resumed);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+// The parameters say whether the salvo is a cue, and whether it is cancelled, and not locked out.
+class WholeSalvoSetBack : public SetBack, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  void ask_for_it() {
+    SalvoRequest request{.id = "both", .routes = {route("mon1", "cam2"), route("mon2", "cam2")}};
+    request.require_all = true;
+    if (std::get<0>(GetParam())) request.frame = frame_in(1h + 1s);
+    ASSERT_EQ(submit(request)->outcome, Outcome::accepted);
+  }
+
+  void stop_it() {
+    if (std::get<1>(GetParam())) return void(cancel("both"));
+    submit({.id = "lock", .routes = {{plant.destination_ids.at("mon1")}}, .intent = ask::Lock{}});
+  }
+
+  void expect_a_start_on(const std::string& sources, TakeState state) {
+    sim.start(process("out1"));
+    for (int looks = 0; looks < 600; ++looks, run(10ms)) {
+      for (const char* each : {"mon1", "mon2"}) ASSERT_THAT(playing(each), testing::AnyOf("", sources));
+    }
+    EXPECT_EQ(playing("mon1") + playing("mon2"), sources + sources);
+    const Answer salvo = lookup("both");
+    for (const RouteResult& each : salvo->routes) EXPECT_EQ(each.state, state);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, WholeSalvoSetBack, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(WholeSalvoSetBack, StaysOnAirIfItHadCut) {
+  ask_for_it();
+  come_back_without_the_node();
+  stop_it();
+  expect_a_start_on("cam2 cam2", TakeState::resumed);
+}
+
+TEST_P(WholeSalvoSetBack, IsStoppedIfItHadNot) {
+  ask_for_it();
+  sim.kill(process("out1"), true);
+  sim.start(process("border"));
+  run(8s);
+  stop_it();
+  expect_a_start_on("cam1 cam1", TakeState::cancelled);
+}
+
+TEST_F(SetBack, ACancelLeavesATakeThatCutBeforeThePowerWent) {
+  take("cam2");
+  come_back_without_the_node();
+  EXPECT_EQ(cancel("cam2")->outcome, Outcome::unknown);
+  sim.start(process("out1"));
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+TEST_F(SetBack, ALaterCueIsCancelledAtOnceIfItsNodeIsHeard) {
+  submit({.id = "cue", .frame = frame_in(2h), .routes = {route("mon1", "cam2")}});
+  set_back();
+  EXPECT_EQ(cancel("cue")->routes[0].state, TakeState::cancelled);
 }
 
 TEST_F(SetBack, OldDisksAreNoticedAfterwards) {
   set_back();
-  std::map<ProcessId, log::MemoryStorage> copies;
-  const auto start_on_copies = [&] {
-    for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
-    run(1s);
-    for (const ProcessId replica : plant.replicas) {
-      sim.disk(replica) = copies.try_emplace(replica, sim.disk(replica)).first->second;
-      sim.start(replica);
-    }
-    run(4s);
-  };
-  start_on_copies();
+  start_replicas_on_copies();
   expect_a_take_to_cut();
-  start_on_copies();
+  start_replicas_on_copies();
   EXPECT_EQ(submit({.id = "next", .routes = {route("mon1", "cam4")}})->outcome, Outcome::rejected)
       << "the old disks go unnoticed";
 }
 
-TEST_F(SetBack, ARecoveryDoesNotCancelACueThatIsOnAir) {
-  const ProcessId survivor = follower();
-  submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
-  run(300ms);
-  sim.kill(survivor, false);
-  run(2s);
-  RouteRequest sound = route("mon1", "cam3");
-  sound.flows[0] = kKeepFlow;
-  submit(leader(), {.id = "sound", .routes = {sound}});
-  run(1s);
+TEST_F(SetBack, ALockThatIsTakenBeforeTheyAreNoticedOutlastsTheRecovery) {
   set_back();
-  for (const ProcessId replica : plant.replicas) {
-    if (replica != survivor) sim.kill(replica, true);
-  }
-  sim.start(survivor);
-  run(4s);
-  on(survivor, [&](LocalTime now) { registry(survivor).start_epoch(now, nullptr, [](bool) {}); });
-  run(4s);
-  ASSERT_EQ(playing("mon1"), "cam2 cam3");
-  const Answer cue = ask<SalvoResult>(
-      survivor, [&](LocalTime now, auto done) { registry(survivor).lookup(now, "cue", done); });
-  EXPECT_EQ(cue->routes.at(0).state, TakeState::unknown) << "it is on air";
+  start_replicas_on_copies();
+  expect_a_take_to_cut();
+  tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+    return from != node && to != node;
+  };
+  start_replicas_on_copies();
+  const SalvoRequest lock{
+      .id = "lock", .who = "ada", .routes = {route("mon1", "cam3")}, .intent = ask::Lock{"on air"}};
+  ASSERT_EQ(submit(lock)->outcome, Outcome::accepted);
+  tap = {};
+  run(3s);
+  recover(follower());
+  EXPECT_THAT(submit({.id = "next", .routes = {route("mon1", "cam4")}})->routes.at(0).reason,
+              testing::HasSubstr("locked by ada"));
+}
+
+TEST_F(SetBack, ARecoveryDoesNotCancelACueThatIsOnAir) { expect_a_recovery_to_leave_a_cue(1h, 1s); }
+
+// By less than the cue had waited.
+class HalfMinuteSetBack : public SetBack {
+ protected:
+  HalfMinuteSetBack() : SetBack(30s) {}
+};
+
+TEST_F(HalfMinuteSetBack, ARecoveryDoesNotCancelACueThatIsOnAir) {
+  expect_a_recovery_to_leave_a_cue(30s, 35s);
+}
+
+TEST_F(HalfMinuteSetBack, KnownIssueALockLeavesACueThatCutUnheard) {
+  const KnownIssue issue("it starts on the earlier source");
+  submit({.id = "cue", .frame = frame_in(30s + 35s), .routes = {route("mon1", "cam2")}});
+  run(34s);
+  lock_after_a_power_cut();
+  ASSERT_NE(lookup("cue")->routes[0].state, TakeState::cancelled);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
 }
 
 class UnseenSetBack : public SetBack {
@@ -558,10 +666,15 @@ TEST_P(SetBackBy, ANodeStartsOnACueThatItCutJustBeforeThePowerWent) {
 // The jump is longer than the cue had waited.
 class LongSetBack : public SetBackBy {
  protected:
-  void expect_a_start_on_the_cue_that_came_due() {
+  void expect_a_start_on_the_cue_that_came_due(bool restarts_replicas = false) {
     cue("cue", "cam2", 15s);
     cue("later", "cam4", 60s);
     sim.kill(process("out1"), true);
+    for (const ProcessId replica : plant.replicas) {
+      if (!restarts_replicas) break;
+      sim.kill(replica, false);
+      sim.start(replica);
+    }
     run(15500ms);
     const std::uint64_t steps = counter(process("in"), "clock_time_steps");
     sim.start(process("border"));
@@ -582,9 +695,13 @@ TEST_P(LongSetBack, ANodeStartsOnACueThatCameDueWhileItWasDownButNotOnALaterOne)
   expect_a_start_on_the_cue_that_came_due();
 }
 
-TEST_P(ShortSetBack, KnownIssueSoItDoesIfTheCueHadWaitedLongerThanTheJump) {
-  const KnownIssue issue("cam1 cam1");
+TEST_P(ShortSetBack, SoItDoesIfTheCueHadWaitedLongerThanTheJump) {
   expect_a_start_on_the_cue_that_came_due();
+}
+
+TEST_P(ShortSetBack, KnownIssueAndIfTheReplicasRestartedMeanwhile) {
+  const KnownIssue issue("cam1 cam1");
+  expect_a_start_on_the_cue_that_came_due(true);
 }
 
 TEST_F(SetBack, ACueThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
