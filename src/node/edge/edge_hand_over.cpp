@@ -138,6 +138,7 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
+  if (const std::optional<Nanos> doubted = jumps_in_doubt()) numbering.set_jumps_in_doubt(doubted->count());
   if (const std::optional<Nanos> reported = reported_.origin()) {
     numbering.set_reported_origin(reported->count());
     numbering.set_reported_at(epoch_ns(reported_.last_arrival()));
@@ -158,6 +159,11 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   }
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
+  if (old.has_jumps_in_doubt()) {
+    if (!jumps_in_doubt()) believed_jumps().reset(Nanos{old.jumps_in_doubt()});
+  } else if (last_step().value_or(Step{}).at <= disturbed_) {  // or the old process had yet to see it
+    believed_jumps().reset();
+  }
   doubted_until_ = PlantTime{Nanos{old.doubted_until()}};
   has_stepped_ = old.has_stepped();
   const PlantTime reported_at = old.has_reported_at() ? PlantTime{Nanos{old.reported_at()}} : now;

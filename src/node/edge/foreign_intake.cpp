@@ -91,6 +91,7 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
   if (!steps_.is_step(stray)) {
     event = follow(stray, leg);
   } else if (steps_.bridge(stray)) {
+    drop_misfiled();
     note_step(stray.time);
   } else {
     const bool announced = last_heard_ && last_heard_->arrived > last_arrival_;
@@ -189,13 +190,17 @@ ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
   const bool stepped = steps_.follow(piece);
   const bool rephased = stepped && framed() && !last_step().value_or(Step{}).measured;
   if (stepped) {
-    if (const auto from = steps_.take_misfiled()) buffer_->drop_from(*from - steps_.phase_ticks());
+    drop_misfiled();
     if (rephased) take_phase();
     note_step(piece.time);
   }
   note_phase(piece, rephased ? 0 : steps_.phase_ticks() - phase_before);
   store(piece, leg);
   return stepped ? Event::stepped : Event::none;
+}
+
+void ForeignStream::drop_misfiled() {
+  if (const auto from = steps_.take_misfiled()) buffer_->drop_from(*from - steps_.phase_ticks());
 }
 
 void ForeignStream::take_phase() {

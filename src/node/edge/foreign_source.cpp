@@ -27,7 +27,22 @@ Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
   return on_utc ? Cohort::delayed_on_utc_by(frames.value) : Cohort::delayed_by(frames.value);
 }
 
+// Once the sound has been placed by what has shown the truth of its jumps: reports, or the same in its picture.
+void settle_doubts(ForeignStream& sound, const ForeignStream& leader) {
+  if (sound.on_trial() || leader.on_trial()) return;
+  if (have_reported_since(sound, leader)) sound.believed_jumps().reset();
+  const Nanos size = sound.last_step().value_or(Step{}).size;
+  if (have_stepped_together(sound, leader) && abs(size - leader.last_step().value_or(Step{}).size) < kTwoSamples)
+    sound.believed_jumps().settle(size);
+}
+
 }  // namespace
+
+// A jump that arrival cannot measure is no fault where arrival is good enough.
+bool ForeignSource::Member::is_in_doubt() const {
+  return sync.is_disputed() ||
+         (sync.is_by_reports() && stream->jumps_in_doubt() && !stream->flow().sync_by_arrival);
+}
 
 void ForeignSource::add(ForeignStream& stream, bool leads) {
   members_.insert(leads ? members_.begin() : members_.end(), {&stream});
@@ -52,7 +67,7 @@ ForeignSource::Placed ForeignSource::place_of(PlantTime now, const ForeignStream
   const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
   if (leader == nullptr || leader == &stream || !member.placed) return {&stream};
   if (stream.flow().locked_within) return {leader};
-  if (member.apart || member.sync.is_disputed()) return {leader, Standing::astray};
+  if (member.apart || member.is_in_doubt()) return {leader, Standing::astray};
   return {leader, member.sync.is_by_arrival() ? Standing::by_arrival : Standing::shown};
 }
 
@@ -71,12 +86,13 @@ void ForeignSource::name_cohorts(PlantTime now) {
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
   const bool was_active = stream.active(arrived);
+  const std::optional<Nanos> doubted = stream.jumps_in_doubt();
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
   bool crept = false;
   for (const Member& each : members_) crept |= each.stream->creep(arrived);
   const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
-                      stream.active(arrived) != was_active;
+                      stream.active(arrived) != was_active || stream.jumps_in_doubt() != doubted;
   if (is_due) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kWindow) return is_due;
   window_began_ = arrived;
@@ -135,7 +151,8 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
     stream.set_reported(sync.is_by_reports());
     if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
-    if (sync.is_disputed()) stream.note(now, InputFault::jumped);
+    settle_doubts(stream, leader);
+    if (member.is_in_doubt()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.
     if (newcomer && sync.is_by_arrival() && !stream.unplayed(now) && flow.spare &&

@@ -58,6 +58,8 @@ class ForeignSource {
     // The buffer cannot hold it where it belongs, which is so long after its leader's first frame. It is left
     // where it was and keeps time by itself, so that it still plays alone.
     std::optional<Nanos> apart;
+
+    bool is_in_doubt() const;
   };
 
   ForeignStream* leader(PlantTime now) const;

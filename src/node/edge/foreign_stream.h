@@ -113,6 +113,8 @@ class ForeignStream final : public Input {
   bool on_trial() const { return steps_.on_trial(); }
   void set_reported(bool reported) { steps_.set_reported(reported); }
   void settle_jump() { steps_.settle_jump(); }
+  BelievedJumps& believed_jumps() { return steps_.believed_jumps(); }
+  std::optional<Nanos> jumps_in_doubt() const { return steps_.believed_jumps().in_doubt(); }
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
@@ -135,6 +137,7 @@ class ForeignStream final : public Input {
   bool store(const Piece& piece, std::size_t leg);
   bool is_admitted(PlantTime now, const Identity& sender);
   void forget_content();
+  void drop_misfiled();
   void take_phase();
   void note_phase(const Piece& piece, std::int64_t crept);
   void note_step(PlantTime now);

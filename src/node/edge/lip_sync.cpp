@@ -49,6 +49,11 @@ bool have_stepped_together(const ForeignStream& stream, const ForeignStream& oth
   return own && others && abs(own->at - others->at) <= kTogether;
 }
 
+bool have_reported_since(const ForeignStream& stream, const ForeignStream& other) {
+  const PlantTime disturbed = std::max(stream.disturbed(), other.disturbed());
+  return stream.reported().reported_after(disturbed) && other.reported().reported_after(disturbed);
+}
+
 // One step of a sender's clock reaches both streams. If arrival hid it from one, which took it for a pause or
 // a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone,
 // unless a creep has blurred them.
@@ -147,6 +152,7 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     // A stream that stays where it is has no better place for having another leader.
     basis_ = afresh ? best.basis : std::min(best.basis, before.basis_);
     leader_phase_ = leader.phase();
+    if (stream.jumps_in_doubt()) jumps_ = no_jumps(stream, leader, 0ns);
     shared_at_ = now;
     crept_by_then_ = leader.crept() - stream.crept();
     // A dispute ends with the stream that stepped, whose new start is believed like any other.
@@ -256,10 +262,14 @@ Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& lea
     jumps_->counted_to = disturbed;
     jumps_->any = true;
   }
+  // It has been placed anew, by a report that may be from before they came.
+  if (const std::optional<Nanos> doubted = stream.jumps_in_doubt(); doubted && jumps_ && !jumps_->any) {
+    jumps_->believed = *doubted;
+    jumps_->any = true;
+  }
   Nanos move{0};
   if (jumps_ && jumps_->any) {
-    if (!stream.reported().reported_after(disturbed) || !leader.reported().reported_after(disturbed))
-      return 0ns;
+    if (!have_reported_since(stream, leader)) return 0ns;
     const Nanos shown = change - jumps_->misfit;
     // A report leads its packets, so it may be from the other side of a wobble.
     const bool wobbles = stream.last_step().value_or(Step{}).wobbles;

@@ -18,6 +18,9 @@ bool wait_alike(const Flow& flow, const Flow& other);
 // Whether their last steps came so close that they may be one step of their sender's clock.
 bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other);
 
+// Whether both have reported since either last stepped.
+bool have_reported_since(const ForeignStream& stream, const ForeignStream& other);
+
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
 class LipSync {

@@ -261,7 +261,11 @@ bool StepBridge::bridge(const Piece& piece) {
   // A small pause or overlap that another jump follows so soon was a wobble too.
   const std::int64_t before = trial_ ? trial_->pause : wobbles(piece, step) ? believed_ : 0;
   const bool wobbled = before != 0 && is_part_of_a_packet(piece, before);
-  if (wobbled) take_off(before);
+  if (wobbled) {
+    take_off(before);
+    believed_jumps_.settle(time_of(before));
+    if (!trial_) misfiled_ = believed_from_;
+  }
   trial_.reset();
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
@@ -289,6 +293,7 @@ bool StepBridge::try_step(Piece& piece) {
   const std::int64_t missed = pause != 0 ? pause : -last_bridged_;
   if (reported_ && !framed()) window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
   if (pause != 0 && believes(pause, std::max(usual_scatter(), window_.scatter()))) {
+    believed_jumps_.add(piece.time, time_of(pause), origins_);
     trial_.reset();
     return false;
   }
@@ -344,6 +349,10 @@ bool StepBridge::follow(Piece& piece) {
   if (overlaps || leaps) {
     last_step_ = {piece.time, jump};
     believed_ = believes(piece.jump, 0ns) ? piece.jump : 0;
+    believed_from_ = piece.place.ticks;
+    const bool is_tried = trial_ && trial_->pause != 0 && trial_->from == piece.place.ticks;
+    if (!is_tried && !follows_odd_size(piece) && believes(piece.jump, usual_scatter()))
+      believed_jumps_.add(piece.time, jump, origins_);
   }
   const bool rephased = framed() && follow_phase(piece);
   if (rephased && !on_trial()) trial_.reset();
@@ -446,6 +455,7 @@ void StepBridge::count(const Piece& piece) {
 void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  believed_jumps_.note_arrival(piece.time, piece.punctual_origin);
   window_.latest = std::max(window_.latest, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);
   if (!piece.ends_field || !framed()) return;
@@ -460,6 +470,7 @@ void StepBridge::close_window() {
   if (window.first_packet != PlantTime::max()) usual_origin_ = window.first_packet;
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
+  origins_ = {arrival_origin_, origins_[0], origins_[1]};
   skew_ = window.skew;
   scatters_ = {window.scatter(), scatters_[0], scatters_[1]};
   const PlantTime last =

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "node/edge/arrival.h"
+#include "node/edge/believed_jumps.h"
 #include "node/edge/creep.h"
 #include "node/edge/sequence.h"
 #include "node/edge/times.h"
@@ -75,6 +76,8 @@ class StepBridge {
   // then.
   void set_reported(bool reported) { reported_ = reported; }
   void settle_jump() { believed_ = 0; }  // it has been moved, by them or with its picture
+  BelievedJumps& believed_jumps() { return believed_jumps_; }
+  const BelievedJumps& believed_jumps() const { return believed_jumps_; }
 
   void count(const Piece& piece);  // of any that was followed
   void note_stored(const Piece& piece);
@@ -194,8 +197,11 @@ class StepBridge {
   Nanos skew_{0};
   // Of arrivals, in the last windows. One hiccup can reach two.
   std::array<Nanos, 3> scatters_{Nanos::max(), Nanos::max(), Nanos::max()};
+  BelievedJumps::Origins origins_{};
+  BelievedJumps believed_jumps_;
   bool reported_ = false;
   std::int64_t believed_ = 0;  // the last jump, while it may yet prove to be a wobble
+  std::int64_t believed_from_ = 0;
 };
 
 }  // namespace fabric::edge

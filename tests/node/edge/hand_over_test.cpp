@@ -96,7 +96,7 @@ TEST(HandOver, LeavesASmallStepToBeJudgedByTheNextReports) {
         old.report(Essence::audio, sound, at);
       }
       hand_over_at_once(old, successor, begins);
-      successor.play(6s);
+      expect_nothing_wrong(successor.play(6s));
       const std::vector<Played> frames = successor.play(7s);
       expect_nothing_wrong(frames);
       EXPECT_EQ(marked(frames), 0);

@@ -40,8 +40,39 @@ TEST(Playlist, KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate) {
       studio.play(1s);
       const std::vector<Played> frames = studio.play(7s);
       expect_nothing_wrong(frames);
-      EXPECT_LE(marked(frames), 5);
+      // It is marked until arrival has borne the jump out, or else until the next reports.
+      EXPECT_LE(marked(frames), first == second && gap > 1ms ? 16 : 79);
+      EXPECT_EQ(marked({frames.end() - 45, frames.end()}), 0);
     }
+  }
+}
+
+TEST(Playlist, PlaysOnWhereArrivalIsGoodEnough) {
+  for (const Nanos gap : {-2500us, -125us, 125us, 14'500us}) {
+    SCOPED_TRACE(gap / 1us);
+    Studio studio(kByArrival);
+    send_picture_and_reports(studio);
+    send_clip(studio, 0s, kJoin, 0ns, 21ms);
+    send_clip(studio, kJoin, 8s, gap, 32ms);
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_LE(marked(frames), 5);
+  }
+}
+
+TEST(Playlist, IsNotFoundInTheLossOfPackets) {
+  for (int lost = 1; lost < 20; ++lost) {
+    SCOPED_TRACE(lost);
+    Studio studio;
+    send_picture_and_reports(studio);
+    studio.audio({.until = 8s, .clock = 330s});
+    int number = 0;
+    std::erase_if(studio.arrivals, [&](const auto& each) {
+      return each.second.first == Studio::kAudio && ++number > 2000 && number <= 2000 + lost;
+    });
+    studio.play(1s);
+    EXPECT_LE(marked(studio.play(5s)), 2);
   }
 }
 
@@ -56,7 +87,7 @@ TEST(Playlist, IsToldFromASmallStepByTheNextReports) {
     SCOPED_TRACE(step / 1us);
     Studio studio;
     send_reported_step(studio, step);
-    studio.play(5300ms);
+    expect_nothing_wrong(studio.play(5300ms));
     const std::vector<Played> frames = studio.play(7s);
     expect_nothing_wrong(frames);
     EXPECT_EQ(marked(frames), 0);
@@ -111,7 +142,7 @@ TEST(Playlist, IsNotFoundInABigStepAfterOneHiccup) {
   }
 }
 
-// The first jump alone is the known issue below. Reports come between any two, and lead their packets.
+// Reports come between any two, and lead their packets.
 TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
   for (const Nanos wobble : {-250us, 250us}) {
     for (const Nanos from : {2300ms, 2800ms, 3605ms, 4605ms, 4800ms}) {
@@ -122,7 +153,7 @@ TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
       studio.audio({.until = from, .clock = 330s});
       for (Nanos at = from; at < 8s; at += 500ms)
         studio.audio({.from = at, .until = at + 500ms, .clock = 330s + off(at)});
-      studio.play(from + 800ms);
+      expect_nothing_wrong(studio.play(from + 800ms));
       const std::vector<Played> frames = studio.play(from + 3s);
       expect_nothing_wrong(frames);
       EXPECT_LE(marked(frames), 5);
@@ -155,11 +186,54 @@ TEST(SoundAlone, KeepsMostOfAShortBufferWhateverItsPath) {
   }
 }
 
-TEST(Playlist, KnownIssueIsToldFromASmallStepAtOnce) {
-  const test::KnownIssue issue("sync_error()");
-  Studio studio;
-  send_reported_step(studio, 125us);
-  expect_nothing_wrong(studio.play(5s));
+TEST(Playlist, IsNotFoundInAStepBehindJitter) {
+  for (const Nanos jitter : {1ms, 4ms, 20ms}) {
+    for (const Nanos step : {-30'000us, -5000us, -1100us, -125us, 125us, 1100us, 5000us, 30'000us}) {
+      SCOPED_TRACE(testing::Message() << jitter / 1ms << ' ' << step / 1us);
+      Studio studio;
+      send_reported_step(studio, step);
+      SeededDraws draws(1);
+      PlantTime last;
+      for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+        if (sent.first == Studio::kAudio) last = std::max(last, at + Nanos(draws.next() % jitter.count()));
+        studio.arrivals.emplace(sent.first == Studio::kAudio ? last : at, std::move(sent));
+      }
+      expect_nothing_wrong(studio.play(5300ms));
+      const std::vector<Played> frames = studio.play(7s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(Playlist, IsToldFromASmallStepThoughItsPictureRestartsMeanwhile) {
+  for (const Nanos step : {-1500us, 1500us}) {
+    SCOPED_TRACE(step / 1us);
+    Studio studio;
+    const Stretch before{.until = 2200ms, .clock = 110s};
+    const Stretch after{.from = 2400ms, .until = 8s, .clock = 220s, .ssrc = 2};
+    studio.video(before);
+    studio.video(after);
+    studio.audio({.until = kJoin, .clock = 330s});
+    studio.audio({.from = kJoin, .until = 8s, .clock = 330s + step});
+    studio.report(Essence::video, before, 100ms);
+    studio.report(Essence::audio, {.clock = 330s}, 100ms);
+    studio.report(Essence::video, after, 3s);
+    studio.report(Essence::audio, {.clock = 330s + step}, 5100ms);
+    expect_nothing_wrong(studio.play(5300ms));
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+// What arrives is the same, but for the content.
+TEST(Playlist, LimitAJoinSendsWhatASmallStepDoes) {
+  Studio joined;
+  Studio stepped;
+  joined.audio({.from = kJoin + 125us, .until = 3s, .delay = 1ms});
+  stepped.audio({.from = kJoin, .until = 3s, .clock = 125us, .delay = 1125us});
+  EXPECT_TRUE(headers_of(joined) == headers_of(stepped));
 }
 
 }  // namespace
