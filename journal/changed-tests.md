@@ -883,3 +883,11 @@ Most new or tightened tests of real processes ran several at once on three CPUs,
 | `nmos_node.RestoredAndMoved` | One run of eight never saw `live` in its set-up, as is right while stalls go on. It is unchanged. |
 | The anchor's 20 ms | It does not depend on speed: each reading of the date lies between two of the monotonic clock. |
 | Lasting refusals (40 runs); `Streams`, `cli.Pipelining`, `cli.AsRun` and nine more (five or six each) | All passed. |
+
+## A believed jump of sound is marked
+
+| Change | Verdict |
+|---|---|
+| `Playlist.KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate` allows marks until arrival or reports bear a join out, where it allowed five | **Looser in marks.** It required a jump to play that may be a step. `Playlist.KnownIssueMarksOnlyTheGapOfAJoin` keeps the old demand, and so does `Playlist.PlaysOnWhereArrivalIsGoodEnough`. |
+| The tests of a small step, a wobble and a hand-over judge the frames before the next reports too | Stricter. They replace `Playlist.KnownIssueIsToldFromASmallStepAtOnce`. |
+| `Creep.KnownIssueIsFollowedInSoundThatWobbles` is `Creep.InSoundThatWobblesPlaysNothingOutOfStep` | Stricter. It holds by marking, and `NoisySound.KnownIssuePlaysOnceItIsSteady` asks that the sound play. |

@@ -18,6 +18,7 @@ Two moves three frames apart marked the frames between, since only one splice wa
 
 - Until the sound's timestamps have jumped, nothing says where between two samples they were rounded. About 1 drawn camera in 100 began 2 samples out.
 - A creep is not followed through pictures' timestamps that are uneven. A line would fit them too, but would take a step that is within their noise for a slope. That was not tried.
-- Nor through sound's that wobble by two samples. Each wobble is a step, and the creep goes with it.
+
+Nor is a creep followed through sound's timestamps that wobble by two samples, but [such sound is now marked](noisy-sound-plays-out-of-step.md).
 
 **Tests.** `creep_test.cpp`, with `Drawn.FreeRunningCameras`, and `HandOver.MarksNothingOfAFreeRunningCamera`.

@@ -9,7 +9,7 @@ Found by a model that tested the connectors on real processes, and had written n
 **Fix.** Where reports place the sound, a jump that arrival cannot measure is believed. The next reports then choose between the two readings of any jump of up to 100 ms.
 Its size is known to the sample, so they need not be exact.
 
-**Cost.** A true small step of the sound's timestamps alone used to be taken off at once. It now plays out by the step until both streams have reported (`Playlist.KnownIssue`).
-The packets are the same either way, and to mark both would silence up to 5 s of every clip. A sender with no reports is judged as before.
+**Cost.** A true small step of the sound's timestamps alone used to be taken off at once. With this fix it played out by the step until both streams had reported.
+The packets are the same either way, so [both are now marked](believed-step-plays-out-of-step.md). A sender with no reports is judged as before.
 
 **Tests.** `Playlist.*`.

@@ -7,7 +7,7 @@ Found by a model that tested foreign inputs on real processes, and had written n
 **Cause.** [The fix for playlists](playlist-loses-lip-sync.md) believed each jump before asking whether it was a wobble.
 
 **Fix.** That is asked first. The second jump takes off the first too, unless reports or the picture have already moved the sound.
-Until the second comes, the first is `Playlist.KnownIssue`.
+Until the second comes, [the sound is marked](believed-step-plays-out-of-step.md).
 
 **Wrong guess.** Reports were at first left to judge wobbles. One that left just ahead of the next jump then put the sound out for good.
 

@@ -218,10 +218,15 @@ void SoundCreep::note_step(std::int64_t jump) {
   if (std::exchange(calm_for_, 0) < kSampleRate) heading_ = 0;
 }
 
+std::int64_t SoundCreep::unbelieved(std::int64_t samples) const {
+  if (is_proven_ || samples * wobbled_ >= 0) return 0;
+  return -std::clamp(wobbled_, -std::abs(samples), std::abs(samples));
+}
+
 // Timestamps are rounded down, so they jump as the truth passes a whole sample.
 Phase SoundCreep::phase(std::int64_t samples) const {
-  if (!is_proven_ && samples * wobbled_ < 0) {
-    samples += std::clamp(wobbled_, -std::abs(samples), std::abs(samples));
+  if (const std::int64_t wobble = unbelieved(samples); wobble != 0) {
+    samples -= wobble;
     if (samples == 0) return {};
   }
   const std::int64_t along = std::min(since_, interval_) * kPartsOfASample / interval_;

@@ -115,6 +115,7 @@ class SoundCreep {
 
   // To a part of a sample, where it has crept so many whole ones.
   Phase phase(std::int64_t samples) const;
+  std::int64_t unbelieved(std::int64_t samples) const;  // how many of them were part of a wobble
 
   void write_hand_over(pb::InputHandOver& out) const;
   void inherit(const pb::InputHandOver& old);

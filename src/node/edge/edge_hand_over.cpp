@@ -70,15 +70,32 @@ void Creep::inherit(const pb::InputHandOver& old) {
 void SoundCreep::write_hand_over(pb::InputHandOver& out) const {
   out.mutable_numbering()->set_creep_interval(heading_ * interval_);
   out.mutable_numbering()->set_crept_ago(since_);
+  if (!is_proven_) out.mutable_numbering()->set_wobbled(wobbled_);
 }
 
 void SoundCreep::inherit(const pb::InputHandOver& old) {
   const std::int64_t interval = old.numbering().creep_interval();
+  wobbled_ = old.numbering().wobbled();
   if (interval == 0) return;
-  is_proven_ = true;
+  is_proven_ = wobbled_ == 0;
   interval_ = std::abs(interval);
   heading_ = interval / interval_;
   since_ = old.numbering().crept_ago();
+}
+
+void SoundNoise::write_hand_over(pb::InputHandOver& out) const {
+  if (!found_) return;
+  out.mutable_numbering()->set_noise_taken_off(taken_off_);
+  if (goes_on_) out.mutable_numbering()->set_noisy_at(epoch_ns(last_));
+}
+
+void SoundNoise::inherit(const pb::InputHandOver& old) {
+  if (!old.numbering().has_noise_taken_off()) return;
+  found_ = true;
+  taken_off_ = old.numbering().noise_taken_off();
+  if (!old.numbering().has_noisy_at()) return;
+  last_ = PlantTime{Nanos{old.numbering().noisy_at()}};
+  goes_on_ = bout_.is_noise = true;
 }
 
 void StepBridge::write_hand_over(pb::InputHandOver& out) const {
@@ -89,6 +106,7 @@ void StepBridge::write_hand_over(pb::InputHandOver& out) const {
   numbering.set_bridged(bridged_);
   creep_.write_hand_over(out);
   sound_creep_.write_hand_over(out);
+  noise_.write_hand_over(out);
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
 }
 
@@ -159,6 +177,7 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   }
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
+  steps_.inherit_noise(handed);
   if (old.has_jumps_in_doubt()) {
     if (!jumps_in_doubt()) believed_jumps().reset(Nanos{old.jumps_in_doubt()});
   } else if (last_step().value_or(Step{}).at <= disturbed_) {  // or the old process had yet to see it

@@ -88,11 +88,13 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
                                                               std::size_t leg) {
   if (stray.second_field) return std::nullopt;
   Event event = Event::stepped;
+  const bool is_rounded = steps_.is_rounding(stray);
   if (!steps_.is_step(stray)) {
     event = follow(stray, leg);
   } else if (steps_.bridge(stray)) {
     drop_misfiled();
     note_step(stray.time);
+    if (is_rounded) follow(steps_.read(stray), leg);
   } else {
     const bool announced = last_heard_ && last_heard_->arrived > last_arrival_;
     if (!start(stray, leg)) return std::nullopt;
@@ -109,7 +111,8 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
 bool ForeignStream::has_right_format(const Piece& piece) {
   if (!piece.fills) {
     format_passes_ = survey_.check(piece.time, piece.packet, troubles_);
-    if (running_ && survey_.last_width() == Survey::Width::wrong) {
+    if (running_ && survey_.last_width() == Survey::Width::wrong &&
+        !(format_passes_ && steps_.is_rounding(piece))) {
       buffer_->drop_from(surveyed_to_);
       format_passes_ = false;
       // A step can look like one packet of another width. The next then bears this one out.

@@ -27,12 +27,14 @@ Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
   return on_utc ? Cohort::delayed_on_utc_by(frames.value) : Cohort::delayed_by(frames.value);
 }
 
-// Once the sound has been placed by what has shown the truth of its jumps: reports, or the same in its picture.
+// Once the sound has been placed by what has shown the truth of its jumps: reports, or the same in its
+// picture.
 void settle_doubts(ForeignStream& sound, const ForeignStream& leader) {
   if (sound.on_trial() || leader.on_trial()) return;
   if (have_reported_since(sound, leader)) sound.believed_jumps().reset();
   const Nanos size = sound.last_step().value_or(Step{}).size;
-  if (have_stepped_together(sound, leader) && abs(size - leader.last_step().value_or(Step{}).size) < kTwoSamples)
+  if (have_stepped_together(sound, leader) &&
+      abs(size - leader.last_step().value_or(Step{}).size) < kTwoSamples)
     sound.believed_jumps().settle(size);
 }
 
@@ -65,6 +67,8 @@ void ForeignSource::shield(const ForeignStream& stream, bool shielded, bool lead
 ForeignSource::Placed ForeignSource::place_of(PlantTime now, const ForeignStream& stream) const {
   const ForeignStream* leader = this->leader(now);
   const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
+  if (leader != nullptr && stream.is_noisy() && !stream.flow().sync_by_arrival)
+    return {leader, Standing::astray};
   if (leader == nullptr || leader == &stream || !member.placed) return {&stream};
   if (stream.flow().locked_within) return {leader};
   if (member.apart || member.is_in_doubt()) return {leader, Standing::astray};
@@ -86,13 +90,14 @@ void ForeignSource::name_cohorts(PlantTime now) {
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
   const bool was_active = stream.active(arrived);
-  const std::optional<Nanos> doubted = stream.jumps_in_doubt();
+  const auto doubts = [&] { return std::pair(stream.jumps_in_doubt(), stream.is_noisy()); };
+  const auto doubted = doubts();
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
   bool crept = false;
   for (const Member& each : members_) crept |= each.stream->creep(arrived);
   const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
-                      stream.active(arrived) != was_active || stream.jumps_in_doubt() != doubted;
+                      stream.active(arrived) != was_active || doubts() != doubted;
   if (is_due) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kWindow) return is_due;
   window_began_ = arrived;
@@ -138,6 +143,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   const Flow& flow = stream.flow();
   const bool newcomer = !std::exchange(member.placed, true);
   if (flow.locked_within && flow.format.essence != Essence::audio) return;
+  if (stream.is_noisy() && !flow.sync_by_arrival) stream.note(now, InputFault::jumped);
   if (have_stepped_together(stream, leader)) leader.confirm_step();
   const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.placement().due_origin();
   // A place that only arrival gave it is not worth staying muted for.
@@ -151,6 +157,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
     stream.set_reported(sync.is_by_reports());
     if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
+    if (sync.has_placed_anew() && !sync.is_by_arrival()) stream.note_placed();
     settle_doubts(stream, leader);
     if (member.is_in_doubt()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;

@@ -115,6 +115,8 @@ class ForeignStream final : public Input {
   void settle_jump() { steps_.settle_jump(); }
   BelievedJumps& believed_jumps() { return steps_.believed_jumps(); }
   std::optional<Nanos> jumps_in_doubt() const { return steps_.believed_jumps().in_doubt(); }
+  bool is_noisy() const { return steps_.is_noisy(); }
+  void note_placed() { steps_.note_placed(); }
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 

@@ -83,7 +83,7 @@ Nanos LipSync::share_creep(const ForeignStream& stream, const ForeignStream& lea
   const Nanos crept = in_all - std::exchange(crept_by_then_, in_all);
   const bool alike =
       abs(step->taken_off) < kTwoSamples && abs(crept - step->taken_off) < abs(step->taken_off) * 3 / 4;
-  if (!alike || leader.crept() == 0ns || step->at <= shared_at_) return 0ns;
+  if (!alike || stream.is_noisy() || leader.crept() == 0ns || step->at <= shared_at_) return 0ns;
   shared_at_ = step->at;
   return step->taken_off;
 }
@@ -140,6 +140,7 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
   const bool anew = afresh || leader_ != &leader;
   const LipSync before = *this;
   if (anew) *this = {};
+  placed_anew_ = false;
   // Two clocks never come back together, so what parted them was a queue.
   if (two_clocks_) {
     const Evidence one_clock = LipSync().best_evidence(stream, leader);
@@ -161,7 +162,10 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
       calm_ = before.calm_;
       disputed_ = before.disputed_;
     }
-    return afresh ? despite_steps(stream, leader, best) : here;
+    if (!afresh) return here;
+    const PlantTime origin = despite_steps(stream, leader, best);
+    placed_anew_ = origin == best.origin;
+    return origin;
   }
   if (stream.on_trial() || leader.on_trial()) return here;
   return review(now, stream, leader, here, best);
@@ -205,6 +209,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
 
   const auto adopt = [&] {
     basis_ = best.basis;
+    placed_anew_ = true;
     proposal_.reset();
     jumps_ = no_jumps(stream, leader, 0ns);
     disputed_ = false;

@@ -43,6 +43,9 @@ class LipSync {
   // timestamps fit their arrival no better, by a frame.
   static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
+  // The last place that it gave was just where the evidence put it, whatever had been taken off before.
+  bool has_placed_anew() const { return placed_anew_; }
+
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
   bool is_by_reports() const { return basis_ == Basis::reports; }
 
@@ -114,6 +117,7 @@ class LipSync {
   Nanos usual_{0};   // how much later than its leader it came, when it was placed
   Nanos parted_{0};  // and how much more than that since
   Nanos sudden_{0};  // of which so much came suddenly
+  bool placed_anew_ = false;
   bool disputed_ = false;
   bool two_clocks_ = false;  // they have drifted apart, so their timestamps say nothing of each other
 };

@@ -249,6 +249,21 @@ void StepBridge::take_off(std::int64_t step) {
   believed_ = 0;
 }
 
+void StepBridge::note_small_step(PlantTime now, std::int64_t step) {
+  if (!framed() && abs(time_of(step)) <= kSmallJump) noise_.add(now, step);
+}
+
+bool StepBridge::is_rounding(const Piece& piece) const {
+  return !locked() && noise_.is_rounding() && sequence_.is_next(piece.place.sequence) &&
+         is_part_of_a_packet(piece, piece.jump);
+}
+
+// Once noise is over, the sound must lie where its timestamps put it.
+bool StepBridge::is_noisy() const {
+  return noise_.goes_on() || (noise_.has_been_found() &&
+                              std::abs(noise_.taken_off() + sound_creep_.unbelieved(phase_ticks_)) > 1);
+}
+
 bool StepBridge::bridge(const Piece& piece) {
   const Nanos lateness = time_of(piece.jump) - piece.earliness;
   if (piece.jump == 0 || abs(lateness) > (piece.counted ? patience(*flow_) : kInCadence)) return false;
@@ -256,6 +271,7 @@ bool StepBridge::bridge(const Piece& piece) {
   const bool is_next = sequence_.is_next(piece.place.sequence);
   const bool returns = !is_next && abs(time_of(piece.jump + last_bridged_)) < frame() && last_step_ &&
                        piece.time - last_step_->at < kFarJump && !piece.counted;
+  const bool is_rounded = is_rounding(piece);
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
   // A small pause or overlap that another jump follows so soon was a wobble too.
@@ -263,6 +279,7 @@ bool StepBridge::bridge(const Piece& piece) {
   const bool wobbled = before != 0 && is_part_of_a_packet(piece, before);
   if (wobbled) {
     take_off(before);
+    note_small_step(piece.time, before);
     believed_jumps_.settle(time_of(before));
     if (!trial_) misfiled_ = believed_from_;
   }
@@ -270,6 +287,7 @@ bool StepBridge::bridge(const Piece& piece) {
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
   take_off(step);
+  note_small_step(piece.time, step);
   if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
   last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step)};
@@ -277,6 +295,7 @@ bool StepBridge::bridge(const Piece& piece) {
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.
   if (!framed() && is_next && !wobbled && first.place.ticks != sequence_.reached()) return false;
+  if (is_rounded) return true;  // it is followed like any other
   withheld_ = first.place.ticks;
   sequence_.add(first.place);
   return true;
@@ -303,6 +322,7 @@ bool StepBridge::try_step(Piece& piece) {
     return false;
   }
   take_off(missed);
+  note_small_step(piece.time, missed);
   last_bridged_ = pause;
   if (framed() && pause != 0) misfiled_ = trial_->from;
   usual_origin_ = trial_->usual_origin;
@@ -455,6 +475,7 @@ void StepBridge::count(const Piece& piece) {
 void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  noise_.note_arrival(piece.time);
   believed_jumps_.note_arrival(piece.time, piece.punctual_origin);
   window_.latest = std::max(window_.latest, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);

@@ -8,6 +8,7 @@
 #include "node/edge/believed_jumps.h"
 #include "node/edge/creep.h"
 #include "node/edge/sequence.h"
+#include "node/edge/sound_noise.h"
 #include "node/edge/times.h"
 
 namespace fabric::pb {
@@ -67,6 +68,9 @@ class StepBridge {
   bool bridge(const Piece& piece);
   bool follow(Piece& piece);
   bool follows_odd_size(const Piece& piece) const;
+  bool is_rounding(const Piece& piece) const;  // its jump, so nothing is missing before it
+  bool is_noisy() const;
+  void note_placed() { noise_.note_placed(); }
   void confirm_step() {  // its sound has made the last one too
     overruled_.reset();
     creep_.confirm_step();
@@ -76,6 +80,7 @@ class StepBridge {
   // then.
   void set_reported(bool reported) { reported_ = reported; }
   void settle_jump() { believed_ = 0; }  // it has been moved, by them or with its picture
+  void inherit_noise(const pb::InputHandOver& old) { noise_.inherit(old); }
   BelievedJumps& believed_jumps() { return believed_jumps_; }
   const BelievedJumps& believed_jumps() const { return believed_jumps_; }
 
@@ -164,6 +169,7 @@ class StepBridge {
   bool has_whole_periods() const;
   bool put_back(PlantTime now);
   void take_off(std::int64_t step);
+  void note_small_step(PlantTime now, std::int64_t step);
   bool framed() const { return flow_->format.essence != Essence::audio; }
   bool locked() const { return flow_->locked_within.has_value(); }
   Nanos frame() const { return frame_time(*flow_); }
@@ -188,6 +194,7 @@ class StepBridge {
   Drifted drifted_;
   Creep creep_;
   SoundCreep sound_creep_;
+  SoundNoise noise_;
   std::optional<Overruled> overruled_;
 
   Window window_;

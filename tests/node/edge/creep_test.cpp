@@ -331,11 +331,12 @@ TEST(Creep, DoesNotInterruptSoundThatArrivalPlaces) {
 }
 
 // Every so often its timestamps take another error, of up to `most` either way.
-void send_wobbling_sound(Studio& studio, int ppm, std::uint64_t seed, Nanos every, Nanos most) {
+void send_wobbling_sound(Studio& studio, int ppm, std::uint64_t seed, Nanos every, Nanos most,
+                         Nanos from = 1s) {
   SeededDraws draws(seed);
   studio.video({.until = 10s, .ppm = ppm});
   for (Nanos at = 0s; at < 10s; at += every) {
-    const Nanos error = at < 1s || at > 8s ? 0ns : Nanos(draws.next() % (2 * most.count())) - most;
+    const Nanos error = at < from || at > 8s ? 0ns : Nanos(draws.next() % (2 * most.count())) - most;
     studio.audio({.from = at, .until = at + every, .clock = error, .ppm = ppm});
   }
 }
@@ -352,12 +353,43 @@ TEST(Creep, IsNotFoundInSoundThatWobbles) {
   }
 }
 
-TEST(Creep, KnownIssueIsFollowedInSoundThatWobbles) {
+TEST(Creep, InSoundThatWobblesPlaysNothingOutOfStep) {
+  for (const char* source : {"", kLocked}) {
+    for (const Nanos most : {22us, 50us}) {
+      SCOPED_TRACE(testing::Message() << source << ' ' << most / 1us);
+      Studio studio(source);
+      send_wobbling_sound(studio, 100, 1, 1ms, most);
+      studio.play(2s);
+      expect_nothing_wrong(studio.play(10s));
+    }
+  }
+}
+
+TEST(NoisySound, IsNotPlayedWhereItsFirstTimestampPutIt) {
+  for (const Nanos every : {1ms, 21ms, 100ms}) {
+    for (std::uint64_t seed = 0; seed < 4; ++seed) {
+      SCOPED_TRACE(testing::Message() << every / 1ms << ' ' << seed);
+      Studio studio;
+      send_wobbling_sound(studio, 0, seed, every, 300us, 0s);
+      studio.play(1s);
+      expect_nothing_wrong(studio.play(10s));
+    }
+  }
+}
+
+TEST(NoisySound, KnownIssuePlaysNothingOutOfStepBeforeItIsFound) {
   const test::KnownIssue issue("sync_error()");
+  Studio studio;
+  send_wobbling_sound(studio, 0, 1, 700ms, 100us, 0s);
+  expect_nothing_wrong(studio.play(3s));
+}
+
+TEST(NoisySound, KnownIssuePlaysOnceItIsSteady) {
+  const test::KnownIssue issue("marked(");
   Studio studio;
   send_wobbling_sound(studio, 100, 1, 1ms, 50us);
   studio.play(9s);
-  expect_nothing_wrong(studio.play(10s));
+  EXPECT_EQ(marked(studio.play(10s)), 0);
 }
 
 TEST(Drawn, FreeRunningCamerasStayInStepThroughLossOutagesAndSteps) {

@@ -104,6 +104,20 @@ TEST(HandOver, LeavesASmallStepToBeJudgedByTheNextReports) {
   }
 }
 
+TEST(HandOver, KeepsMarkingSoundThatNoiseHasMisplaced) {
+  Studio old;
+  Studio successor;
+  old.video({});
+  for (Nanos at = 0s; const Nanos error : {125us, -125us, 250us}) {
+    old.audio({.from = at, .until = at + 100ms, .clock = error});
+    at += 100ms;
+  }
+  old.audio({.from = 300ms});
+  hand_over_at_once(old, successor, 2s);
+  const std::vector<Played> frames = successor.play(5s);
+  EXPECT_EQ(marked(frames), std::ssize(frames));
+}
+
 TEST(HandOver, MarksNothingOfAFreeRunningCamera) {
   for (const int ppm : {-100, -20, 20, 100}) {
     for (Nanos begins = 6s; begins < 7s; begins += 170ms) {

@@ -28,37 +28,33 @@ void send_clip(Studio& studio, Nanos from, Nanos until, Nanos gap, Nanos block) 
   }
 }
 
-TEST(Playlist, KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate) {
+// `may_wait` allows marks until arrival has borne the jump out, or else until the next reports.
+void expect_joins_to_keep_lip_sync(const char* source, bool may_wait) {
   for (const Nanos gap : {-30'000us, -2500us, -125us, 125us, 2500us, 14'500us, 40'000us}) {
     for (const auto& [first, second] :
          {std::pair(1ms, 1ms), {1ms, 24ms}, {21ms, 21ms}, {21ms, 32ms}, {32ms, 1ms}}) {
       SCOPED_TRACE(testing::Message() << gap / 1us << ' ' << first.count() << ' ' << second.count());
-      Studio studio;
+      Studio studio(source);
       send_picture_and_reports(studio);
       send_clip(studio, 0s, kJoin, 0ns, first);
       send_clip(studio, kJoin, 8s, gap, second);
       studio.play(1s);
       const std::vector<Played> frames = studio.play(7s);
       expect_nothing_wrong(frames);
-      // It is marked until arrival has borne the jump out, or else until the next reports.
-      EXPECT_LE(marked(frames), first == second && gap > 1ms ? 16 : 79);
+      const int waited = first == second && gap > 1ms ? 16 : 79;
+      EXPECT_LE(marked(frames), may_wait ? waited : 5);
       EXPECT_EQ(marked({frames.end() - 45, frames.end()}), 0);
     }
   }
 }
 
-TEST(Playlist, PlaysOnWhereArrivalIsGoodEnough) {
-  for (const Nanos gap : {-2500us, -125us, 125us, 14'500us}) {
-    SCOPED_TRACE(gap / 1us);
-    Studio studio(kByArrival);
-    send_picture_and_reports(studio);
-    send_clip(studio, 0s, kJoin, 0ns, 21ms);
-    send_clip(studio, kJoin, 8s, gap, 32ms);
-    studio.play(1s);
-    const std::vector<Played> frames = studio.play(7s);
-    expect_nothing_wrong(frames);
-    EXPECT_LE(marked(frames), 5);
-  }
+TEST(Playlist, KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate) { expect_joins_to_keep_lip_sync("", true); }
+
+TEST(Playlist, PlaysOnWhereArrivalIsGoodEnough) { expect_joins_to_keep_lip_sync(kByArrival, false); }
+
+TEST(Playlist, KnownIssueMarksOnlyTheGapOfAJoin) {
+  const test::KnownIssue issue("may_wait ? waited : 5");
+  expect_joins_to_keep_lip_sync("", false);
 }
 
 TEST(Playlist, IsNotFoundInTheLossOfPackets) {
@@ -162,12 +158,41 @@ TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
 }
 
 // As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
+void send_rounded_sound(Studio& studio, std::uint32_t more = 0) {
+  for (Nanos at = 0s; at < 4s; at += 21ms) {
+    const auto offset = static_cast<std::uint32_t>(at / 21ms % 3 * 16 + at / 21ms * more);
+    studio.audio({.from = at, .until = at + 21ms, .offset = offset});
+  }
+}
+
+std::int64_t silent(const std::vector<Played>& frames) {
+  return std::ranges::count_if(frames, [](const Played& each) { return !each.sound; });
+}
+
+TEST(RoundedSound, PlaysWholeIfItIsAloneOrArrivalIsGoodEnough) {
+  for (const bool alone : {true, false}) {
+    Studio studio(alone ? "" : kByArrival);
+    if (!alone) studio.video({});
+    send_rounded_sound(studio);
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(3s);
+    expect_nothing_wrong(frames, 48);
+    EXPECT_EQ(silent(frames), 0);
+  }
+}
+
+TEST(RoundedSound, IsMarkedOnceItHasLostMoreThanRounding) {
+  Studio studio;
+  send_rounded_sound(studio, 4);
+  studio.play(1s);
+  EXPECT_EQ(silent(studio.play(3s)), 50);
+}
+
 TEST(RoundedSound, KnownIssuePlaysUnmarked) {
   const test::KnownIssue issue("marked(frames)");
   Studio studio;
   studio.video({});
-  for (Nanos at = 0s; at < 4s; at += 21ms)
-    studio.audio({.from = at, .until = at + 21ms, .offset = static_cast<std::uint32_t>(at / 21ms % 3 * 16)});
+  send_rounded_sound(studio);
   studio.play(2s);
   const std::vector<Played> frames = studio.play(3s);
   ASSERT_TRUE(frames.back().picture);
@@ -182,7 +207,7 @@ TEST(SoundAlone, KeepsMostOfAShortBufferWhateverItsPath) {
     for (Nanos at = 2s; at < 4s; at += 1ms)
       studio.audio({.from = at, .until = at + 1ms, .delay = path + 30ms - at % 30ms});
     studio.play(1s);
-    EXPECT_EQ(std::ranges::count_if(studio.play(3500ms), [](const Played& each) { return !each.sound; }), 0);
+    EXPECT_EQ(silent(studio.play(3500ms)), 0);
   }
 }
 
