@@ -6,8 +6,8 @@ Found by a model that drew noise for a property test, and reproduced by another 
 
 **Cause.** Each wobble was taken off as a step, and marked one frame. So the sound stayed where its first timestamp had put it, though that was as noisy as any, and a creep was taken off with the noise.
 
-**Fix.** Small steps that go both ways, to a third value, are noise. While it lasts the sound is marked beside any other level. Afterwards it plays only if its timestamps put it within a sample of where it lies.
-Timestamps that go between just two values are judged as before.
+**Fix.** Small steps that go both ways, to a third value or in quick succession, are noise. While it lasts the sound is marked beside any other level. Afterwards it plays only if its timestamps put it within a sample of where it lies.
+Timestamps that go slowly between just two values are judged as before.
 
 **Not chosen.** To believe the timestamps once they are steady would end the mute, but would also believe a true step that came amid the noise. The fix only marks, so it can misplace nothing.
 

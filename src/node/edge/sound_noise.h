@@ -1,6 +1,7 @@
-// Tells timestamps of sound that are rounded or noisy from those that step, or go between two values.
+// Tells timestamps of sound that are rounded or noisy from those that step, or go slowly between two values.
 #pragma once
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -18,11 +19,14 @@ class SoundNoise {
  public:
   // For each small step that is taken off.
   void add(PlantTime now, std::int64_t step) {
-    if (abs(now - std::exchange(last_, now)) >= kFarJump) bout_ = {.first = step};
+    const Nanos waited = abs(now - std::exchange(last_, now));
+    if (waited >= kFarJump) bout_ = {.first = step};
+    bout_.quick = waited < kQuick ? std::min(bout_.quick + 1, kSureOfNoise) : 0;
     taken_off_ += step;
     bout_.sum += step;
     (step > 0 ? bout_.rose : bout_.fell) = true;
-    bout_.is_noise |= bout_.rose && bout_.fell && bout_.sum != 0 && bout_.sum != bout_.first;
+    const bool is_third_value = bout_.sum != 0 && bout_.sum != bout_.first;
+    bout_.is_noise |= bout_.rose && bout_.fell && (is_third_value || bout_.quick == kSureOfNoise);
     goes_on_ = bout_.is_noise;
     found_ = found_ || goes_on_;
   }
@@ -41,11 +45,14 @@ class SoundNoise {
 
  private:
   static constexpr Nanos kSteadyAfter = 750ms;
+  static constexpr Nanos kQuick = 100ms;  // a few coded frames
+  static constexpr int kSureOfNoise = 4;  // quick steps in a row
 
   // Steps that each came soon after the last.
   struct Bout {
     std::int64_t first = 0;
     std::int64_t sum = 0;
+    int quick = 0;
     bool rose = false;
     bool fell = false;
     bool is_noise = false;

@@ -158,9 +158,9 @@ TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
 }
 
 // As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
-void send_rounded_sound(Studio& studio, std::uint32_t more = 0) {
+void send_rounded_sound(Studio& studio, std::uint32_t more = 0, int values = 3) {
   for (Nanos at = 0s; at < 4s; at += 21ms) {
-    const auto offset = static_cast<std::uint32_t>(at / 21ms % 3 * 16 + at / 21ms * more);
+    const auto offset = static_cast<std::uint32_t>(at / 21ms % values * 16 + at / 21ms * more);
     studio.audio({.from = at, .until = at + 21ms, .offset = offset});
   }
 }
@@ -170,10 +170,10 @@ std::int64_t silent(const std::vector<Played>& frames) {
 }
 
 TEST(RoundedSound, PlaysWholeIfItIsAloneOrArrivalIsGoodEnough) {
-  for (const bool alone : {true, false}) {
+  for (const auto& [alone, values] : {std::pair(true, 2), {true, 3}, {false, 2}, {false, 3}}) {
     Studio studio(alone ? "" : kByArrival);
     if (!alone) studio.video({});
-    send_rounded_sound(studio);
+    send_rounded_sound(studio, 0, values);
     studio.play(1s);
     const std::vector<Played> frames = studio.play(3s);
     expect_nothing_wrong(frames, 48);
