@@ -15,6 +15,9 @@ Found by the model that [fixed playlists](playlist-loses-lip-sync.md), and on re
 | A second jump shows a wobble. What the buffer holds from between the two is dropped | up to 1 s |
 | The jump is 1 ms or more, and the earliest packets come within a quarter of it of where they came in each of the last three windows | 0.5 s |
 
+On real processes, a 40 ms step of both streams still played 40 ms out at times, behind 25 ms of jitter. The packet that brought it had overtaken others, so it seemed a pause of 62 ms.
+A jump of up to 100 ms that the sequence numbers do not measure is now in doubt too, and arrival cannot bear it out.
+
 A hand-over carries the doubt, and so does a restart of the picture.
 
 **Cost.** A join is silent for that long, unless the source has `sync_by_arrival = true`. `Playlist.LimitAJoinSendsWhatASmallStepDoes` builds both histories, and compares every header and time of arrival.

@@ -371,8 +371,11 @@ bool StepBridge::follow(Piece& piece) {
     believed_ = believes(piece.jump, 0ns) ? piece.jump : 0;
     believed_from_ = piece.place.ticks;
     const bool is_tried = trial_ && trial_->pause != 0 && trial_->from == piece.place.ticks;
-    if (!is_tried && !follows_odd_size(piece) && believes(piece.jump, usual_scatter()))
+    if (!piece.counted && believes(piece.jump, kLongestJoin)) {
+      believed_jumps_.add(piece.time, jump, {});  // packets that it overtook hide its size from arrival
+    } else if (!is_tried && !follows_odd_size(piece) && believes(piece.jump, usual_scatter())) {
       believed_jumps_.add(piece.time, jump, origins_);
+    }
   }
   const bool rephased = framed() && follow_phase(piece);
   if (rephased && !on_trial()) trial_.reset();

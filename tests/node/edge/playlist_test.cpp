@@ -101,22 +101,41 @@ TEST(Playlist, WhoseOverlapPassedForAStepIsPutRightByTheNextReports) {
   EXPECT_EQ(marked(frames), 0);
 }
 
+void send_step_of_both(Studio& studio, Nanos step, Nanos at) {
+  for (const auto& [essence, clock] : {std::pair(Essence::video, 110s), {Essence::audio, 330s}}) {
+    const Stretch before{.until = at, .clock = clock};
+    const Stretch after{.from = at, .until = 8s, .clock = clock + step};
+    for (const Stretch& each : {before, after})
+      essence == Essence::video ? studio.video(each) : studio.audio(each);
+    studio.report(essence, before, 100ms);
+    studio.report(essence, after, 5100ms);
+  }
+}
+
 TEST(Playlist, IsNotFoundInAStepOfBothStreams) {
   for (const Nanos step : {-20'000us, -1500us, -500us, 500us, 1500us, 20'000us}) {
     SCOPED_TRACE(step / 1us);
     Studio studio;
-    for (const auto& [essence, clock] : {std::pair(Essence::video, 110s), {Essence::audio, 330s}}) {
-      const Stretch before{.until = kJoin, .clock = clock};
-      const Stretch after{.from = kJoin, .until = 8s, .clock = clock + step};
-      for (const Stretch& each : {before, after})
-        essence == Essence::video ? studio.video(each) : studio.audio(each);
-      studio.report(essence, before, 100ms);
-      studio.report(essence, after, 5100ms);
-    }
+    send_step_of_both(studio, step, kJoin);
     expect_nothing_wrong(studio.play(3s));
     const std::vector<Played> frames = studio.play(7s);
     expect_nothing_wrong(frames);
     EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(Playlist, IsNotFoundInAStepOfBothStreamsWhosePacketsOvertakeOthers) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Studio studio;
+    send_step_of_both(studio, 40ms, kJoin + seed * 1ms);
+    SeededDraws draws(seed);
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const Nanos late(sent.first == Studio::kAudio ? draws.next() % 25'000'000 : 0);
+      studio.arrivals.emplace(at + late, std::move(sent));
+    }
+    expect_nothing_wrong(studio.play(5500ms));
+    EXPECT_EQ(marked(studio.play(7s)), 0);
   }
 }
 
