@@ -100,7 +100,9 @@ void check_for_swallowed_rows(const Table& table, char separator, const auto& is
     const auto [index, column] = place;
     const bool is_one_word =
         table.rows[index][column].find_first_of(std::string{separator, '\r', '\n'}) == std::string::npos;
-    const bool in_dittos = text.starts_with('\r') || text.starts_with('\n');
+    // A ditto mark is all of its cell.
+    const bool in_dittos = boost::trim_left_copy_if(text, boost::is_any_of(" "))
+                               .find_first_of(std::string{separator, '\r', '\n'}) == 0;
     if (is_one_word && !in_dittos) continue;
     std::vector<std::string> lines;
     boost::split(lines, text, boost::is_any_of("\r\n"));
@@ -143,13 +145,21 @@ bool has_both_names(const Row& row, const IsName& is_destination, const IsName& 
 bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsName& is_destination,
                  const IsName& is_source) {
   for (const char other : kSeparators) {
-    for (const std::string& remark : remarks) {
+    if (other == separator || remarks.empty()) continue;
+    const auto cells_of = [&](const std::string& text) {
       Row cells;
-      boost::split(cells, remark, [&](char each) { return each == other && other != separator; });
-      for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \""));
-      if (&remark == remarks.data() && cells.size() > 1 &&
-          is_route_under(keys, cells, is_destination, is_source))
-        return true;
+      boost::split(cells, text, [&](char each) { return each == other; });
+      for (std::string& cell : cells)
+        boost::trim_if(cell, boost::is_any_of(std::string{' ', '"', separator}));
+      return cells;
+    };
+    // Its own notes may hold the header's separator, so the whole line is read again.
+    if (remarks.front().find(other) != std::string::npos &&
+        is_route_under(keys, cells_of(boost::join(remarks, std::string{separator})), is_destination,
+                       is_source))
+      return true;
+    for (const std::string& remark : remarks) {
+      Row cells = cells_of(remark);
       std::erase(cells, "");
       if (cells.size() > 1 && (is_header(cells) || (std::ranges::any_of(cells, is_destination) &&
                                                     std::ranges::any_of(cells, is_source))))
