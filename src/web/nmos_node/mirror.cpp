@@ -321,8 +321,13 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
     const pb::Connection::Leg& held = legs[static_cast<int>(leg)];
     if (held.automatic() && held.address() == usual.address()) usual.set_port(held.port());
   }
-  while (feeds_an_input(usual)) usual.set_port(usual.port() + 4);
-  if (!is_port_taken(end, usual)) return usual;
+  usual.set_port(free_port(end, usual));
+  return usual;
+}
+
+std::uint32_t Mirror::free_port(const End& sender, pb::Connection::Leg leg) const {
+  while (feeds_an_input(leg)) leg.set_port(leg.port() + 4);
+  if (!is_port_taken(sender, leg)) return leg.port();
 
   // The nodes of one host share out the later ports, so that only the first is ever raced for.
   std::uint32_t nodes = 0;
@@ -332,9 +337,9 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
     if (id == self_) place = nodes;
     if (id == self_ || (!other.flows.empty() && other.address == node().address)) ++nodes;
   }
-  while (usual.port() / 4 % std::max(nodes, 1U) != place || is_port_taken(end, usual))
-    usual.set_port(usual.port() + 4);
-  return usual;
+  while (leg.port() / 4 % std::max(nodes, 1U) != place || is_port_taken(sender, leg))
+    leg.set_port(leg.port() + 4);
+  return leg.port();
 }
 
 bool Mirror::is_port_taken(const End& sender, const pb::Connection::Leg& leg) const {

@@ -108,6 +108,9 @@ class Mirror {
   // What "auto" stands for on a leg.
   pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
 
+  // The leg's port, or a later one if something else of the plant uses that at the leg's address.
+  std::uint32_t free_port(const End& sender, pb::Connection::Leg leg) const;
+
   // A sender's ports count as kept from when it asks for them, until its activation has an answer.
   void reserve_ports(End& sender, const pb::Connection& connection);
   void release_ports(const std::vector<End*>& senders);

@@ -196,15 +196,31 @@ std::set<std::size_t> renew_ports(const Mirror& mirror, const End& sender, const
             : latest.salvo == 0 || latest.connection.legs(static_cast<int>(index)).automatic();
     json::object stated;
     if (patch.contains("transport_params")) stated = patch.at("transport_params").at(index).get_object();
-    if (!was_unstated || stated.contains("destination_ip") || stated.contains("destination_port")) continue;
-    unstated.insert(index);
-    const pb::Connection::Leg usual = mirror.usual_leg(sender, index);
+    if (!was_unstated || stated.contains("destination_port")) continue;
+    pb::Connection::Leg usual = mirror.usual_leg(sender, index);
     json::value& port = legs[index].at("destination_port");
+    if (const json::value* address = stated.if_contains("destination_ip")) {
+      if (!port.is_int64() || !is_ipv4(text_of(*address)) || is_multicast(text_of(*address))) continue;
+      usual.set_address(text_of(*address));
+      usual.set_port(port.get_int64());
+      port = static_cast<std::int64_t>(mirror.free_port(sender, usual));
+      continue;
+    }
+    unstated.insert(index);
     if (!sender.active.connection.enabled() && port.is_int64() && !is_multicast(usual.address()) &&
         text_of(legs[index].at("destination_ip")) == usual.address())
       port = static_cast<std::int64_t>(usual.port());
   }
   return unstated;
+}
+
+// A sender that already sends to that host keeps its port, since its receivers listen there.
+std::uint32_t port_at_stated_host(const Mirror& mirror, const End& sender, int index,
+                                  pb::Connection::Leg leg) {
+  const pb::Connection& active = sender.active.connection;
+  if (active.enabled() && index < active.legs_size() && active.legs(index).address() == leg.address())
+    leg.set_port(active.legs(index).port());
+  return mirror.free_port(sender, std::move(leg));
 }
 
 }  // namespace
@@ -254,6 +270,7 @@ pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patc
   for (const json::value& params : staged.at("transport_params").get_array()) {
     pb::Connection::Leg leg = mirror.usual_leg(end, connection.legs_size());
     const std::uint32_t usual_port = leg.port();
+    const std::string usual_address = leg.address();
     leg.set_enabled(params.at("rtp_enabled").get_bool());
     if (const json::value& port = params.at("destination_port"); port.is_int64())
       leg.set_port(port.get_int64());
@@ -261,6 +278,9 @@ pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patc
     leg.set_automatic(end.is_sender() && (address == "auto" || address == leg.address()) &&
                       (is_multicast(leg.address()) || leg.port() == usual_port));
     if (address != "auto") leg.set_address(address);
+    if (end.is_sender() && address != "auto" && address != usual_address && !is_multicast(address) &&
+        params.at("destination_port") == "auto")
+      leg.set_port(port_at_stated_host(mirror, end, connection.legs_size(), leg));
     if (!end.is_sender()) leg.set_source(text_of(params.at("source_ip")));
     *connection.add_legs() = std::move(leg);
   }

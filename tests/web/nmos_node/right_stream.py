@@ -148,6 +148,27 @@ class PortsOfTwoNodes(Receiving):
         self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), len(senders))
 
 
+class StatedHost(Receiving):
+    def test_senders_that_are_given_one_host_and_no_port_get_their_own_and_keep_them(self) -> None:
+        senders = [self.sender(f"{name} audio") for name in ("cam1", "cam2", "small")]
+        for sender, port in zip(senders, ({}, {}, {"destination_port": "auto"})):
+            legs = [{"destination_ip": "127.0.0.9", **port} for _ in self.ports_of(sender)]
+            self.patch(sender, {"master_enable": True, "activation": NOW, "transport_params": legs})
+        ports = [self.ports_of(sender)[0] for sender in senders]
+        self.assertEqual(len(set(ports)), 3, ports)
+        self.patch(senders[0], {"master_enable": False, "activation": NOW})
+        self.patch(senders[2], {"activation": NOW})
+        self.assertEqual(self.ports_of(senders[2])[0], ports[2], "it has left its receivers")
+
+    @unittest.expectedFailure
+    def test_so_do_those_of_two_nodes(self) -> None:
+        senders = [self.sender(f"{name} audio") for name in ("cam1", "spare1")]
+        for sender in senders:
+            legs = [{"destination_ip": "127.0.0.10", "destination_port": "auto"} for _ in self.ports_of(sender)]
+            self.patch(sender, {"master_enable": True, "activation": NOW, "transport_params": legs})
+        self.assertNotEqual(*(self.ports_of(sender)[0] for sender in senders))
+
+
 class NextSender(Receiving):
     def test_two_on_one_port_each_play_only_where_they_were_connected(self) -> None:
         leg = ("127.0.0.1", free_port())

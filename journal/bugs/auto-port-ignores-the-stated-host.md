@@ -1,0 +1,13 @@
+# Senders that were given a host, and no port, all sent to 5004
+
+Found by a model that tested NMOS and had written none of it, on real processes.
+
+**How it showed.** A controller stated `destination_ip` and left the port alone, or as `"auto"`. Two senders then shared a port, and a third sent to that of a `live` output.
+
+**Cause.** The port was chosen for the node's own address, which the stated one then replaced.
+
+**Fix.** The port is chosen for the address that the stream goes to. A first version moved a playing sender at its next activation, since `/staged` keeps `"auto"`. It now keeps its port.
+
+**Open.** A node is told only of the ports that other nodes' senders use on its own host. So senders of two nodes can still meet at a third host. Mending that means telling every node of every unicast sender, and was not tried.
+
+**Test.** `nmos_node.StatedHost`. Its case of two nodes is expected to fail.
