@@ -270,8 +270,9 @@ void Recorder::load() {
                 on_stored(*ledger);
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
-                filler_.set_watched_until(ledger->unsettled().until());
                 was_stopped_ = ledger->stopped() != 0 && ledger->stopped() == ledger->unsettled().until();
+                // A file that noted no stop may be an old copy, from a replica that served on.
+                filler_.set_watched_until(was_stopped_ ? ledger->stopped() : 0);
                 reopen(*ledger);
               });
 }

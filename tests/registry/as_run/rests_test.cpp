@@ -78,6 +78,21 @@ TEST_F(RestedLog, AReplicaThatLostItsFileCannotSayThatItDidNotServe) {
   for (const char* replica : {"reg2", "reg3"}) EXPECT_THAT(all(replica), Contains("missing"));
 }
 
+TEST_F(RestedLog, NorCanOneWhoseFileIsAnOldCopy) {
+  const as_run::MemoryStorage old = disk("reg2");
+  stop_cleanly("reg3");
+  wait(5s);
+  lose_signal(1s);
+  wait(6s);
+  for (const char* replica : {"reg1", "reg2"}) stop_cleanly(replica);
+  for (const char* node : {"in", "out", "aux"}) kill(node);
+  disks_.erase(id_of("reg1"));
+  disk("reg2") = old;
+  for (const char* node : {"in", "out", "aux"}) start(node);
+  start_registry();
+  for (const char* replica : {"reg2", "reg3"}) EXPECT_THAT(all(replica), Contains("missing"));
+}
+
 TEST_F(RestedLog, ItDoesNotCountTowardTheRetention) {
   take("before", "cam2");
   stop_registry();
