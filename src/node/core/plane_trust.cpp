@@ -13,6 +13,8 @@ constexpr Nanos kOneOutage = 100ms;  // which may leave several gaps
 constexpr Nanos kSeam = 25ms;        // what a flow may miss as it moves from one working path to another
 constexpr Nanos kLongestLull = 30s;  // losses that are further apart have no one cause
 
+constexpr int kFlapping = 5;  // outages running; fewer may be unrelated, and each mended
+
 // The clock may have gone back since.
 bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
 
@@ -34,12 +36,20 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
 void PlaneTrust::Losses::note(PlantTime now, bool stray) {
   if (is_within(kOneOutage, lost_at, now)) return;
   if (is_within(kMemory, std::exchange(lost_at, now), now)) doubt_for(now, kDoubt);
-  if (!stray) return;
+  if (!stray) return note_outage(now);
   const Nanos lull = abs(now - std::exchange(strayed_at, now));
   lulls = {std::max(lull, lulls[0]), std::clamp(lull, lulls[1], lulls[0])};
   if (lull > kLongestLull) lulls = {};
   // One long lull among frequent losses does not make them rare.
   if (lulls[1] > kDoubt) doubt_for(now, 2 * lulls[0]);
+}
+
+// Nor is a plane that keeps failing mended, until its next outage is overdue.
+void PlaneTrust::Losses::note_outage(PlantTime now) {
+  if (is_within(kDoubt, failed_at, now)) return;
+  const Nanos lull = abs(now - std::exchange(failed_at, now));
+  outages = lull < kMemory ? std::min(outages + 1, kFlapping) : 1;
+  if (outages == kFlapping) doubt_for(now, 2 * lull);
 }
 
 void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {

@@ -64,8 +64,11 @@ class PlaneTrust {
     Nanos doubt{0};                // from then
     PlantTime strayed_at;          // the latest loss that no change of path explains
     std::array<Nanos, 2> lulls{};  // the longest between such losses, and the next longest
+    PlantTime failed_at;           // the latest outage that came after a doubt could have ended
+    int outages = 0;               // such ones running
 
     void note(PlantTime now, bool stray);
+    void note_outage(PlantTime now);
     void doubt_for(PlantTime now, Nanos span);
   };
 

@@ -230,13 +230,25 @@ TEST_F(PlaneTrustTest, TheSeamsOfMovesAreNoHabit) {
   }
 }
 
+TEST_F(PlaneTrustTest, APlaneThatKeepsFailingIsDoubtedUntilItsNextOutageIsOverdue) {
+  pass(old_, 2s);
+  for (int outage = 0; outage < 10; ++outage) {
+    pass(old_, 500ms, Fate::lost);
+    old_.watch.moved_by = next_;
+    pass(old_, 6s);
+    EXPECT_EQ(trusted(old_), outage < 4) << outage;
+  }
+  pass(old_, 8s);
+  EXPECT_TRUE(trusted(old_));
+}
+
 TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareOutages) {
   const test::KnownIssue issue("between its outages");
   pass(old_, 2s);
   for (int outage = 0; outage < 10; ++outage) {
     pass(old_, 500ms, Fate::lost);
     old_.watch.moved_by = next_;
-    pass(old_, 6s);
+    pass(old_, 12s);
   }
   EXPECT_FALSE(trusted(old_)) << "between its outages";
 }
