@@ -9,7 +9,8 @@ Found by the seeded search, once the judge excused no lasting mute while one pla
 | After a far venue's blip in a cut, `both` did not come back. | The blip showed in one way alone, just as the link's course was audited, and was entered as a change of path for good. | No audit is made while the latest look is off the resting round trip. | `drills.seed-611000001791` |
 | A long link was rerouted in slight jitter, and stayed muted. | The new path was judged by the least of four exchanges, 12 us too long. The later fall counted as asymmetry. | It takes four that are near the least, or 0.1 s of them. | `drills.seed-611000000735` |
 | A clock stepped 17 ms after an equal reroute, and stayed muted. | The two were entered together, as one way's growth. | If each way first moved alike, that is the change of path. | `Symmetry.AStepJustAfterAnEqualReroute` |
+| Both uplinks were rerouted just as 10 us of jitter began, and stayed muted. The fix above caused this. | Two messages each way were then 8 us late, which was entered as a second reroute. Its end was too small to be entered, and counted as asymmetry. | Unless there is a step, each way must have moved by over 12 us. | `drills.seed-611000003555` |
 
 **Open.** On a long link, noise in the sound plane that is as large as the other's slip is not cleared for a round trip, which we take to be why some frames are still muted (`drills.KnownIssue.seed-611000000159`).
 A step at the very moment of an equal reroute has the stamps of one way's growth (`Symmetry.KnownIssueAStep`).
-Two later seeds were not traced: a reroute just as jitter begins stays muted (`seed-611000003555`), and a few frames are muted seconds after a venue's power cut (`seed-903000000586`).
+One later seed was not traced: a few frames are muted seconds after a venue's power cut (`seed-903000000586`).

@@ -262,7 +262,9 @@ LinkFilter::Verdict LinkFilter::conclude() {
   if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
     // Another change may come before the link is measured, and the two together could pass for a step.
     const double mean = (first_levels_[0].latest + first_levels_[1].latest) / 2;
-    if (first_trip().now && first_shifted_by(mean)) {
+    // Slight jitter that has just begun can make two messages each way equally late.
+    const bool plain = stepped || std::abs(mean) > kPlainChange;
+    if (first_trip().now && plain && first_shifted_by(mean)) {
       symmetry_.on_jump(reading(confirmed_), mean, mean);
     } else if (first_trip().now && 2 * near_least_ > settled_) {
       symmetry_.on_jump(reading(confirmed_), by_in, by_out);
@@ -450,19 +452,22 @@ void LinkFilter::measure_afresh() {
 }
 
 // Its figure counts if this end has none, or if it has measured afresh since. It may also have followed a
-// change of path that this end was stopped before it could keep, and the path may yet come back.
+// change of path that this end was stopped before it could keep, and the path may yet come back. Or it may
+// have seen both ways even out, where this end missed one of the changes.
 void LinkFilter::heed_other_end(const RoundTrip& delay) {
   const bool starting = !std::exchange(compared_, true);
   if (!told_.now) return;
   // Each end's round trip is in the other's nanoseconds.
   const RoundTrip theirs{told_.now->value * (1 + rate_), told_.now->doubt};
   const FirstTrip& own = first_trip();
-  if (told_.supersedes(own)) {
-    symmetry_.start_from({.now = theirs, .survey = told_.survey});
-  } else if (starting && told_.survey == own.survey && own.now && own.since == PathChange{} &&
-             !Symmetry::same(*own.now, delay) && !Symmetry::same(*own.now, theirs)) {
+  if (told_.supersedes(own)) return symmetry_.start_from({.now = theirs, .survey = told_.survey});
+  if (told_.survey != own.survey || !own.now) return;
+  if (Symmetry::same(*own.now, theirs)) shared_ = own.now;
+  if (Symmetry::same(*own.now, theirs) || Symmetry::same(*own.now, delay)) return;
+  // A figure that was not seen to move may be an old one, which a queue has made again.
+  const bool has_followed = shared_ && Symmetry::same(*shared_, *own.now) && Symmetry::same(theirs, delay);
+  if ((starting && own.since == PathChange{}) || (has_followed && symmetry_.may_have_evened_out(delay)))
     symmetry_.start_from({theirs, own.home ? own.home : own.now, own.survey});
-  }
 }
 
 // The declared asymmetry is of the path as it first was.

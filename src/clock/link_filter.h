@@ -158,8 +158,9 @@ class LinkFilter {
   double longest_round_trip_;   // any more is taken for a queue
   double wander_;
   Symmetry symmetry_;
-  FirstTrip told_;         // by the other end, in every Sync
-  bool compared_ = false;  // with the first round trip, since this process started
+  FirstTrip told_;                   // by the other end, in every Sync
+  bool compared_ = false;            // with the first round trip, since this process started
+  std::optional<RoundTrip> shared_;  // the latest first round trip that both ends have held, likewise
   double shortest_known_ = std::numeric_limits<double>::max();  // that this end has told of, likewise
 
   bool left_out_ = false;  // the last block

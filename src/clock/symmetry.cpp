@@ -32,6 +32,7 @@ void Symmetry::on_shift(const Reading& last, double by) {
 void Symmetry::on_jump(const Reading& last, double by_in, double by_out) {
   if (last.line.error > kSharpLine) return;
   account_for(last);
+  was_down_ = false;
   before_ = last;
   before_->trip.value += by_in + by_out;
   before_->trip.doubt += kDelayDeadband;
@@ -53,7 +54,6 @@ void Symmetry::account_for(const Reading& reading) {
     if (moved) before_.reset();
   }
   shift_ = 0;
-  was_down_ = false;
 }
 
 void Symmetry::remember(const Reading& reading) {
@@ -77,6 +77,7 @@ void Symmetry::add(const Reading& reading, bool level) {
   if (reading.line.error <= error_to_wait_for(reading.line.at)) {
     account_for(reading);
     on_fall(trip);
+    was_down_ = false;
     if (level) remember(reading);
     if (level && course_.is_at_rest(reading)) audit(reading);
   } else {
@@ -216,11 +217,21 @@ void Symmetry::on_fall(const RoundTrip& trip) {
   const double fall = expected().value - trip.value;
   if (fall < plain) return;
   doubt_account();
-  // A queue that came at once may drain slowly. If both ways have grown, nothing says which has drained.
+  // A queue that came at once may drain slowly. If both ways have grown, or the link was down, nothing says
+  // which way has fallen.
   double& longer = since.in > since.out ? since.in : since.out;
-  const double drained = std::min(since.in, since.out) < kPlainChange ? std::clamp(longer, 0.0, fall) : 0;
+  const bool drains = !was_down_ && std::min(since.in, since.out) < kPlainChange;
+  const double drained = drains ? std::clamp(longer, 0.0, fall) : 0;
   longer -= drained;
   if (fall - drained >= plain) since.unseen_fall += fall - drained;
+}
+
+bool Symmetry::may_have_evened_out(const RoundTrip& trip) const {
+  const PathChange& since = first_.since;
+  const double unseen = trip.value - expected().value;
+  const bool only_grew =
+      since.unseen_fall == 0 && std::min({since.in, since.out, since.lowest}) > -kPlainChange;
+  return only_grew && unseen > std::max(kPlainChange, std::abs(since.out - since.in) - kPlainChange);
 }
 
 double Symmetry::asymmetry(const RoundTrip& trip) const {

@@ -43,6 +43,9 @@ class Symmetry {
   // The most by which the two ways may differ, at that round trip.
   double asymmetry(const RoundTrip& trip) const;
 
+  // The round trip has grown unseen, by enough to even out the two ways, and neither was seen to shorten.
+  bool may_have_evened_out(const RoundTrip& trip) const;
+
   // Within what the two measurements can tell.
   static bool same(const RoundTrip& earlier, const RoundTrip& later);
 

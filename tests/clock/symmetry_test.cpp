@@ -333,17 +333,60 @@ TEST(Symmetry, KnownIssueAStepBetweenOppositeChangesCancelsThem) {
   EXPECT_FALSE(misaligned);
 }
 
-TEST(Symmetry, KnownIssueRestartsOfEachEndInTurnMuteALinkThatHasEvenedOut) {
+TEST(Symmetry, RestartsOfEachEndInTurnDoNotMuteALinkThatHasEvenedOut) {
+  for (const auto& [first, second] : {std::pair{"home", "away"}, {"away", "home"}}) {
+    for (const Nanos by : {60us, 1000us}) {
+      SCOPED_TRACE(testing::Message() << first << " first, " << by / 1us << " us");
+      OneLink link;
+      restart_of({first})(link, by, 0ms);
+      link.pass(5s);
+      link.change(0ms, by);
+      EXPECT_TRUE(link.plays());
+      link[second].start(link.now());
+      EXPECT_TRUE(link.plays());
+    }
+  }
+}
+
+TEST(Symmetry, AFallWhileAnEndRestartsIsNotTakenForTheDrainOfAQueue) {
+  for (const char* name : {"home", "away"}) {
+    OneLink link;
+    link.change(2ms, 0ms);
+    restart_of({name})(link, 0ms, -1ms);
+    link.pass(5s);
+    link.change(0ms, 1ms);
+    EXPECT_FALSE(link.plays()) << name;
+    link.change(-2ms, 0ms);
+    EXPECT_TRUE(link.plays()) << name;
+  }
+}
+
+// The other end still tells the figure from before a reroute that it missed, and a queue then makes it again.
+TEST(Symmetry, AnEndThatMissedAQueueIsNotReassuredByAnOldFigure) {
+  for (const auto& [first, second] : {std::pair{"home", "away"}, {"away", "home"}}) {
+    OneLink link;
+    restart_of({first})(link, -1ms, 0ms);
+    link.pass(5s);
+    link.change(0ms, -1ms);
+    restart_of({second})(link, 1ms, 0ms);
+    link.pass(5s);
+    link.change(1ms, 0ms);
+    EXPECT_FALSE(link.plays()) << first;
+  }
+}
+
+TEST(Symmetry, KnownIssueAFallThatAnEndMissesMutesALinkThatEvensOut) {
   OneLink link;
-  restart_of({"home"})(link, 1ms, 0ms);
+  link.change(2ms, 0ms);
+  restart_of({"away"})(link, 0ms, -1ms);
   link.pass(5s);
-  link.change(0ms, 1ms);
-  link["away"].start(link.now());
+  link.change(0ms, 3ms);
   const bool plays = link.plays();
   const KnownIssue issue("plays");
   EXPECT_TRUE(plays);
 }
 
+// A step between two growths of one way gives the same stamps, and must be muted.
 TEST(Symmetry, KnownIssueAQueueThatMovesAndIsThenMatchedMutes) {
   OneLink link;
   link.change(1ms, 0ms);
