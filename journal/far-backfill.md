@@ -28,6 +28,9 @@ which ruled that out, and printing the two sums showed the mismatch.
 **Left.** With the venues' links cut to 60 Mbit/s, which their live flows can all but fill, 3, 17 and 32 takes still fail (from 22, 47 and 255), and 2 frames are marked at
 300 ms. Admission counts a salvo's own backfill, but not that of earlier salvos still on the link, which is the likely cause.
 
+**Tried again for 0.8.0.** That plant is `drills.full-far-venues`. With seeds 1 to 15, for 20 s each, no take failed. With its links cut to 45 and to 50 Mbit/s, seeds 1 to 6 had 31 to 135 requests refused
+for capacity, but no admitted take failed and no frame was marked. We did not find which change ended it.
+
 ## A flow that was never joined
 
 The registry took a flow to be playing from its take's frame, and timed other rooms' salvos to fetch it from there. A node that is cut off has never joined it.

@@ -1,12 +1,20 @@
-# Far sound is muted long after a fault (open)
+# Noise on a very long link passes for a step (open)
 
-Found by the seeded search, which a model ran after [sparing the nodes a pass over their flows](losing-a-replica-makes-frames-late.md) and changing how planes' losses count.
+Found by the seeded search, as seed 77200000043. A model traced it with every late message and testimony printed.
 
-**How it shows.** Three outputs with sound or picture from 261 ms away are muted for six frames, 11 s after a clock's step and a router's pause.
+| Seed of that drill | How it shows |
+|---|---|
+| 347 | An output in the far venue is muted for ten frames (0.33 s), 8 s after the last fault, which has no part in it. |
+| 908 | Two outputs that showed `both` are muted for two frames, while the blue uplink of the near venue is cut. The judge calls that `false_protection`. |
 
-**Cause.** Not traced, and no fix was tried. The seed passes without those changes. The same drill muted nothing of the kind on about 490 other seeds without them, and 310 with them.
-They touch no clock, so our guess is that they only shifted the network's random noise.
+**Cause.** The far venue's router testifies to a slip on its link of 261 ms: of 17.5 us in blue, and of 31 us in red. In the second, two messages in a row were 33 and 31 us late by noise, as they would be in a short step.
+The outward messages from that time would clear it, but word of them takes a round trip, and the frames are due sooner.
 
-Crossing clock links at every beat moved the noise again, and the seed passed by chance. Seeds 347 and 440 of the same drill then showed it, so the test uses the first.
+In the second, the slipped red link and the cut blue one also divide the clocks in two, so a step of either half would fit. The link between the core routers does join the halves, but it carries no media, and so is not crossed often enough to vouch for them.
 
-**Test.** `drills.KnownIssue.seed-77200000043`.
+**No fix was kept or built.** To overlook such a pair [once let a 9 ms blip play misaligned](two-clock-audio-muted-by-noise.md). To cross more links at every beat would mend only the second, and the clocks are already [over their budget](../every-beat.md).
+`both` cannot foresee one pair of late messages.
+
+**Is it new?** Seeds 347, 440 and 908 pass on b2d49fba, whose noise differs. That does not show whether it has the bug.
+
+**Tests.** `drills.KnownIssue.seed-77200000043` has seed 347, and `drills.KnownIssue.noise-beside-a-cut` seed 908. The seed as it was found passes by chance since links are crossed at every beat, and is `drills.seed-77200000043`.

@@ -44,3 +44,6 @@ The same faults passed on all of 100 other seeds, so we take it for a coincidenc
 Seed 1310002175 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
 
 **Later.** The drills that were expected to fail here pass since links are crossed [at every beat](../every-beat.md), unless they are still named `KnownIssue`.
+
+**Tried again.** `drills.noise-in-both-planes` passed with seeds 1 to 500, where 4 of 500 once failed. `drills.seed-1100075363`, in which noise had left a route `single` for 3 s, passed with seeds 1 to 300.
+Noise on a very long link [does still mute](far-sound-is-muted-long-after-a-fault.md).
