@@ -16,6 +16,6 @@ Timestamps that go slowly between just two values are judged as before.
 **Left open.**
 
 - Until noise has shown a third value, it is a step or two (`NoisySound.KnownIssuePlaysNothingOutOfStepBeforeItIsFound`). A jump of one sample is rounding or a creep, so slight noise may never show.
-- Sound that noise has misplaced is muted until it restarts (`NoisySound.KnownIssuePlaysOnceItIsSteady`).
+- Sound that noise has misplaced is muted until it restarts, unless reports place it (`NoisySound.KnownIssuePlaysOnceItIsSteady`).
 
 **Tests.** `NoisySound.*`, `Creep.InSoundThatWobblesPlaysNothingOutOfStep` and `HandOver.KeepsMarkingSoundThatNoiseHasMisplaced`.

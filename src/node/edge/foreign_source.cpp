@@ -29,9 +29,9 @@ Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
 
 // Once the sound has been placed by what has shown the truth of its jumps: reports, or the same in its
 // picture.
-void settle_doubts(ForeignStream& sound, const ForeignStream& leader) {
+void settle_doubts(PlantTime now, ForeignStream& sound, const ForeignStream& leader) {
   if (sound.on_trial() || leader.on_trial()) return;
-  if (have_reported_since(sound, leader)) sound.believed_jumps().reset();
+  if (can_judge_jumps(now, sound, leader)) sound.believed_jumps().reset();
   const Nanos size = sound.last_step().value_or(Step{}).size;
   if (have_stepped_together(sound, leader) &&
       abs(size - leader.last_step().value_or(Step{}).size) < kTwoSamples)
@@ -158,7 +158,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
     stream.set_reported(sync.is_by_reports());
     if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
     if (sync.has_placed_anew() && !sync.is_by_arrival()) stream.note_placed();
-    settle_doubts(stream, leader);
+    settle_doubts(now, stream, leader);
     if (member.is_in_doubt()) stream.note(now, InputFault::jumped);
     if (stays_apart(now, member, leader, target)) return;
     // Arrival alone is no reason to interrupt sound that has just been given a picture.

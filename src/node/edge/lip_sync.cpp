@@ -49,7 +49,11 @@ bool have_stepped_together(const ForeignStream& stream, const ForeignStream& oth
   return own && others && abs(own->at - others->at) <= kTogether;
 }
 
-bool have_reported_since(const ForeignStream& stream, const ForeignStream& other) {
+bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other) {
+  // A report leads its packets, so it may be from the other side of a wobble that has yet to end.
+  if (const std::optional<Step>& step = stream.last_step();
+      step && step->wobbles && abs(now - step->at) < kFarJump)
+    return false;
   const PlantTime disturbed = std::max(stream.disturbed(), other.disturbed());
   return stream.reported().reported_after(disturbed) && other.reported().reported_after(disturbed);
 }
@@ -232,7 +236,7 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     case Basis::arrival:
       return here;
     case Basis::reports:
-      if (basis_ == Basis::reports) here += judge_jumps(stream, leader, change);
+      if (basis_ == Basis::reports) here += judge_jumps(now, stream, leader, change);
       return reports_insist(now, stream, leader, best.origin - here) ? adopt() : here;
     default: {
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are. Arrival
@@ -258,12 +262,13 @@ LipSync::Jumps LipSync::no_jumps(const ForeignStream& stream, const ForeignStrea
 
 // The next reports show whether jumps were of the timestamps or of the content. They need only be good enough
 // to choose, since the jumps' size is known. Returns the move that is due.
-Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos change) {
+Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                           Nanos change) {
   if (stream.flow().format.essence != Essence::audio) return 0ns;
   const PlantTime disturbed = std::max(stream.disturbed(), leader.disturbed());
   if (jumps_ && disturbed > jumps_->counted_to) {
     if (const std::optional<Step>& step = stream.last_step(); step && step->at > jumps_->counted_to)
-      jumps_->believed += step->size - step->taken_off;
+      jumps_->believed += step->size - step->taken_off - step->taken_back;
     jumps_->counted_to = disturbed;
     jumps_->any = true;
   }
@@ -274,12 +279,11 @@ Nanos LipSync::judge_jumps(const ForeignStream& stream, const ForeignStream& lea
   }
   Nanos move{0};
   if (jumps_ && jumps_->any) {
-    if (!have_reported_since(stream, leader)) return 0ns;
+    if (!can_judge_jumps(now, stream, leader)) return 0ns;
     const Nanos shown = change - jumps_->misfit;
-    // A report leads its packets, so it may be from the other side of a wobble.
-    const bool wobbles = stream.last_step().value_or(Step{}).wobbles;
-    for (const Nanos each : {stream.bridged() - leader.bridged() - jumps_->bridged, -jumps_->believed}) {
-      if (wobbles && abs(each) <= kSmallJump) continue;
+    const Nanos bridged = stream.bridged() - leader.bridged() - jumps_->bridged;
+    placed_anew_ = true;
+    for (const Nanos each : {bridged, -jumps_->believed, bridged - jumps_->believed}) {
       if (abs(each) <= kLongestJoin && abs(shown - each) < abs(shown - move) / 2) move = each;
     }
   }

@@ -18,8 +18,8 @@ bool wait_alike(const Flow& flow, const Flow& other);
 // Whether their last steps came so close that they may be one step of their sender's clock.
 bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other);
 
-// Whether both have reported since either last stepped.
-bool have_reported_since(const ForeignStream& stream, const ForeignStream& other);
+// Whether both have reported since either last stepped, so that their reports show what its jumps were.
+bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other);
 
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
@@ -43,7 +43,7 @@ class LipSync {
   // timestamps fit their arrival no better, by a frame.
   static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
-  // The last place that it gave was just where the evidence put it, whatever had been taken off before.
+  // The last place that it gave was where the evidence put it, whatever had been taken off before.
   bool has_placed_anew() const { return placed_anew_; }
 
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
@@ -100,7 +100,7 @@ class LipSync {
   PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here,
                    const Evidence& best);
   static Jumps no_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos misfit);
-  Nanos judge_jumps(const ForeignStream& stream, const ForeignStream& leader, Nanos change);
+  Nanos judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
   bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
   Nanos drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here);
 

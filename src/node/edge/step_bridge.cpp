@@ -283,6 +283,14 @@ bool StepBridge::bridge(const Piece& piece) {
     believed_jumps_.settle(time_of(before));
     if (!trial_) misfiled_ = believed_from_;
   }
+  const Nanos taken_back = wobbled && !trial_ ? time_of(before) : 0ns;
+  // Unless it just undoes the last, it may as well be the end of a short clip.
+  if (reported_ && wobbles(piece, step) &&
+      abs(time_of(step) + last_step_.value_or(Step{}).size) > kOneSample / 2) {
+    believed_jumps_.add(piece.time, 0ns, {});
+  } else if (wobbles(piece, step)) {
+    believed_jumps_.settle(0ns);
+  }
   trial_.reset();
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
@@ -290,7 +298,7 @@ bool StepBridge::bridge(const Piece& piece) {
   note_small_step(piece.time, step);
   if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
-  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step)};
+  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step), taken_back};
   Piece first = piece;
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.

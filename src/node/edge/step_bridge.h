@@ -37,6 +37,7 @@ struct Step {
   Nanos taken_off{0};     // all of it, or none if it was taken for a pause or a new phase
   bool measured = false;  // by the sequence numbers
   bool wobbles = false;
+  Nanos taken_back{0};  // the jump before it, which had been believed
 };
 
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step

@@ -57,6 +57,46 @@ TEST(Playlist, KnownIssueMarksOnlyTheGapOfAJoin) {
   expect_joins_to_keep_lip_sync("", false);
 }
 
+TEST(Playlist, KeepsLipSyncThroughAClipOfUnderASecond) {
+  for (const auto& [first, second] : {std::pair(1000us, 625us),
+                                      {-750us, -875us},
+                                      {14'500us, 625us},
+                                      {-14'500us, -875us},
+                                      {625us, -875us},
+                                      {625us, -625us}}) {
+    for (const Nanos join : {2000ms, 4300ms}) {
+      SCOPED_TRACE(testing::Message() << first / 1us << ' ' << second / 1us << ' ' << join / 1ms);
+      Studio studio;
+      send_picture_and_reports(studio);
+      send_clip(studio, 0s, join, 0ns, 21ms);
+      send_clip(studio, join, join + 600ms, first, 21ms);
+      send_clip(studio, join + 600ms, 8s, first + second, 21ms);
+      expect_nothing_wrong(studio.play(6700ms));
+      const std::vector<Played> frames = studio.play(7800ms);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
+TEST(Playlist, IsToldFromASmallStepThoughAWobbleFollows) {
+  for (const Nanos step : {-1500us, 1500us}) {
+    for (const Nanos wobble : {3600ms, 4600ms}) {
+      SCOPED_TRACE(testing::Message() << step / 1us << ' ' << wobble / 1ms);
+      Studio studio;
+      send_picture_and_reports(studio, step);
+      studio.audio({.until = kJoin, .clock = 330s});
+      studio.audio({.from = kJoin, .until = wobble, .clock = 330s + step});
+      studio.audio({.from = wobble, .until = wobble + 300ms, .clock = 330s + step + 500us});
+      studio.audio({.from = wobble + 300ms, .until = 8s, .clock = 330s + step});
+      expect_nothing_wrong(studio.play(6700ms));
+      const std::vector<Played> frames = studio.play(7800ms);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+    }
+  }
+}
+
 TEST(Playlist, IsNotFoundInTheLossOfPackets) {
   for (int lost = 1; lost < 20; ++lost) {
     SCOPED_TRACE(lost);
