@@ -269,6 +269,11 @@ void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
       pairing.set_shielded(foreign.pairing->shielded);
       pairing.set_leader_too(foreign.pairing->leader_too);
     }
+    for (const auto& [leg, heard] : foreign.own) {
+      pb::InputHandOver::Sender& sender = (*input.mutable_own())[leg];
+      sender.set_ssrc(heard.sender.ssrc);
+      sender.set_peer(heard.sender.peer);
+    }
     foreign.stream->write_hand_over(now, input);
   }
 }
@@ -278,7 +283,9 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
   for (const pb::InputHandOver& input : old.inputs()) {
     const auto found = flows_.find(input.flow());
     if (found == flows_.end()) continue;
-    const Foreign& foreign = found->second;
+    Foreign& foreign = found->second;
+    foreign.own.clear();
+    for (const auto& [leg, sender] : input.own()) foreign.own[leg] = {{sender.ssrc(), sender.peer()}, now};
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
     foreign.source->inherit(now, *foreign.stream, input);

@@ -336,6 +336,12 @@ bool Inputs::is_plants_own(Bytes packet, EdgePeer from) const {
   return parts && std::ranges::binary_search(own_ssrcs_, parts->header.ssrc);
 }
 
+bool Inputs::Listener::hears(EdgePeer from) const {
+  return (senders.empty() || std::ranges::count(senders, host_of(from)) != 0) &&
+         (leg >= foreign->binding.size() ||
+          std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
+}
+
 // Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
 // was there first is the first id's. Only a spare with no id takes whatever comes.
 bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
@@ -354,16 +360,25 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     const auto own = each.foreign->own.find(each.leg);
     return own == each.foreign->own.end() || abs(now - own->second.last) > kSenderGone;
   };
+  const auto could_be_for = [&](const Listener& other) {
+    const Binding& binding = other.foreign->binding;
+    return binding == foreign.binding ||
+           (!other.rtcp && other.hears(from) &&
+            std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0);
+  };
+  // A newcomer is for an id that names its host, and then for the latest.
+  const auto goes_first = [&](const Listener& other) {
+    return other.senders.empty() == listener.senders.empty() ? &other > &listener : listener.senders.empty();
+  };
   const auto [first, end] = listeners_.equal_range(socket);
   const bool may_be_renamed = !foreign.description.empty() && foreign.own.empty();
   bool is_shared = false;
   for (auto each = first; each != end && !owns_it(listener); ++each) {
     const Listener& other = each->second;
     if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
-        other.foreign->stream->sender_check || other.foreign->binding != foreign.binding)
+        other.foreign->stream->sender_check || !could_be_for(other))
       continue;
-    if (!owns_it(other) && !(&other > &listener && lacks_one(other)))
-      continue;  // a newcomer is the latest id's
+    if (!owns_it(other) && !(goes_first(other) && lacks_one(other))) continue;
     if (!may_be_renamed || other.foreign->description != foreign.description) return true;
     is_shared = true;
   }
@@ -379,12 +394,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     const Binding& binding = each.second.foreign->binding;
     return parts && std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0;
   };
-  const auto hears = [&](const auto& each) {
-    const auto& [foreign, leg, rtcp, senders] = each.second;
-    return (senders.empty() || std::ranges::count(senders, host_of(from)) != 0) &&
-           (leg >= foreign->binding.size() ||
-            std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
-  };
+  const auto hears = [&](const auto& each) { return each.second.hears(from); };
   const bool heard = std::any_of(first, end, hears);
   const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
   for (auto each = first; each != end; ++each) {
@@ -394,9 +404,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if (is_for_another(arrived, socket, each->second, packet, from)) {
-      continue;
-    } else if (!claimed || is_for(*each)) {
+    } else if ((!claimed || is_for(*each)) && !is_for_another(arrived, socket, each->second, packet, from)) {
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
       if (auto& check = foreign->stream->sender_check; check && check->take_news()) has_new_stranger_ = true;

@@ -89,6 +89,8 @@ class Inputs {
     std::uint8_t leg = 0;
     bool rtcp = false;
     Hosts senders;
+
+    bool hears(EdgePeer from) const;
   };
 
   void add(const Plant& plant, FlowId id);

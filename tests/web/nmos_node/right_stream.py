@@ -186,6 +186,53 @@ class NextSender(Receiving):
                 self.hear(0x11)
 
 
+class TwoOnAPort(Receiving):
+    def setUp(self) -> None:
+        """The speaker is left on the later one, whose SDP has another offset."""
+        leg = self.leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        self.legs: dict[int, list[tuple[str, int]]] = {0x11: [leg], 0x22: []}
+        self.enterContext(self.sent(0x11, "127.0.0.1"))
+        self.enterContext(self.sent(0x22, "127.0.0.2"))
+        self.join("speaker", leg, sdp)
+        self.hear(0x11)
+        self.take("single", self.spare_of("speaker"))
+        self.legs[0x22].append(leg)
+        self.join("speaker", leg, sdp + "a=mediaclk:direct=963214424\n")
+        self.hear(0x22)
+
+    def sent(self, byte: int, source: str) -> Any:
+        payload = bytes([byte]) * 1152
+        return sending(250, lambda n: [(rtp(101, n, 192 * n, payload), to) for to in self.legs[byte]], source)
+
+
+class UnlikeFiles(TwoOnAPort):
+    def test_the_first_does_not_stand_in_for_the_second(self) -> None:
+        self.legs[0x22].clear()
+        self.assertNotIn(0x11, self.heard() | self.heard())
+
+
+class TwoOnAPortHandOver(TwoOnAPort):
+    def test_the_next_process_knows_which_is_which(self) -> None:
+        self.legs[0x22].clear()
+        restart = ("restart", "out", "--dir", str(self.plant.dir))
+        wait_until(lambda: self.plant.fabric(*restart).returncode == 0, "it has handed over")
+        self.assertNotIn(0x11, self.heard())
+        self.legs[0x22].append(self.leg)
+        self.hear(0x22)
+
+
+class TwoOnAPortCrash(TwoOnAPort):
+    @known_issue("the other sender plays")
+    def test_known_issue_a_node_that_was_killed_knows_which_is_which(self) -> None:
+        for legs in self.legs.values():
+            legs.clear()
+        self.restart("out")
+        self.heard()
+        self.legs[0x11].append(self.leg)
+        self.assertNotIn(0x11, self.heard() | self.heard(), "the other sender plays")
+
+
 class EarlierSender(Receiving):
     def test_it_plays_again_though_its_successors_spare_had_heard_it_first(self) -> None:
         leg = ("127.0.0.1", free_port())
