@@ -10,6 +10,7 @@
 #include "node/edge/packetizer.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
+#include "plant/units.h"
 
 namespace fabric::edge {
 namespace {
@@ -351,6 +352,9 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
   if (is_plants_own(packet, from)) return true;
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
   if (foreign.stream->sender_check || !parts) return false;
+  const auto is_group = [](const LegAddress& leg) { return is_multicast(leg.port.address); };
+  if (listener.leg < foreign.binding.size() && is_group(foreign.binding[listener.leg]))
+    return false;  // which is one stream, whatever its sender is called
   const Identity sender{parts->header.ssrc, from};
   const auto owns_it = [&](const Listener& each) {
     const auto own = each.foreign->own.find(each.leg);

@@ -212,6 +212,56 @@ class UnlikeFiles(TwoOnAPort):
         self.assertNotIn(0x11, self.heard() | self.heard())
 
 
+class ReceiverFirst(Receiving):
+    @known_issue("the last sender plays on")
+    def test_known_issue_the_next_sender_plays_once_it_starts(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            self.join("speaker", leg, sdp)
+            self.heard()
+            self.hear(0x11)
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.heard()
+                self.assertNotIn(0x11, self.heard(), "the last sender plays on")
+
+
+class MovedBesideAnIdleId(Receiving):
+    @known_issue("it plays as the other")
+    def test_known_issue_a_sender_keeps_its_id_on_a_new_source_port(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        before, after = [leg], [leg][:0]
+
+        def sent(legs: list[tuple[str, int]]) -> Any:
+            return sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([0x11]) * 1152), to) for to in legs])
+
+        with sent(before), sent(after):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            self.take("single", self.spare_of("speaker"))
+            self.join("speaker", leg, sdp)
+            after.append(before.pop())
+            self.heard()
+            self.assertNotIn(0x11, self.heard() | self.heard(), "it plays as the other")
+
+
+class GroupUnderTwoIds(Receiving):
+    def test_it_plays_on_a_second_spare_too(self) -> None:
+        leg = ("233.252.0.9", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            self.take("single", self.spare_of("speaker"))
+            self.join("speaker", leg, sdp + "a=mediaclk:direct=963214424\n")
+            self.assertNotEqual(self.spare_of("speaker"), self.spare_of("single"))
+            self.heard()
+            self.hear(0x11)
+
+
 class TwoOnAPortHandOver(TwoOnAPort):
     def test_the_next_process_knows_which_is_which(self) -> None:
         self.legs[0x22].clear()
