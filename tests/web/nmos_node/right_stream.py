@@ -151,7 +151,8 @@ class PortsOfTwoNodes(Receiving):
 class StatedHost(Receiving):
     def test_senders_that_are_given_one_host_and_no_port_get_their_own_and_keep_them(self) -> None:
         senders = [self.sender(f"{name} audio") for name in ("cam1", "cam2", "small")]
-        for sender, port in zip(senders, ({}, {}, {"destination_port": "auto"})):
+        stated: list[dict[str, str]] = [{}, {}, {"destination_port": "auto"}]
+        for sender, port in zip(senders, stated):
             legs = [{"destination_ip": "127.0.0.9", **port} for _ in self.ports_of(sender)]
             self.patch(sender, {"master_enable": True, "activation": NOW, "transport_params": legs})
         ports = [self.ports_of(sender)[0] for sender in senders]
