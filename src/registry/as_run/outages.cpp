@@ -5,7 +5,6 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/source_name.h"
-#include "registry/as_run/removals.h"
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
@@ -120,9 +119,9 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
   }
 }
 
-void Outages::on_removal(DestinationId id, const Item& item) {
-  out_.push_back(item);
-  removed_.push_back({id, item, evidence_.clock().now()});
+void Outages::on_moves(Moves moves) {
+  for (const auto& [id, item] : moves.removed) out_.push_back(item);
+  moved_.push_back({std::move(moves), evidence_.clock().now()});
 }
 
 void Outages::extend(const std::string& node, const Stretch& stretch) {
@@ -209,6 +208,11 @@ bool Outages::was_unplayed(DestinationId id, const Stretch& ended) const {
   return id >= state_.destinations() || std::ranges::none_of(state_.timeline(id).takes, may_have_cut);
 }
 
+bool Outages::was_added_after(const std::string& output, PlantTime time) const {
+  return std::ranges::any_of(
+      moved_, [&](const Moved& each) { return time < each.moves.made && each.moves.added.contains(output); });
+}
+
 // A replica that has just started has no observation, and one of a node that has restarted is blank.
 void Outages::note_silence(const std::string& node, const Stretch& ended) {
   const PlantTime time = decode_time(ended.through);
@@ -218,22 +222,25 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
     add(Item::UNHEARD, node, name, time, "its node stopped, or was cut off from the registry").add_lines();
     names += name + '\n';
   };
-  if (const auto found = plant_.process_ids.find(node); found != plant_.process_ids.end()) {
+  const auto found = plant_.process_ids.find(node);
+  const bool is_in_plant = found != plant_.process_ids.end();
+  if (is_in_plant) {
     for (const DestinationId id : plant_.processes[found->second].destinations) {
+      // Unless the node is back, this is the only line that can say that a new output does not play.
+      if (hearing_.contains(node) && was_added_after(plant_.destinations[id].name, time)) continue;
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
       if (is_wanted || is_routed(evidence_.observation(id)->active)) note(id, plant_.destinations[id].name);
     }
-    for (const Removed& each : removed_) {
-      if (each.item.node() == node && ended.unplayed && ended.edition < each.item.edition() &&
-          time < time_of(each.item))
-        note(each.id, each.item.destination());
-    }
   }
-  for (const Removed& each : removed_) {
-    if (each.item.node() == node && each.item.edition() == 0 && time < time_of(each.item))  // by a restart
-      note(each.id, each.item.destination());
+  for (const Moved& each : moved_) {
+    for (const auto& [id, item] : each.moves.removed) {
+      const bool is_by_restart = item.edition() == 0;
+      if (item.node() == node && time < time_of(item) &&
+          (is_by_restart || (is_in_plant && ended.unplayed && ended.edition < item.edition())))
+        note(id, item.destination());
+    }
   }
   extend(node, {ended.run, ended.through, ended.through, {digest(names)}});
 }
@@ -301,8 +308,7 @@ void Outages::poll(PlantTime now, PlantTime watching_from) {
     }
   }
   for (const auto& [node, stretch] : ended) note_silence(node, stretch);
-  std::erase_if(removed_,
-                [&](const Removed& each) { return evidence_.clock().now() - each.at > kToldWithin; });
+  std::erase_if(moved_, [&](const Moved& each) { return evidence_.clock().now() - each.at > kToldWithin; });
 }
 
 Accounts Outages::expected_accounts() const {

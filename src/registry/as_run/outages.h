@@ -4,6 +4,7 @@
 
 #include "registry/as_run/accounts.h"
 #include "registry/as_run/items.h"
+#include "registry/as_run/removals.h"
 #include "registry/evidence/evidence.h"
 #include "registry/state/state.h"
 
@@ -17,7 +18,7 @@ class Outages {
       : plant_(plant), evidence_(evidence), state_(state), out_(out), heard_(heard) {}
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
-  void on_removal(DestinationId id, const Item& item);       // from Removals
+  void on_moves(Moves moves);
   void on_farewell(ProcessId from, const pb::Farewell& farewell);
 
   // Only while the replica is in service, which it has been since `watching_from`.
@@ -48,9 +49,8 @@ class Outages {
     std::int64_t kept_from = 0;
   };
 
-  struct Removed {
-    DestinationId id = 0;
-    Item item;
+  struct Moved {
+    Moves moves;
     SteadyTime at;
   };
 
@@ -65,6 +65,7 @@ class Outages {
   void note_return(ProcessId node, const pb::Report& report);
   bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
   bool was_unplayed(DestinationId id, const Stretch& ended) const;
+  bool was_added_after(const std::string& output, PlantTime time) const;
   void note_silence(const std::string& node, const Stretch& ended);
   void note_outputs(ProcessId from, const std::string& node, const pb::Report& report);
   void note_run(const std::string& node, const Destination& output, const pb::Blemish& run);
@@ -81,7 +82,7 @@ class Outages {
   std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>
       unplayed_;                              // by their last reports
   std::map<std::string, PlantTime> awaited_;  // nodes with no account, and since when they have had outputs
-  std::vector<Removed> removed_;  // lately, so that their nodes may prove to have been silent already
+  std::vector<Moved> moved_;  // lately, so that their nodes may prove to have been silent already
   bool changed_ = false;
 };
 

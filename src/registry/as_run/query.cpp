@@ -119,18 +119,26 @@ class Inquiry {
       add_all(read(found));
       is_sound &= !boost::icl::intersects(unreadable_, span_of(found.second));
     };
-    try {
-      for (Search search : outages.searches(terms())) {
-        while (const auto found = view_.storage->find(search)) {
-          add_found(*found);
-          search.last = found->second - 1;
-        }
+    const auto add_latest_first = [&](Search search) {
+      while (const auto found = view_.storage->find(search)) {
+        add_found(*found);
+        search.last = found->second - 1;
       }
+    };
+    try {
+      for (const Search& search : outages.searches(terms())) add_latest_first(search);
       for (Second first = 0; const auto search = outages.search_for_moves(first);) {
         const auto found = view_.storage->find(*search);
         if (!found) break;
         add_found(*found);
         first = found->second + 1;
+      }
+      const auto whole = view_.covered.find(epoch_ns(since_));
+      if (view_.catalog && whole != view_.covered.end() && whole->upper() > epoch_ns(now_)) {
+        if (const auto search = outages.search_for_removals(*view_.catalog, view_.accounts, whole->lower())) {
+          add_latest_first(*search);
+          for (const auto& batch : view_.waiting) add_all(batch->events);
+        }
       }
     } catch (const log::StorageError&) {
       is_sound = false;

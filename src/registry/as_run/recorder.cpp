@@ -31,13 +31,14 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
       outages_(plant, evidence, state, gathered_.events, next_.accounts) {}
 
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
+  if (entry.has_catalog()) expected_moves_.reset();  // that epoch was given up
   if (Removals::may_come_of(entry) && before.destinations() > 0) removals_.emplace(entry, before);
 }
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
   if (removals_) {
-    for (const auto& [id, item] : removals_->items(state_)) outages_.on_removal(id, item);
+    outages_.on_moves(removals_->moves(state_));
   }
   removals_.reset();
   if (gathered_.catalog != state_.shared_catalog()) seal();
@@ -102,6 +103,7 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
 void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   scribe_.poll();
   filler_.set_lineage(era.lineage);
+  if (informed && expected_moves_) outages_.on_moves(*std::exchange(expected_moves_, std::nullopt));
   if (informed && std::exchange(provisional_, false)) import_history();
   if (informed && up_to_date && stored_) {
     if (may_have_lost_salvos_) {

@@ -19,6 +19,9 @@ class Recorder {
   void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
+  // What a recovery or restore with another file does, if its epoch begins.
+  void expect_moves(Moves moves) { expected_moves_ = std::move(moves); }
+
   // By a snapshot, which may lack salvos that this replica never saw. A `provisional` one is the first state
   // of an epoch that may never begin, so the takes that it has cancelled may air after all.
   void on_state_replaced(bool provisional);
@@ -78,6 +81,7 @@ class Recorder {
   GapFiller filler_;
   Batch gathered_;
   std::optional<Removals> removals_;  // while an entry that may have any is applied
+  std::optional<Moves> expected_moves_;
 
   std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times
   std::set<SalvoKey> partly_ended_;        // those of them that have changed since the last write

@@ -25,6 +25,23 @@ bool has_aired_source(const Timeline& timeline) {
   return std::ranges::any_of(timeline.base, is_flow) || std::ranges::any_of(timeline.takes, has_source);
 }
 
+// A destination's name, and its node's.
+std::pair<std::string_view, std::string_view> output_of(const pb::Catalog& catalog, int id) {
+  const pb::Catalog::Item& destination = catalog.destinations(id);
+  if (destination.name().empty()) return {};
+  return {destination.name(), catalog.processes(static_cast<int>(destination.node()))};
+}
+
+std::set<std::string> added_to(const pb::Catalog& before, const pb::Catalog& after) {
+  std::set<std::pair<std::string_view, std::string_view>> old;
+  for (int id = 0; id < before.destinations_size(); ++id) old.insert(output_of(before, id));
+  std::set<std::string> added;
+  for (int id = 0; id < after.destinations_size(); ++id) {
+    if (!old.contains(output_of(after, id))) added.insert(after.destinations(id).name());
+  }
+  return added;
+}
+
 }  // namespace
 
 // Up to format 3, each replica filed a removal by its own clock. A replay would now enter it a second time.
@@ -41,20 +58,21 @@ Removals::Removals(const pb::Entry& entry, registry::State& before)
       timelines_(before.freeze_timelines()) {}
 
 std::vector<bool> Removals::ended_in(const registry::State& after) const {
-  std::map<std::string_view, bool> routed;
+  std::map<std::pair<std::string_view, std::string_view>, bool> routed;
   for (int id = 0; is_restart_ && id < after.catalog().destinations_size(); ++id)
-    routed[after.catalog().destinations(id).name()] = has_aired_source(after.timeline(id));
+    routed[output_of(after.catalog(), id)] = has_aired_source(after.timeline(id));
   std::vector<bool> ended(catalog_->destinations_size());
   for (int id = 0; id < catalog_->destinations_size(); ++id) {
-    const auto kept = routed.find(catalog_->destinations(id).name());
+    const auto kept = routed.find(output_of(*catalog_, id));
     ended[id] = is_restart_ ? kept == routed.end() || (!kept->second && has_aired_source(*timelines_[id]))
                             : after.catalog().destinations(id).name().empty();
   }
   return ended;
 }
 
-std::map<DestinationId, Item> Removals::items(const registry::State& after) const {
-  std::map<DestinationId, Item> items;
+Moves Removals::moves(const registry::State& after) const {
+  Moves moves{.made = made_};
+  if (is_restart_) moves.added = added_to(*catalog_, after.catalog());
   const std::size_t edition = is_restart_ ? 0 : digests_in(after.catalog().edition()).size() - 1;
   const std::vector<bool> ended = ended_in(after);
   const TakeNames names(catalog_);
@@ -69,8 +87,10 @@ std::map<DestinationId, Item> Removals::items(const registry::State& after) cons
     item.set_kind(Item::REMOVED);
     item.set_destination(destination.name());
     item.set_time(epoch_ns(made_));
-    item.set_reason(is_restart_ ? "the plant was started with a file that lacks it, or its source"
-                                : kWhyRemoved);
+    item.set_reason(!is_restart_ ? kWhyRemoved
+                    : moves.added.contains(destination.name())
+                        ? "the plant was started with a file that has it on another node"
+                        : "the plant was started with a file that lacks it, or its source");
     item.set_node(catalog_->processes(static_cast<int>(destination.node())));
     item.set_edition(edition);
     for (int level = 0; level < shape.levels_size(); ++level) {
@@ -80,9 +100,9 @@ std::map<DestinationId, Item> Removals::items(const registry::State& after) cons
       line.set_level(shape.levels(level).name());
       line.set_from(flow ? names.source(*flow, line.level()) : kUnknownSource);
     }
-    if (!item.lines().empty()) items.emplace(id, std::move(item));
+    if (!item.lines().empty()) moves.removed.emplace(id, std::move(item));
   }
-  return items;
+  return moves;
 }
 
 }  // namespace fabric::as_run

@@ -1,7 +1,9 @@
-// The routed destinations that an entry removes from the plant, as items. They follow from the log alone, so
+// The routed destinations that an entry takes off their nodes, as items. They follow from the log alone, so
 // a replica that applies the entry late enters the same. They stand in for the word of a node that is dead,
 // cut off or removed too. After a restart with another file, no node has any word of them.
 #pragma once
+
+#include <set>
 
 #include "registry/as_run/items.h"
 #include "registry/state/state.h"
@@ -10,13 +12,20 @@ namespace fabric::as_run {
 
 inline constexpr const char* kWhyRemoved = "a change to the plant removed or replaced it";
 
+// An output is a destination on one node, so one that moves is removed and added.
+struct Moves {
+  PlantTime made;
+  std::map<DestinationId, Item> removed;  // by their ids before
+  std::set<std::string> added;            // by a restart
+};
+
 class Removals {
  public:
   static bool may_come_of(const pb::Entry& entry);
 
   Removals(const pb::Entry& entry, registry::State& before);
 
-  std::map<DestinationId, Item> items(const registry::State& after) const;
+  Moves moves(const registry::State& after) const;
 
  private:
   std::vector<bool> ended_in(const registry::State& after) const;  // by their ids before

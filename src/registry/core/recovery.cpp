@@ -5,6 +5,7 @@
 #include "control/digest.h"
 #include "control/input_stream.h"
 #include "control/timing.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/adoption.h"
 #include "registry/planning/loans.h"
 #include "registry/state/heading.h"
@@ -42,6 +43,7 @@ bool lacks_nothing(const Context& context) {
 struct Salvage {
   State state;
   Sittings sittings;
+  std::optional<as_run::Moves> moves;  // if the plant file is another
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
@@ -65,7 +67,10 @@ Salvage salvage(Context& context, const Restored* restored) {
     entry.mutable_catalog()->set_keeps_frames(true);
     entry.mutable_catalog()->set_splits_no_cue(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
+    std::optional<as_run::Removals> removals;
+    if (state.destinations() > 0) removals.emplace(entry, state);
     state.apply(entry);
+    if (removals) salvaged.moves = removals->moves(state);
   }
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];
@@ -256,7 +261,7 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   if (needs_no_node && (preview || context.log->unapplied().empty()))
     return wanted_routes(context, context.state, restored != nullptr);
-  auto [state, sittings] = salvage(context, restored);
+  auto [state, sittings, moves] = salvage(context, restored);
   if (needs_no_node) return wanted_routes(context, state, restored != nullptr);
   const Timelines own = state.freeze_timelines();
   const Revision last = state.revision();
@@ -280,8 +285,10 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
   return held;
 }
 
-log::Epoch start_epoch(Context& context, const Restored* restored, log::Beginning beginning) {
-  auto [state, sittings] = salvage(context, restored);
+log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Restored* restored,
+                       log::Beginning beginning) {
+  auto [state, sittings, moves] = salvage(context, restored);
+  if (moves) recorder.expect_moves(std::move(*moves));
   if (restored != nullptr) {
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);

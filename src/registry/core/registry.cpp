@@ -159,7 +159,7 @@ void Registry::start_epoch(LocalTime now, const Restored* restored, std::functio
   replica_->wake(now);
   // An epoch that is written at the last moment is announced before the answer leaves.
   constexpr Nanos kTimeToAnnounce = 500ms;
-  const log::Epoch epoch = registry::start_epoch(replica_->context, restored, beginning);
+  const log::Epoch epoch = registry::start_epoch(replica_->context, *replica_->recorder, restored, beginning);
   const LocalTime until = now + log::kTimeToWriteEpoch + kTimeToAnnounce;
   await_epoch(now, until, epoch, [this, until, beginning, done = std::move(done)](bool begun) {
     begun&& beginning == log::Beginning::with_quorum ? await_copies(*this, replica_->context.now, until, done)

@@ -151,6 +151,30 @@ TEST_F(LoggedEdition, ARemovedOutputKeepsTheOutagesOfACutOff) {
   EXPECT_THAT(logged("mon1"), ElementsAre("unheard", "marked", "clear", "marked", "clear", "removed cam1"));
 }
 
+TEST_F(LoggedEdition, ALateRemovalEndsNoOutageOnTheNewNode) {
+  cut_off("out2");
+  run(3s);
+  change({{R"(node = "out2")", R"(node = "out1")"}});
+  run(3s);
+  lose_picture("cam1", 30s);
+  run(3s);
+  tap = nullptr;
+  run(8s);
+  ASSERT_EQ(logged("far1").back(), "removed cam1");
+  since_ = get("/api/v1/plant").at("time").as_string().c_str();
+  EXPECT_THAT(logged("far1"), ElementsAre("marked"));
+}
+
+TEST_F(LoggedEdition, ADeadNodesOutputIsUnheardUntilItIsRemoved) {
+  sim.kill(process("out1"), true);
+  run(5s);
+  since_ = get("/api/v1/plant").at("time").as_string().c_str();
+  run(3s);
+  change({kFewerMonitors});
+  run(5s);
+  EXPECT_THAT(logged("mon1"), ElementsAre("unheard", "removed cam1"));
+}
+
 TEST_F(LoggedEdition, ARemovedOutputKeepsAStall) {
   sim.set_paused(process("out1"), true);
   run(1300ms);

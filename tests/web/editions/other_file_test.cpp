@@ -1,22 +1,68 @@
 // Restarting the whole plant with another file, in virtual time.
 #include <list>
 
+#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
 namespace {
 
+using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 class OtherFile : public Apply {
  protected:
   void restart_with(const Edits& edits) {
+    stop_for(edits);
+    start(4s);
+  }
+
+  void stop_for(const Edits& edits) {
     std::string toml = plant.edition.text.toml;
     for (const auto& [from, to] : edits) toml.replace(toml.find(from), from.size(), to);
     files_.push_back(parse_plant(toml));
     stop();
     for (ProcessId id = 0; id < plant.processes.size(); ++id) other_files[id] = &files_.back();
-    start(4s);
+  }
+
+  void start_without(const char* node) {
+    run(5s);
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+      if (id != process(node)) sim.start(id);
+    }
+    run(15s);
+  }
+
+  std::string now() { return get("/api/v1/plant").at("time").as_string().c_str(); }
+
+  // The results of the picture's as-run lines, the earliest first. Every replica must say the same.
+  std::vector<std::string> logged(const std::string& destination, const std::string& since) {
+    const auto target = "/api/v1/as-run?all=true&since=" + since;
+    const json::value log = get(target);
+    for (const ProcessId replica : plant.replicas) EXPECT_EQ(await(send(replica, "GET", target)), log);
+    std::vector<std::string> results;
+    for (const json::value& line : log.as_array()) {
+      if (line.at("destination") == destination.c_str() && line.at("level") != "audio")
+        results.insert(results.begin(), line.at("result").as_string().c_str());
+    }
+    return results;
+  }
+
+  void keep_as_run() {
+    keeps_as_run = true;
+    restart_with({});
+    run(5s);
+  }
+
+  // Returns a time in its silence.
+  std::string lose(const char* node) {
+    sim.kill(process(node), false);
+    run(6s);
+    std::string time = now();
+    run(5s);
+    return time;
   }
 
   void stop() {
@@ -85,6 +131,93 @@ TEST_F(OtherFile, AnOutputThatItMovesOffADeadNodeIsInNoLaterOutage) {
     const std::string since = get("/api/v1/plant").at("time").as_string().c_str();
     EXPECT_EQ(serialize(get("/api/v1/as-run?all=true&destination=mon1&since=" + since)), "[]");
   }
+}
+
+TEST_F(OtherFile, AnOutputThatItMovesIsUnheardDuringTheStop) {
+  keep_as_run();
+  const std::string since = now();
+  run(2s);
+  restart_with({{"out1", "out0"}, {"out1", "out0"}, {"out1", "out0"}});
+  run(10s);
+  std::vector<std::string> results = logged("mon1", since);
+  results.resize(3);
+  EXPECT_THAT(results, ElementsAre("unheard", "removed", "started"));
+}
+
+TEST_F(OtherFile, AnOutputThatItAddsIsNotUnheardBeforehand) {
+  keep_as_run();
+  const std::string since = now();
+  run(2s);
+  restart_with({kMoreMonitors});
+  run(10s);
+  EXPECT_THAT(logged("mon0", since), testing::Not(Contains("unheard")));
+  EXPECT_THAT(logged("mon1", since), Contains("unheard"));
+}
+
+TEST_F(OtherFile, KnownIssueAnOutputThatItPutsOnADeadNodeIsNotUnheard) {
+  const KnownIssue issue(R"(Value of: logged("mon0", now()))");
+  keep_as_run();
+  lose("out1");
+  stop_for({kMoreMonitors});
+  start_without("out1");
+  ASSERT_THAT(logged("mon1", now()), ElementsAre("unheard"));
+  EXPECT_THAT(logged("mon0", now()), ElementsAre("unheard"));
+}
+
+TEST_F(OtherFile, AnIdleOutputThatItMovesOffADeadNodeIsInNoLaterOutage) {
+  keep_as_run();
+  submit({.id = "off",
+          .frame = frame_in(2s),
+          .routes = {{route("mon1", "cam1").destination, {kNoFlow, kNoFlow}}}});
+  const std::string silent = lose("out1");
+  restart_with({{"out1", "out0"}, {"out1", "out0"}, {"out1", "out0"}});
+  run(10s);
+  EXPECT_THAT(logged("mon1", now()), IsEmpty());
+  EXPECT_THAT(logged("mon1", silent), ElementsAre("unheard", "removed", "resumed"));
+}
+
+TEST_F(OtherFile, ARecoveryLogsWhatItDrops) {
+  keep_as_run();
+  const std::string silent = lose("out1");
+  stop_for({kFewerMonitors});
+  for (const char* name : {"reg1", "hub", "in", "out2"}) sim.start(process(name));
+  run(10s);
+  ASSERT_EQ(verdict(await(send(process("reg1"), "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  for (const char* name : {"reg2", "reg3"}) sim.start(process(name));
+  run(20s);
+  EXPECT_THAT(logged("mon1", silent), ElementsAre("unheard", "removed"));
+  EXPECT_THAT(logged("mon1", now()), IsEmpty());
+  EXPECT_THAT(logged("mon2", now()), ElementsAre("unheard"));
+}
+
+// No entry drops it, since the registry begins afresh.
+class DroppedUnseen : public OtherFile {
+ protected:
+  DroppedUnseen() {
+    keep_as_run();
+    silent_ = lose("out1");
+    stop_for({kFewerMonitors});
+    for (const ProcessId replica : plant.replicas) sim.disk(replica) = {};
+    start_without("out1");
+  }
+
+  std::string silent_;
+};
+
+TEST_F(DroppedUnseen, ItIsInNoLaterOutage) {
+  EXPECT_THAT(logged("mon1", now()), IsEmpty());
+  EXPECT_THAT(logged("mon1", silent_), ElementsAre("unheard"));
+  EXPECT_THAT(logged("mon2", now()), ElementsAre("unheard"));
+}
+
+TEST_F(DroppedUnseen, KnownIssueItIsUnheardUntilTheLatestGap) {
+  const KnownIssue issue("Value of: after_the_next_gap");
+  const std::string since = now();
+  run(5s);
+  stop();
+  start_without("out1");
+  const std::vector<std::string> after_the_next_gap = logged("mon1", since);
+  EXPECT_THAT(after_the_next_gap, IsEmpty());
 }
 
 TEST_F(OtherFile, AnOutputWhoseFirstCueCameDueMeanwhileIsNotLoggedAsRemoved) {
