@@ -38,6 +38,14 @@ void note_heard(const Context& context, std::span<const DestinationId> locked, p
   }
 }
 
+// A node that does not hear of a change fires the takes of the destinations that it removes.
+void note_unheard(const Context& context, pb::SalvoEntry& edition) {
+  for (const DestinationId id : context.state.busy().all()) {
+    if (context.evidence.age(context.plant.destinations[id].node) > timing::kContact)
+      edition.add_heard()->set_destination(id);
+  }
+}
+
 // Whether a lock there would stop a whole salvo, of which an estranged node would cut its part all the same.
 bool would_split_salvo(const Context& context, DestinationId id) {
   const auto is_beyond_reach = [&](const RouteResult& route) {
@@ -125,6 +133,8 @@ void Leader::propose_edit(const ForwardedRequest& forwarded, SalvoKey key) {
   if (verb_of(request.intent) == Verb::lock) {
     note_heard(context_, destinations, salvo);
     note_what_may_have_aired(destinations, salvo);
+  } else if (verb_of(request.intent) == Verb::new_edition) {
+    note_unheard(context_, salvo);
   } else if (verb_of(request.intent) == Verb::unlock) {
     std::vector<DestinationId> own = destinations;  // it concerns no other node
     std::erase(own, kNoDestination);

@@ -103,6 +103,7 @@ void Replica::ignore(ProcessId from) {
 
 void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (report.edition() < context.plant.edition.number()) publisher_.offer_edition(from);
+  publisher_.note_report(from, report);
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);

@@ -25,12 +25,25 @@ bool StrandedTakes::is_stranded(DestinationId destination, const Take& take) con
   if (reported.report != nullptr && reported.report->due_again() != 0) return true;
   const TakeState said = reported.state;
   const bool is_passed = take.aired || said != TakeState::accepted;
-  if (!was_near && !is_passed) return false;
+  if (!was_near && !is_passed) return has_stranded_behind(destination, take);
   // A miss alone shows nothing: a node whose own clock is ahead must not bring a cue forward.
   if (due > now + timing::kFarAhead && (was_near || !has_missed(said))) return true;
   const auto salvo = context_.state.history().record(take.key);
   return (salvo && salvo->result.asked > now + kLeastJump) ||
-         ((is_passed || take.closing) && due <= gone_back_from_);
+         ((is_passed || take.closing) && due <= gone_back_from_) ||
+         (!take.immediate && has_stranded_behind(destination, take));
+}
+
+// A take that named no frame, and was placed behind this cue, shows that the cue's time had come.
+bool StrandedTakes::has_stranded_behind(DestinationId destination, const Take& cue) const {
+  const TimeReached& reached = context_.sittings.reached();
+  if (due_at(context_.plant.destinations[destination], cue.place) >
+      std::max(reached.latest, reached.jump.from) + timing::kContact)
+    return false;
+  return std::ranges::any_of(context_.state.timeline(destination).takes, [&](const Take& take) {
+    return take.immediate && take.entry > cue.entry && take.place >= cue.place &&
+           is_stranded(destination, take);
+  });
 }
 
 // A node whose clock is a little ahead fires early, while a take may still be placed before that one.
@@ -164,10 +177,15 @@ void StrandedTakes::bring_forward(SalvoKey key, const std::vector<DestinationId>
   amend.add_causes("the plant's time went back");
   PlantTime time = frames_.earliest(destinations) + timing::prefetch(0ns);
   PlantTime was = PlantTime::max();
-  for (const DestinationId id : destinations) {  // it stays behind those that were brought forward before it
-    for (const Take& take : context_.state.timeline(id).takes) {
+  // It stays behind those that were brought forward before it, and behind earlier cues that are now near.
+  for (const DestinationId id : destinations) {
+    const auto& takes = context_.state.timeline(id).takes;
+    const auto own = std::ranges::find(takes, key, &Take::key);
+    for (const Take& take : takes) {
       const PlantTime due = due_at(context_.plant.destinations[id], take.place);
-      if (take.was_named_soon() && !is_stranded(id, take)) time = std::max(time, due);
+      const bool came_first =
+          take.entry < own->entry && take.place <= own->place && due <= context_.time() + kLeastJump;
+      if (came_first || (take.was_named_soon() && !is_stranded(id, take))) time = std::max(time, due);
       if (take.key == key) was = std::min(was, due);
     }
   }

@@ -31,6 +31,7 @@ class StrandedTakes {
 
  private:
   bool is_ahead(ProcessId node) const;
+  bool has_stranded_behind(DestinationId destination, const Take& cue) const;
   bool has_had_its_say(ProcessId node) const;
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);

@@ -253,6 +253,19 @@ void Publisher::send_gathered() {
   waiting_.clear();
 }
 
+void Publisher::note_report(ProcessId node, const pb::Report& report) {
+  followed_by_[node] = {decode(report.era()), report.revision(), report.sitting()};
+}
+
+// A node takes any later revision, and with it forgets the sitting that shows a history to be lost. One that
+// is in a later sitting than this replica knows has nothing to learn from it.
+bool Publisher::follows_this_log(ProcessId node) const {
+  const std::optional<Followed>& said = followed_by_[node];
+  return said &&
+         (said->era != context_.era() || (said->sitting <= context_.sittings.last() &&
+                                          !context_.sittings.has_lost(said->revision, said->sitting)));
+}
+
 void Publisher::catch_up(ProcessId node, const pb::Report& report) {
   const bool same_era = decode(report.era()) == context_.era();
   const Revision has = same_era ? std::max(report.revision(), report.taking_in()) : 0;
@@ -319,7 +332,7 @@ bool Publisher::hangs_on_closing_take(SalvoKey key) const {
 void Publisher::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
                      const pb::Push& heading) {
   if (SABOTAGED("lone-push") && !context_.log->leading()) return;
-  if (context_.is_estranged(node) || context_.awaits_adoption(node)) return;
+  if (context_.is_estranged(node) || context_.awaits_adoption(node) || !follows_this_log(node)) return;
   Pooled<pb::Control> message;
   pb::Push& push = *message->mutable_push() = heading;
   encode(context_.era(), *push.mutable_era());

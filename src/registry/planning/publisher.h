@@ -21,6 +21,7 @@ class Publisher {
     gathered_.resize(context_.plant.processes.size());
     ran_through_.resize(context_.plant.processes.size());
     wants_whole_.resize(context_.plant.processes.size());
+    followed_by_.resize(context_.plant.processes.size());
   }
 
   // Sends the edition that this replica runs, to a process that runs an earlier one.
@@ -39,6 +40,8 @@ class Publisher {
 
   // Sends the pushes that have gathered for long enough, and returns when to call again.
   SteadyTime poll();
+
+  void note_report(ProcessId node, const pb::Report& report);  // every one, however stale
 
   // Sends a node what its report shows that it lacks.
   bool has_nothing_for(ProcessId node) const { return revisions_[node] == 0; }
@@ -69,6 +72,7 @@ class Publisher {
   bool hints_were_late(const pb::Entry& entry);
   bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
   bool would_have_failed(DestinationId destination, const Take& take) const;
+  bool follows_this_log(ProcessId node) const;
   void follow_time();
   bool hangs_on_closing_take(SalvoKey key) const;
   bool is_late(DestinationId destination, const Take& take) const;
@@ -82,6 +86,14 @@ class Publisher {
   std::vector<Revision> revisions_;    // by node: of the last entry that changed one of its timelines
   std::vector<Revision> ran_through_;  // by node: the log's when it was last heard to have routes
   std::vector<bool> wants_whole_;      // by node: it could not fill out an abridged one
+
+  // Where a node last said that it was, in the history that it follows.
+  struct Followed {
+    Era era;
+    Revision revision = 0;
+    SittingId sitting = 0;
+  };
+  std::vector<std::optional<Followed>> followed_by_;  // by node
 
   // A stretch of the plant's time through which this replica has run, and has seen no jump.
   struct Stretch {

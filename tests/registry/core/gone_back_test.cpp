@@ -127,6 +127,21 @@ TEST_F(GoneBack, ANodeThatThenRestartsKeepsItsRouteItsLockAndItsCue) {
   EXPECT_THAT(take("mon1", "cam4")->routes.at(0).reason, HasSubstr("locked by ada"));
 }
 
+TEST_F(GoneBack, ANodeThatHearsButHasYetToBeHeardIsGivenNothing) {
+  copy_disks();
+  take("mon1", "cam3");
+  tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
+  restart_replicas(true);
+  for (int i = 0; i < 10; ++i) ASSERT_EQ(take("mon1", "cam4")->outcome, Outcome::rejected);
+  for (const char* id : {"lock", "again"})
+    submit({.id = id, .routes = {{plant.destination_ids.at("mon2")}}, .intent = ask::Lock{id}});
+  run(1s);
+  tap = {};
+  run(2s);
+  expect_refused();
+  expect_recovery();
+}
+
 TEST_F(GoneBack, KnownIssueANodeThatRestartsWithThemAirsItsOldRoute) {
   const KnownIssue issue("the take is lost");
   copy_disks();

@@ -704,6 +704,28 @@ TEST_P(ShortSetBack, KnownIssueAndIfTheReplicasRestartedMeanwhile) {
   expect_a_start_on_the_cue_that_came_due(true);
 }
 
+TEST_P(SetBackBy, ATakeThatADeadNodeMissedStaysBehindTheCueBeforeIt) {
+  withhold_pushes();
+  cue("cue", "cam2", 15s);
+  for (const ProcessId replica : plant.replicas) {
+    sim.kill(replica, false);
+    sim.start(replica);
+  }
+  run(15'200ms);
+  take("cam3");
+  sim.kill(process("out1"), true);
+  tap = {};
+  const std::uint64_t steps = counter(process("in"), "clock_time_steps");
+  sim.start(process("border"));
+  for (int waited = 0; waited < 1000 && counter(process("in"), "clock_time_steps") == steps; ++waited)
+    run(10ms);
+  sim.start(process("out1"));
+  run(4s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  run(12s);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
 TEST_F(SetBack, ACueThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
   set_back();
   ASSERT_EQ(submit({.id = "cue", .frame = frame_in(30min), .routes = {route("mon1", "cam2")}})->outcome,

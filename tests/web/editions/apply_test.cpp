@@ -1,6 +1,7 @@
 // Changes to a plant that runs in virtual time.
 #include "tests/web/editions/apply.h"
 
+#include "tests/known_issue.h"
 #include "web/editions/proposal.h"
 #include "web/editions/routes.h"
 
@@ -186,6 +187,29 @@ TEST_F(Apply, ReachesThoseThatWereAwayAndOutlastsAPowerCut) {
   run(1s);
   EXPECT_EQ(shown("mon0"), "live \"cam0\"");
   EXPECT_EQ(get("/api/v1/plant/edition").at("behind"), json::array());
+}
+
+class RemovedCue : public Apply {
+ protected:
+  TakeState after_a_silence_of(Nanos silence) {
+    submit({.id = "cue", .frame = frame_in(6s), .routes = {route("mon1", "cam2")}});
+    run(500ms);
+    tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+      return from != node && to != node;
+    };
+    run(silence);
+    EXPECT_EQ(apply({kFewerMonitors}, {{"force", true}}), "\"accepted\"");
+    return lookup("cue")->routes.at(0).state;
+  }
+};
+
+TEST_F(RemovedCue, IsNotCalledCancelledIfItsNodeIsCutOff) {
+  EXPECT_EQ(after_a_silence_of(2s), TakeState::unknown);
+}
+
+TEST_F(RemovedCue, KnownIssueNorIfItHasOnlyJustBeen) {
+  const KnownIssue issue("its node will air it");
+  EXPECT_NE(after_a_silence_of(100ms), TakeState::cancelled) << "its node will air it";
 }
 
 TEST_F(Apply, AnUndoCannotBringBackARemovedSource) {

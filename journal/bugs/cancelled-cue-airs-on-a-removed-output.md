@@ -1,0 +1,13 @@
+# A cue aired on a removed output, and was on record as cancelled
+
+Found on real processes by a model that checked its record of requests against the promises, and had written none of the code.
+
+**How it showed.** `apply --force` removed an output whose node was cut off. The node aired its cue, which stayed `cancelled`.
+
+**Cause.** `State::apply_edition` took every node to have the change within a second.
+
+**Fix.** The entry's `heard` lists the destinations with takes whose nodes the leader has not heard for a second. Their takes end `unconfirmed`. Earlier entries list none, and replay as before.
+
+**Test.** `editions.RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff`.
+
+**What is left.** A node that is cut off just before the change, or just after it: `RemovedCue.KnownIssue*`. Only its own word could settle that, and the timeline that would carry it is gone.
