@@ -13,3 +13,6 @@ An entry that is dated ahead no longer passes for proof that a sitting is open. 
 
 **What a second model found, by reading.** `has_opened_between` still read ids as dates, so a lock that was taken between such a return and its node's first report did not outlast the recovery.
 The leader now goes by the sitting of the lock's own entry, and by dates only once that record has gone: `SetBack.ALockThatIsTakenBeforeTheyAreNoticed*`.
+
+**What is left.** If only the lost history had the fast date, the sitting of such a lock has a lower id than the node's, like one that both histories share. The lock is then dropped: `SetBack.KnownIssueSuchALock*`.
+Keeping every such lock would bring back those that lost entries had lifted. Storing which sittings began at a cold start is untried.

@@ -127,6 +127,22 @@ class SetBack : public testing::Test, public Rig {
     run(4s);
   }
 
+  void expect_a_lock_on_old_disks_to_stay() {
+    tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+      return from != node && to != node;
+    };
+    start_replicas_on_copies();
+    const SalvoRequest lock{
+        .id = "lock", .who = "ada", .routes = {route("mon1", "cam3")}, .intent = ask::Lock{"on air"}};
+    ASSERT_EQ(submit(lock)->outcome, Outcome::accepted);
+    tap = {};
+    run(3s);
+    recover(follower());
+    EXPECT_THAT(submit({.id = "next", .routes = {route("mon1", "cam4")}})->routes.at(0).reason,
+                testing::HasSubstr("locked by ada"))
+        << "the lock is gone";
+  }
+
   void expect_a_recovery_to_leave_a_cue(Nanos jump, Nanos wait) {
     const ProcessId survivor = follower();
     submit({.id = "cue", .frame = frame_in(jump + wait), .routes = {route("mon1", "cam2")}});
@@ -466,18 +482,21 @@ TEST_F(SetBack, ALockThatIsTakenBeforeTheyAreNoticedOutlastsTheRecovery) {
   set_back();
   start_replicas_on_copies();
   expect_a_take_to_cut();
-  tap = [node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
-    return from != node && to != node;
-  };
+  expect_a_lock_on_old_disks_to_stay();
+}
+
+TEST_F(SetBack, KnownIssueSuchALockStaysIfOnlyTheLostHistoryHadTheLatestDate) {
+  const KnownIssue issue("the lock is gone");
+  set_back();
   start_replicas_on_copies();
-  const SalvoRequest lock{
-      .id = "lock", .who = "ada", .routes = {route("mon1", "cam3")}, .intent = ask::Lock{"on air"}};
-  ASSERT_EQ(submit(lock)->outcome, Outcome::accepted);
-  tap = {};
-  run(3s);
-  recover(follower());
-  EXPECT_THAT(submit({.id = "next", .routes = {route("mon1", "cam4")}})->routes.at(0).reason,
-              testing::HasSubstr("locked by ada"));
+  sim.kill(process("border"), true);
+  for (const char* name : kFast) sim.kill(process(name), true);
+  run(1s);
+  for (const char* name : kFast) sim.start(process(name));
+  run(10s);
+  set_back();
+  expect_a_take_to_cut();
+  expect_a_lock_on_old_disks_to_stay();
 }
 
 TEST_F(SetBack, ARecoveryDoesNotCancelACueThatIsOnAir) { expect_a_recovery_to_leave_a_cue(1h, 1s); }
