@@ -165,7 +165,7 @@ class StatedHost(Receiving):
     def test_so_do_those_of_two_nodes(self) -> None:
         senders = [self.sender(f"{name} audio") for name in ("cam1", "spare1")]
         for sender in senders:
-            legs = [{"destination_ip": "127.0.0.10", "destination_port": "auto"} for _ in self.ports_of(sender)]
+            legs = [{"destination_ip": "127.0.0.10", "destination_port": "auto"}] * len(self.ports_of(sender))
             self.patch(sender, {"master_enable": True, "activation": NOW, "transport_params": legs})
         self.assertNotEqual(*(self.ports_of(sender)[0] for sender in senders))
 
