@@ -891,3 +891,13 @@ Most new or tightened tests of real processes ran several at once on three CPUs,
 | `Playlist.KeepsLipSyncWhereAClipsSoundEndsEarlyOrLate` allows marks until arrival or reports bear a join out, where it allowed five | **Looser in marks.** It required a jump to play that may be a step. `Playlist.KnownIssueMarksOnlyTheGapOfAJoin` keeps the old demand, and so does `Playlist.PlaysOnWhereArrivalIsGoodEnough`. |
 | The tests of a small step, a wobble and a hand-over judge the frames before the next reports too | Stricter. They replace `Playlist.KnownIssueIsToldFromASmallStepAtOnce`. |
 | `Creep.KnownIssueIsFollowedInSoundThatWobbles` is `Creep.InSoundThatWobblesPlaysNothingOutOfStep` | Stricter. It holds by marking, and `NoisySound.KnownIssuePlaysOnceItIsSteady` asks that the sound play. |
+
+## Other workloads and conditions that changed
+
+A model that had written none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `cli.Limits.Exports` [runs alone](steady-tests.md#a-plant-that-needs-more-than-its-three-cpus) | **Easier conditions**, with the same assertions. It has since passed beside other tests too. |
+| The known issues of `PlaneTrustTest` (lulls of 12 s, not 6 s), `RenamedSender` and `ShortSetBack` have harder cases | Each old case is now a plain test. |
+| Five new tests of real NMOS plants could fail by chance | They now wait for what they need. That of a receiver which stays away excuses a cut only after a stall of 0.1 s or an election, and then tries again, as its neighbours do. The reader asked for these changes, and has not read them. |

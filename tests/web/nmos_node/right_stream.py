@@ -161,13 +161,13 @@ class StatedHost(Receiving):
         self.patch(senders[2], {"activation": NOW})
         self.assertEqual(self.ports_of(senders[2])[0], ports[2], "it has left its receivers")
 
-    @unittest.expectedFailure
+    @known_issue("they share a port")
     def test_so_do_those_of_two_nodes(self) -> None:
         senders = [self.sender(f"{name} audio") for name in ("cam1", "spare1")]
         for sender in senders:
             legs = [{"destination_ip": "127.0.0.10", "destination_port": "auto"}] * len(self.ports_of(sender))
             self.patch(sender, {"master_enable": True, "activation": NOW, "transport_params": legs})
-        self.assertNotEqual(*(self.ports_of(sender)[0] for sender in senders))
+        self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), 2, "they share a port")
 
 
 class NextSender(Receiving):
@@ -258,7 +258,7 @@ class GroupUnderTwoIds(Receiving):
             self.hear(0x11)
             self.take("single", self.spare_of("speaker"))
             self.join("speaker", leg, sdp + "a=mediaclk:direct=963214424\n")
-            self.assertNotEqual(self.spare_of("speaker"), self.spare_of("single"))
+            wait_until(lambda: self.spare_of("speaker") != self.spare_of("single"), "each has its own spare")
             self.heard()
             self.hear(0x11)
 
@@ -281,7 +281,8 @@ class TwoOnAPortCrash(TwoOnAPort):
         self.restart("out")
         self.heard()
         self.legs[0x11].append(self.leg)
-        self.assertNotIn(0x11, self.heard() | self.heard(), "the other sender plays")
+        for _ in range(10):  # a node that has just started may be muted for some seconds
+            self.assertNotIn(0x11, self.heard(), "the other sender plays")
 
 
 class EarlierSender(Receiving):
@@ -334,13 +335,21 @@ class EditedSalvo(Receiving):
     def fires_after_a_save(self, **sources: str) -> bool:
         def ask(method: str, path: str, **body: Any) -> Any:
             body["id"] = str(uuid.uuid4())
-            wait_until(lambda: self.plant.call(method, path, body)[0] < 500, "it has a verdict")
-            return self.plant.call(method, path, body)[1]
+            reply: list[Any] = []
+
+            def has_a_verdict() -> bool:
+                reply[:] = self.plant.call(method, path, body)
+                return bool(reply[0] < 500)
+
+            wait_until(has_a_verdict, "it has a verdict")
+            return reply[1]
 
         routes = [{"destination": name, "audio": source} for name, source in sources.items()]
         self.assertEqual(ask("PUT", "/api/v1/saved/show", routes=routes)["outcome"], "accepted")
         wait_until(lambda: self.plant.get("/api/v1/saved/show")["routes"] == routes, "the replica has it")
-        return "another stream" not in str(ask("POST", "/api/v1/saved/show/fire", dry_run=True, force=True))
+        fired = ask("POST", "/api/v1/saved/show/fire", dry_run=True, force=True)
+        self.assertTrue(fired["outcome"] == "accepted" or "another stream" in str(fired), fired)
+        return "another stream" not in str(fired)
 
     def renew_spare(self) -> None:
         self.take("speaker", "cam1")
