@@ -11,3 +11,5 @@ Found by a model that tested NMOS and had written none of it, on real processes.
 **Open.** A node is told only of the ports that other nodes' senders use on its own host. So senders of two nodes can still meet at a third host. Mending that means telling every node of every unicast sender, and was not tried.
 
 **Test.** `nmos_node.StatedHost`. Its case of two nodes is expected to fail.
+
+**A second tester** found that a paused sender lost its port, which is mended. Senders that are given the host while off still share one, since the port then counts as stated. That is expected to fail too. It also saw a stated 5004 on the node's own host become 5008 once another sender had taken it, since such a leg counts as automatic. `/active` gives the port in use.

@@ -12,3 +12,5 @@ That missed salvos which fit a link alone but not together, so they are then tri
 **Cost.** Two more trips to the leader, for such bulks alone. They are still two salvos, so a lock or a loss that comes between them can stop one, as it can between their cuts.
 
 **Tests.** `nmos_node.ActiveSender` and `NarrowLink`.
+
+**The fix caused a bug.** The joint trial named a frame, so it could not wait for a resting spare, and a valid bulk got 500. That trial now leaves spares to the separate ones. Test: `nmos_node.IdleSpareInABulk`.

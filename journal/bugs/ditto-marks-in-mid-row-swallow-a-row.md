@@ -9,3 +9,5 @@ Found by a model that tested sheets and had written none of it, on real processe
 **Fix.** A mark that is all of its cell is a ditto, in any column. The whole line is read again.
 
 **Test.** Five more cases among the refusals in `tests/web/sheet/sheet_test.cpp`, which failed before the fix.
+
+**Cost.** A second tester wrote three contrived notes that read as rows, and are now refused with their row number. It also found that reading only the whole line lost a case, so both are read.

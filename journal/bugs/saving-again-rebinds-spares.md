@@ -13,3 +13,5 @@ An entry without the new fields replays as before. If the replica compared with 
 **Cost.** A salvo keeps only digests, so an edit cannot tell which one was that spare's, and drops it. The salvo is then refused even if the spare gets its first stream back, until it is saved unchanged.
 
 **Tests.** `registry.SpareStreams.ItStillIsAfterAnEdit*` and `nmos_node.EditedSalvo`.
+
+**The fix caused a bug.** A sheet of a saved salvo has no description, so saving it back counted as an edit, and the fire was refused until a second save. To leave the description out is now no edit. A changed `require` still is.

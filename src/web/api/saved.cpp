@@ -73,7 +73,9 @@ void find_fresh_spares(const Front& front, SalvoRequest& request) try {
   const std::vector<RouteRequest> before = read_routes(routes_of(*saved, *front.names), *front.names);
   std::set<FlowId> afresh;
   for (const SpareRoute& route : spares) afresh.insert(std::get<0>(route));
-  if (save.description != saved->description() || request.require_all != saved->require_all() ||
+  // A sheet of the salvo has no description, so to leave that out is no edit.
+  const bool is_described_anew = !save.description.empty() && save.description != saved->description();
+  if (is_described_anew || request.require_all != saved->require_all() ||
       !are_alike(request.routes, before)) {
     for (const SpareRoute& route : spares_in(plant, before)) {
       if (spares.contains(route)) afresh.erase(std::get<0>(route));

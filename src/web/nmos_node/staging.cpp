@@ -214,11 +214,11 @@ std::set<std::size_t> renew_ports(const Mirror& mirror, const End& sender, const
   return unstated;
 }
 
-// A sender that already sends to that host keeps its port, since its receivers listen there.
+// A sender that was last pointed at that host keeps its port, since its receivers listen there.
 std::uint32_t port_at_stated_host(const Mirror& mirror, const End& sender, int index,
                                   pb::Connection::Leg leg) {
   const pb::Connection& active = sender.active.connection;
-  if (active.enabled() && index < active.legs_size() && active.legs(index).address() == leg.address())
+  if (index < active.legs_size() && active.legs(index).address() == leg.address())
     leg.set_port(active.legs(index).port());
   return mirror.free_port(sender, std::move(leg));
 }

@@ -153,11 +153,12 @@ bool hides_a_row(const Row& remarks, const Row& keys, char separator, const IsNa
         boost::trim_if(cell, boost::is_any_of(std::string{' ', '"', separator}));
       return cells;
     };
-    // Its own notes may hold the header's separator, so the whole line is read again.
-    if (remarks.front().find(other) != std::string::npos &&
-        is_route_under(keys, cells_of(boost::join(remarks, std::string{separator})), is_destination,
-                       is_source))
-      return true;
+    // Its own notes may hold the header's separator, so the whole line is read again too.
+    for (const std::string& text : {remarks.front(), boost::join(remarks, std::string{separator})}) {
+      if (remarks.front().find(other) != std::string::npos &&
+          is_route_under(keys, cells_of(text), is_destination, is_source))
+        return true;
+    }
     for (const std::string& remark : remarks) {
       Row cells = cells_of(remark);
       std::erase(cells, "");

@@ -160,6 +160,19 @@ class StatedHost(Receiving):
         self.patch(senders[0], {"master_enable": False, "activation": NOW})
         self.patch(senders[2], {"activation": NOW})
         self.assertEqual(self.ports_of(senders[2])[0], ports[2], "it has left its receivers")
+        for enabled in (False, True):
+            self.patch(senders[2], {"master_enable": enabled, "activation": NOW})
+        self.assertEqual(self.ports_of(senders[2])[0], ports[2], "it has left them after a pause")
+
+    @known_issue("they share a port")
+    def test_so_do_those_that_are_staged_first(self) -> None:
+        senders = [self.sender(f"{name} video") for name in ("cam1", "small")]
+        for sender in senders:
+            legs = [{"destination_ip": "127.0.0.11"}] * len(self.ports_of(sender))
+            self.patch(sender, {"transport_params": legs})
+        for sender in senders:
+            self.patch(sender, {"master_enable": True, "activation": NOW})
+        self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), 2, "they share a port")
 
     @known_issue("they share a port")
     def test_so_do_those_of_two_nodes(self) -> None:
@@ -332,7 +345,7 @@ class RenamedFromAnyHost(Receiving):
 
 
 class EditedSalvo(Receiving):
-    def fires_after_a_save(self, **sources: str) -> bool:
+    def fires_after_a_save(self, description: str = "", /, **sources: str) -> bool:
         def ask(method: str, path: str, **body: Any) -> Any:
             body["id"] = str(uuid.uuid4())
             reply: list[Any] = []
@@ -345,7 +358,8 @@ class EditedSalvo(Receiving):
             return reply[1]
 
         routes = [{"destination": name, "audio": source} for name, source in sources.items()]
-        self.assertEqual(ask("PUT", "/api/v1/saved/show", routes=routes)["outcome"], "accepted")
+        described = {"description": description} if description else {}
+        self.assertEqual(ask("PUT", "/api/v1/saved/show", routes=routes, **described)["outcome"], "accepted")
         wait_until(lambda: self.plant.get("/api/v1/saved/show")["routes"] == routes, "the replica has it")
         fired = ask("POST", "/api/v1/saved/show/fire", dry_run=True, force=True)
         self.assertTrue(fired["outcome"] == "accepted" or "another stream" in str(fired), fired)
@@ -373,6 +387,29 @@ class EditedSalvo(Receiving):
         self.assertTrue(self.fires_after_a_save(single="spare1", far="spare1"), "it is saved unchanged")
         self.renew_spare()
         self.assertTrue(self.fires_after_a_save(speaker="spare1"))
+        self.assertTrue(self.fires_after_a_save("for the second half", speaker="spare1"))
+        self.renew_spare()
+        self.assertFalse(self.fires_after_a_save("for extra time", speaker="spare1"))
+        self.assertTrue(self.fires_after_a_save(speaker="spare1"), "a sheet of it has no description")
+
+
+class IdleSpareInABulk(Receiving):
+    def test_it_is_woken_though_another_level_is_for_later(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.join("speaker", leg)
+            spare = self.spare_of("speaker")
+            self.take("speaker", "cam1")
+            source = f"/api/v1/sources?name={spare}"
+            wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
+            soon = {"mode": "activate_scheduled_relative", "requested_time": "0:300000000"}
+            patches = {"audio": self.to(f"{spare} audio"), "video": self.to("cam2 video", soon)}
+            bulk = [
+                {"id": self.resource("receivers", f"mon1 {level}")["id"], "params": patch}
+                for level, patch in patches.items()
+            ]
+            replies = self.bulk(bulk)
+        self.assertNotIn(500, [each["code"] for each in replies], replies)
 
 
 class NarrowLink(Receiving):

@@ -100,6 +100,7 @@ TEST(Sheet, NamesTheCause) {
       {"notes,destination,source\n\",mno1,cam1\n\",mon2,cam2\n", "row 2: a quotation mark"},
       {"No.,notes,destination,source\n1,,mon1,a\n2;wide, then close;mno2;cam2\n",
        "row 3: it has another separator"},
+      {"No.,notes,destination,source\n1,,mon1,a\n2;x;mno2;cam2,wide\n", "row 3: it has another separator"},
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
