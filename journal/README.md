@@ -99,6 +99,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Baseline](baseline.md)
 - [The figures of release 0.4, beside the release before](figures-0.4.md)
 - [The figures of release 0.5](figures-0.5.md)
+- [What 0.8.0's fixes cost: earlier runs](figures-0.8.md)
 - [Larkspur on 12 cores](cores.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)

@@ -1,0 +1,34 @@
+# What 0.8.0's fixes cost: earlier runs
+
+[The manual](../docs/performance.md#what-080s-fixes-cost) has the current figures. These are from earlier builds of 0.8.0.
+
+## Short drills
+
+These are three runs each of `fabric-lab drill NAME --seed 1`, of 0.7.0 and 0.8.0 in turn. A range covers the three runs, and times are in milliseconds.
+`many-nodes` overloads this machine: in both releases, every run was stopped after 70 s with no report.
+
+| Drill | Release | Big salvos failed | Their median | Singles failed | Their median | Clean frames, % | Cores | `pss_mib` |
+|---|---|---|---|---|---|---|---|---|
+| `match-day`, 12 s | 0.7.0 | 0 of 18 | 39 to 41 | 1 of 1,728 | 23 to 24 | 100 | 10.5 to 11.9 | 1,519 to 1,542 |
+| | 0.8.0 | 0 of 18 | 39 to 42 | 2 of 1,728 | 23 to 24 | 99.993 to 100 | 11.7 to 12.1 | 1,585 to 1,642 |
+| `leader-killed`, 18 s | 0.7.0 | 1 of 18 | 80 to 99 | 20 of 4,499 | 24 to 25 | 99.998 to 100 | 11.3 to 12.9 | 1,470 to 1,479 |
+| | 0.8.0 | 0 of 18 | 87 to 91 | 10 of 4,502 | 25 to 26 | 99.985 to 99.996 | 12.6 to 13.4 | 1,576 to 1,643 |
+| `squeezed --cpus 12`, 8 s | 0.7.0 | 2 of 12 | 61 to 109 | 18 of 1,176 | 27 to 32 | 99.71 to 99.92 | 8.6 to 9.2 | 1,674 to 1,709 |
+| | 0.8.0 | 3 of 12 | 73 to 103 | 17 of 1,176 | 24 to 36 | 99.71 to 99.92 | 8.9 to 9.1 | 1,737 to 1,800 |
+
+`leader-killed` has since had [a fix](bugs/losing-a-replica-makes-frames-late.md). With it 0.8.0 had 59, 4,345 and 62 late frames, and 0.7.0 64, 12 and 126. The host stalled 26 times in the worst run.
+The judge passed only 0.7.0's runs of `match-day`, which one late frame fails.
+Three more runs of 0.8.0 had 0, 4 and 146 late frames, of 5.4 million each. On another such machine it had 597, 461 and 1,281, and 0.7.0 604, 9 and 250.
+
+## Drills of the default length
+
+These are three runs each of `fabric-lab drill NAME --seed 1`, of 0.7.0 and of commit b15ac4b8, which used 4% more memory.
+
+| Drill | Build | The judge passed | Late frames in each run | Cores |
+|---|---|---|---|---|
+| `match-day`, 27 million frames | 0.7.0 | 2 of 3 | 276; 1; 0 | 10.8 to 12.4 |
+| | b15ac4b8 | 3 of 3 | 42; 0; 38 | 11.4 to 12.5 |
+| `leader-killed`, 8.1 million frames | 0.7.0 | 0 of 3 | 248; 1; 183 | 11.6 to 13.0 |
+| | b15ac4b8 | 0 of 3 | 1; 287; 25 | 13.1 to 15.9 |
+
+In `leader-killed`, 4 salvos and 20 takes failed on 0.7.0. On b15ac4b8 no salvo failed, and 33 takes did.
