@@ -13,6 +13,10 @@ Timestamps that go slowly between just two values are judged as before.
 
 **Wrong guess.** The steps were at first counted from the stream's start. But it is placed afresh until it plays, and again by its first reports, so they count from then.
 
+**A regression.** That count also took in steps that were no noise, so one clock step, seconds from a wobble, muted the sound for good. So did two opposite steps of both streams within a second.
+A model that tested the fix with scripted cameras found both. Now only bouts of noise count, and steps that come while the sound is misplaced.
+The count is cleared once both streams have been steady for a second, if their timestamps put the sound just where it lies. The tests are `ClockSteps.BeforeOrAfter*` and `ClockSteps.ThatComeClose*`.
+
 **Left open.**
 
 - Until noise has shown a third value, it is a step or two (`NoisySound.KnownIssuePlaysNothingOutOfStepBeforeItIsFound`). A jump of one sample is rounding or a creep, so slight noise may never show.

@@ -85,14 +85,14 @@ void SoundCreep::inherit(const pb::InputHandOver& old) {
 
 void SoundNoise::write_hand_over(pb::InputHandOver& out) const {
   if (!found_) return;
-  out.mutable_numbering()->set_noise_taken_off(taken_off_);
+  out.mutable_numbering()->set_noise_taken_off(taken_off());
   if (goes_on_) out.mutable_numbering()->set_noisy_at(epoch_ns(last_));
 }
 
 void SoundNoise::inherit(const pb::InputHandOver& old) {
   if (!old.numbering().has_noise_taken_off()) return;
   found_ = true;
-  taken_off_ = old.numbering().noise_taken_off();
+  taken_off_ = before_bout_ = old.numbering().noise_taken_off();
   if (!old.numbering().has_noisy_at()) return;
   last_ = PlantTime{Nanos{old.numbering().noisy_at()}};
   goes_on_ = bout_.is_noise = true;

@@ -38,6 +38,15 @@ void settle_doubts(PlantTime now, ForeignStream& sound, const ForeignStream& lea
     sound.believed_jumps().settle(size);
 }
 
+// Whether that is just where their timestamps put it, now that both are steady. So it is after steps of both.
+bool is_borne_out(PlantTime now, const ForeignStream& sound, const ForeignStream& leader, PlantTime origin) {
+  if (now - std::max(sound.disturbed(), leader.disturbed()) < kFarJump) return false;
+  const PlantTime stamped = leader.origin() + (sound.stamped_origin() - leader.stamped_origin());
+  const std::optional<LipSync::Gap> gap = LipSync::gap(sound, leader);
+  if (sound.flow().locked_within) return abs(origin - stamped) < kOneSample;
+  return gap && gap->exact && abs(gap->later + (origin - sound.origin())) < kOneSample;
+}
+
 }  // namespace
 
 // A jump that arrival cannot measure is no fault where arrival is good enough.
@@ -153,6 +162,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   const bool afresh = std::exchange(member.restarted, false) || newcomer || is_lost || stream.unplayed(now);
   const PlantTime target =
       flow.locked_within ? sync.place_locked(stream, leader) : sync.place(now, stream, leader, here, afresh);
+  if (stream.is_noisy() && is_borne_out(now, stream, leader, target)) stream.note_placed();
   if (!flow.locked_within) {
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
     stream.set_reported(sync.is_by_reports());

@@ -18,8 +18,9 @@ constexpr Nanos kMostApartByCommonEpoch = 2s;  // random ones pass for that once
 // wrapped.
 constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 720'000)};
 
-constexpr Nanos kTogether = 1s;  // steps this close in two streams are one step of their sender's clock
-constexpr Nanos kSudden = 5ms;   // in a window, no clock drifts so far
+constexpr Nanos kTogether = 1s;        // steps this close in two streams are one step of their sender's clock
+constexpr Nanos kSudden = 5ms;         // in a window, no clock drifts so far
+constexpr Nanos kReportAhead = 500ms;  // of the first packets with the timestamps that it shows
 
 Nanos from_plant_time(const ForeignStream& stream) {
   return abs(stream.origin() + stream.lateness() - stream.stamped_origin());
@@ -267,6 +268,8 @@ Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const For
   if (stream.flow().format.essence != Essence::audio) return 0ns;
   const PlantTime disturbed = std::max(stream.disturbed(), leader.disturbed());
   if (jumps_ && disturbed > jumps_->counted_to) {
+    if (!jumps_->any && abs(disturbed - jumps_->misfit_changed) < kReportAhead)
+      jumps_->misfit = jumps_->earlier_misfit;
     if (const std::optional<Step>& step = stream.last_step(); step && step->at > jumps_->counted_to)
       jumps_->believed += step->size - step->taken_off - step->taken_back;
     jumps_->counted_to = disturbed;
@@ -277,8 +280,18 @@ Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const For
     jumps_->believed = *doubted;
     jumps_->any = true;
   }
+  if (jumps_ && !jumps_->any) {
+    if (change != jumps_->misfit && abs(now - jumps_->misfit_changed) >= kReportAhead) {
+      jumps_->earlier_misfit = jumps_->misfit;
+      jumps_->misfit_changed = now;
+    }
+    jumps_->misfit = change;
+    jumps_->bridged = stream.bridged() - leader.bridged();
+    jumps_->counted_to = disturbed;
+    return 0ns;
+  }
   Nanos move{0};
-  if (jumps_ && jumps_->any) {
+  if (jumps_) {
     if (!can_judge_jumps(now, stream, leader)) return 0ns;
     const Nanos shown = change - jumps_->misfit;
     const Nanos bridged = stream.bridged() - leader.bridged() - jumps_->bridged;

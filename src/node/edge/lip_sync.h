@@ -80,6 +80,8 @@ class LipSync {
     Nanos believed{0};  // of its own, since
     PlantTime counted_to;
     bool any = false;
+    Nanos earlier_misfit{0};  // a report leads its packets, so the latest may already show a jump
+    PlantTime misfit_changed;
   };
 
   // When neither had last been disturbed for a while.

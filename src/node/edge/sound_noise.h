@@ -20,7 +20,11 @@ class SoundNoise {
   // For each small step that is taken off.
   void add(PlantTime now, std::int64_t step) {
     const Nanos waited = abs(now - std::exchange(last_, now));
-    if (waited >= kFarJump) bout_ = {.first = step};
+    if (waited >= kFarJump) {
+      taken_off_ = taken_off();
+      bout_ = {.first = step, .found_it_misplaced = found_ && std::abs(taken_off_) > 1};
+      before_bout_ = taken_off_;
+    }
     bout_.quick = waited < kQuick ? std::min(bout_.quick + 1, kSureOfNoise) : 0;
     taken_off_ += step;
     bout_.sum += step;
@@ -30,12 +34,15 @@ class SoundNoise {
     goes_on_ = bout_.is_noise;
     found_ = found_ || goes_on_;
   }
-  void note_placed() { taken_off_ = 0; }  // by its timestamps as they are now
+  void note_placed() { taken_off_ = before_bout_ = 0; }  // by its timestamps as they are now
   void note_arrival(PlantTime now) { goes_on_ = goes_on_ && abs(now - last_) < kSteadyAfter; }
 
   bool has_been_found() const { return found_; }
   bool goes_on() const { return goes_on_; }
-  std::int64_t taken_off() const { return taken_off_; }
+  // Steps that are no noise leave sound that was in its place just there.
+  std::int64_t taken_off() const {
+    return bout_.is_noise || bout_.found_it_misplaced ? taken_off_ : before_bout_;
+  }
 
   // It comes to no more than a file's rounding, so no sample is missing.
   bool is_rounding() const { return goes_on_ && std::abs(taken_off_) * kOneSample <= kRounding; }
@@ -56,11 +63,13 @@ class SoundNoise {
     bool rose = false;
     bool fell = false;
     bool is_noise = false;
+    bool found_it_misplaced = false;
   };
 
   Bout bout_;
   PlantTime last_;
   std::int64_t taken_off_ = 0;  // since it was placed
+  std::int64_t before_bout_ = 0;
   bool found_ = false;
   bool goes_on_ = false;
 };

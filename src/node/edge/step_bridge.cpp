@@ -431,8 +431,12 @@ bool StepBridge::follow_phase(Piece& piece) {
   const bool tiny = std::abs(change) <= kExactTicks + ticks_in(*flow_, kRounding);
   const bool on_grid = locked() || exact ? std::abs(change) <= creep_.tolerance() : tiny;
   piece.off_phase = exact && !on_grid;
-  if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks)
-    drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual_origin()};
+  if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks) {
+    // A change that had yet to be judged is part of this one, and must not pass for the usual.
+    const bool adds_to_last = !on_grid && drifted_.frames >= kSureOfPhase;
+    const PlantTime usual = adds_to_last ? drifted_.usual_origin : usual_origin();
+    drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual};
+  }
   drifted_.ticks = ticks;
   if (exact) drifted_.phase = off_grid(ticks);  // the new phase may creep too
   drifted_.earliness = std::max(drifted_.earliness, drifted_.usual_origin - piece.punctual_origin);

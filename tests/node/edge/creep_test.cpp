@@ -281,6 +281,18 @@ TEST(Creep, KeepsNoErrorAfterSmallSteps) {
   }
 }
 
+TEST(Creep, KnownIssueKeepsNoErrorAfterStepsOfASampleOrTwo) {
+  const test::KnownIssue issue("sync_error()");
+  for (const int ppm : {-50, 50}) {
+    SCOPED_TRACE(ppm);
+    Studio studio;
+    for (int i = 0; i < 8; ++i)
+      studio.both({.from = i * 3s, .until = (i + 1) * 3s, .clock = 30us * i, .delay = 3ms, .ppm = ppm});
+    studio.play(3s);
+    expect_nothing_wrong(studio.play(24s));
+  }
+}
+
 TEST(Creep, KeepsNoErrorAfterShortOutages) {
   for (const char* source : {"", kLocked}) {
     for (const EdgeSocket spared : {Studio::kVideo, Studio::kAudio, Studio::kData}) {

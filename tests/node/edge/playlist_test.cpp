@@ -216,6 +216,108 @@ TEST(Playlist, IsNotFoundInTimestampsThatWobble) {
   }
 }
 
+struct Setting {
+  Nanos from;
+  Nanos picture;  // how far each clock is out
+  Nanos sound;
+};
+
+// With `reported_from`, the timestamps have no epoch, and are reported every second.
+void send_settings(Studio& studio, const std::vector<Setting>& settings, std::optional<Nanos> reported_from) {
+  for (std::size_t i = 0; i < settings.size(); ++i) {
+    const auto [from, pictures, sounds] = settings[i];
+    const Nanos until = i + 1 < settings.size() ? settings[i + 1].from : 12s;
+    const Stretch picture{.from = from, .until = until, .clock = pictures + (reported_from ? 110s : 0s)};
+    const Stretch sound{.from = from, .until = until, .clock = sounds + (reported_from ? 330s : 0s)};
+    studio.video(picture);
+    studio.audio(sound);
+    for (Nanos at = reported_from.value_or(until); at < until; at += 1s) {
+      if (at < from) continue;
+      studio.report(Essence::video, picture, at);
+      studio.report(Essence::audio, sound, at);
+    }
+  }
+}
+
+void expect_to_end_in_step(const std::vector<Setting>& settings, std::optional<Nanos> reported_from,
+                           const char* source = "") {
+  SCOPED_TRACE(testing::Message() << source << " reported from " << reported_from.value_or(-1ms) / 1ms);
+  Studio studio(source);
+  send_settings(studio, settings, reported_from);
+  studio.play(10500ms);
+  const std::vector<Played> frames = studio.play(11s);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+void expect_to_end_in_step(const std::vector<Setting>& settings) {
+  expect_to_end_in_step(settings, std::nullopt);
+  expect_to_end_in_step(settings, std::nullopt, kLocked);
+  for (const Nanos from : {50ms, 450ms}) expect_to_end_in_step(settings, from);
+}
+
+TEST(ClockSteps, BeforeOrAfterAWobbleLeaveSoundInStep) {
+  for (const Nanos step : {-500us, 125us, 500us}) {
+    for (const Nanos pictures : {step, 0ns}) {
+      SCOPED_TRACE(testing::Message() << step / 1us << ' ' << pictures / 1us);
+      expect_to_end_in_step({{0s, 0ns, 0ns},
+                             {3s, pictures, step},
+                             {7s, pictures, step + 125us},
+                             {7320ms, pictures, step - 125us},
+                             {7600ms, pictures, step}});
+      SCOPED_TRACE("after");
+      expect_to_end_in_step({{0s, 0ns, 0ns},
+                             {3s, 0ns, 125us},
+                             {3320ms, 0ns, -125us},
+                             {3600ms, 0ns, 0ns},
+                             {7s, pictures, step}});
+    }
+  }
+}
+
+TEST(ClockSteps, ThatComeCloseTogetherLeaveSoundInStep) {
+  for (const auto& [first, second] :
+       {std::pair(1000us, 750us), {500us, 1000us}, {-500us, -250us}, {125us, 250us}, {1500us, 500us}}) {
+    for (const Nanos gap : {200ms, 520ms, 800ms}) {
+      SCOPED_TRACE(testing::Message() << first / 1us << ' ' << second / 1us << ' ' << gap / 1ms);
+      expect_to_end_in_step({{0s, 0ns, 0ns}, {3s, first, first}, {3s + gap, second, second}});
+    }
+  }
+}
+
+// The picture's first step is still being judged as its second comes.
+TEST(ClockSteps, ThatAPictureShowsAsOneLeaveSoundInStep) {
+  for (const auto& [first, second] : {std::pair(875us, 500us), {-500us, -875us}}) {
+    SCOPED_TRACE(first / 1us);
+    expect_to_end_in_step({{0s, 0ns, 0ns}, {3020ms, first, first}, {3490ms, second, second}});
+  }
+}
+
+TEST(Playlist, IsToldFromASmallStepThatAReportShowsFirst) {
+  for (const Nanos step : {-1500us, -500us, 250us, 1500us}) {
+    SCOPED_TRACE(step / 1us);
+    Studio studio;
+    send_reported_step(studio, step);
+    studio.report(Essence::audio, {.clock = 330s + step}, kJoin - 3ms);
+    expect_nothing_wrong(studio.play(5300ms));
+    const std::vector<Played> frames = studio.play(7s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(ClockSteps, KnownIssueThatComeCloseTogetherAsThePathChangesLeaveSoundInStep) {
+  const test::KnownIssue issue("sync_error()");
+  Studio studio;
+  send_settings(studio, {{0s, 0ns, 0ns}, {3s, -500us, -500us}, {3350ms, -250us, -250us}}, 50ms);
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+    const bool is_slower = sent.first == Studio::kVideo && at < kBegin + 3s;
+    studio.arrivals.emplace(at + (is_slower ? 250us : 0us), std::move(sent));
+  }
+  studio.play(10s);
+  expect_nothing_wrong(studio.play(11s));
+}
+
 // As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
 void send_rounded_sound(Studio& studio, std::uint32_t more = 0, int values = 3) {
   for (Nanos at = 0s; at < 4s; at += 21ms) {
