@@ -7,9 +7,9 @@ Found by a model that tested foreign sound with scripted cameras.
 **Cause.** A picture's tiny step is judged after half a second, so two show as one. That one was compared with arrivals that already had the first step in them, and passed for a new phase.
 `LipSync::share_step` then moved the sound by its last step alone, which is not what the picture had shown.
 
-**Fix.** A change that comes before the last has been judged is compared with the arrivals before both.
+**Fix.** A change that comes before the last has been judged is compared with the arrivals before both. Where the picture's step is the sum of the sound's last few, all of those are shared.
 
-**Left open.** If the picture's path changes or jitters by as much, the pair still passes for a phase, and the same wrong move follows. Scripted cameras on a busy host still showed that in 4 of 45 cases, and a lasting mute in 3.
-`share_step` would need the sum of the sound's steps over the picture's trial. That was not tried, for lack of time.
+**Left open.** If the picture's path changes or jitters by as much, it may take each step for a phase. If the sound has made both by the first verdict, only its last is shared, and it stays out by the other.
+Scripted cameras on a busy host ended so in 1 of 45 cases. To mend it, each of the sound's steps would have to be kept until the picture has judged it. That was not tried, for lack of time.
 
-**Tests.** `ClockSteps.ThatAPictureShowsAsOneLeaveSoundInStep`, and `ClockSteps.KnownIssue*` for what is open.
+**Tests.** `ClockSteps.ThatAPicture*`, and `ClockSteps.KnownIssue*` for what is open.

@@ -75,7 +75,10 @@ Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& lead
   };
   if (abs(own->size - leaders->size) > kRounding + std::max(doubt(*own), doubt(*leaders))) return 0ns;
   shared_at_ = std::max(own->at, leaders->at);
-  const Nanos unlike = own->taken_off - leaders->taken_off;
+  // A picture shows steps that come close together as one.
+  const Nanos misfit = abs(own->size + own->earlier - leaders->size);
+  const bool are_several = misfit < std::min(kTwoSamples, abs(own->size - leaders->size));
+  const Nanos unlike = own->taken_off + (are_several ? own->earlier : 0ns) - leaders->taken_off;
   return is_blurred || abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
 }
 

@@ -284,6 +284,8 @@ bool StepBridge::bridge(const Piece& piece) {
     if (!trial_) misfiled_ = believed_from_;
   }
   const Nanos taken_back = wobbled && !trial_ ? time_of(before) : 0ns;
+  const Step last = wobbles(piece, step) ? last_step_.value_or(Step{}) : Step{};
+  const Nanos earlier = last.earlier + last.taken_off + (wobbled ? time_of(before) : 0ns);
   // Unless it just undoes the last, it may as well be the end of a short clip.
   if (reported_ && wobbles(piece, step) &&
       abs(time_of(step) + last_step_.value_or(Step{}).size) > kOneSample / 2) {
@@ -298,7 +300,8 @@ bool StepBridge::bridge(const Piece& piece) {
   note_small_step(piece.time, step);
   if (!framed()) sound_creep_.note_step(step);
   last_bridged_ = step;
-  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted, wobbles(piece, step), taken_back};
+  last_step_ = {piece.time,           time_of(step), time_of(step), piece.counted,
+                wobbles(piece, step), taken_back,    earlier};
   Piece first = piece;
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.

@@ -306,16 +306,40 @@ TEST(Playlist, IsToldFromASmallStepThatAReportShowsFirst) {
   }
 }
 
-TEST(ClockSteps, KnownIssueThatComeCloseTogetherAsThePathChangesLeaveSoundInStep) {
+// The picture's path changes with the first step, so that it takes them for a new phase.
+void expect_in_step_though_the_path_changes(Nanos first, Nanos gap, Nanos second, Nanos faster) {
+  for (const bool reported : {false, true}) {
+    SCOPED_TRACE(testing::Message() << first / 1us << ' ' << gap / 1ms << ' ' << reported);
+    Studio studio;
+    send_settings(studio, {{0s, 0ns, 0ns}, {3s, first, first}, {3s + gap, second, second}},
+                  reported ? std::optional(50ms) : std::nullopt);
+    for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
+      const bool is_faster = sent.first == Studio::kVideo && at >= kBegin + 3s;
+      studio.arrivals.emplace(at - (is_faster ? faster : 0ns), std::move(sent));
+    }
+    studio.play(10s);
+    const std::vector<Played> frames = studio.play(11s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+  }
+}
+
+TEST(ClockSteps, ThatAPictureTakesForOnePhaseLeaveSoundInStep) {
+  expect_in_step_though_the_path_changes(-500us, 350ms, -250us, 250us);
+  expect_in_step_though_the_path_changes(250us, 350ms, 500us, -500us);
+  expect_in_step_though_the_path_changes(125us, 150ms, 63us, -63us);
+}
+
+TEST(ClockSteps, KnownIssueThatAPictureTakesForTwoPhasesLeaveSoundInStep) {
   const test::KnownIssue issue("sync_error()");
   Studio studio;
-  send_settings(studio, {{0s, 0ns, 0ns}, {3s, -500us, -500us}, {3350ms, -250us, -250us}}, 50ms);
-  for (auto& [at, sent] : std::exchange(studio.arrivals, {})) {
-    const bool is_slower = sent.first == Studio::kVideo && at < kBegin + 3s;
-    studio.arrivals.emplace(at + (is_slower ? 250us : 0us), std::move(sent));
-  }
-  studio.play(10s);
-  expect_nothing_wrong(studio.play(11s));
+  studio.both({.until = 3s});
+  studio.audio({.from = 3s, .until = 3500ms, .clock = 250us});
+  studio.audio({.from = 3500ms, .until = 8s, .clock = 500us});
+  studio.video({.from = 3s, .until = 3600ms, .clock = 250us, .delay = 250us});
+  studio.video({.from = 3600ms, .until = 8s, .clock = 500us, .delay = 500us});
+  studio.play(7s);
+  expect_nothing_wrong(studio.play(8s));
 }
 
 // As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
