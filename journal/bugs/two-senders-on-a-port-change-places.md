@@ -13,11 +13,18 @@ Found on real processes by a model that tested the connectors, and had written n
 
 **Fix.** It holds between any two spares that could both play the packet. A newcomer goes to one that names its host, and otherwise to the latest. What each has taken for its sender is handed over. A group is exempt.
 
-**Open.** No fix of these was built, for lack of time.
+**Three more, fixed later.** Each test failed without its fix.
 
-- The kill. The node could keep each spare's sender on disk, as it does for a source that takes a registered sender.
-- A receiver that goes to B before B sends plays A once A's spare is released, and keeps it after B starts. Barring A would mute a renamed sender for good.
-  A newcomer could displace it instead, but only if it was the first stream that A's spare heard: that spare may have taken B's stream already.
-- A sender whose source port changes counts as a newcomer, so an idle id gets it. Its SSRC alone cannot tell, since two senders may share one. The packets could be withheld until the old port is heard again, or has been silent for 0.2 s.
+- The kill. Each spare's senders are kept in `senders/NODE`, in the lines that registered senders use, with the stream's tag. A spare that is bound with that tag starts with them. A kill before the write ends still loses them.
+- A receiver that went to B before B sent played A once A's spare was released, and kept it after B started. Barring A would mute a renamed sender for good.
+  B's spare now notes whom it was refused, and any other sender displaces those. Once the two have run side by side for 0.5 s, A does not stand in for B either.
+  Only the first stream that A's spare heard is noted, since a later one may be B's already. Nor is one that a spare had only borrowed, or going back to A would let B displace it. A stream that is sent twice to one port is exempt.
+- A sender whose source port changed was a newcomer, so an idle id got it. Its SSRC alone cannot tell, since two senders may share one.
+  If its host, SSRC, numbers and timestamps run on, it now stays with its id, unless the old port goes on sending.
 
-**Tests.** `nmos_node.UnlikeFiles`, `TwoOnAPortHandOver` and `GroupUnderTwoIds`. `TwoOnAPortCrash`, `ReceiverFirst` and `MovedBesideAnIdleId` are expected to fail.
+**Cost.** A sender that really was renamed gives way to the next that sends to its port, and one stray packet can interrupt it. Up to then, the requests and packets are those of a receiver that was connected first.
+
+**Open.** A plays as B until B starts, for the same reason. It also plays on if it had restarted under its own id, if the receiver was disconnected in between, or if the node restarts or hands over before B starts.
+A list of past senders for the whole node would cover a disconnection. It was not built: every device that comes back under a new id would then give way to a stray, however much later.
+
+**Tests.** `nmos_node.UnlikeFiles`, `TwoOnAPortHandOver`, `GroupUnderTwoIds`, `TwoOnAPortCrash`, `ReceiverFirst` and `MovedBesideAnIdleId`. `DisconnectedFirst` is expected to fail.

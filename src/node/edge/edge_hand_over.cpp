@@ -284,8 +284,10 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
     const auto found = flows_.find(input.flow());
     if (found == flows_.end()) continue;
     Foreign& foreign = found->second;
-    foreign.own.clear();
+    const Admissions guessed = admissions(input.flow());
+    foreign.forget_senders();
     for (const auto& [leg, sender] : input.own()) foreign.own[leg] = {{sender.ssrc(), sender.peer()}, now};
+    if (admissions(input.flow()) != guessed) has_new_stranger_ = true;
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
     foreign.source->inherit(now, *foreign.stream, input);

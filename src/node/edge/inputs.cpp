@@ -20,6 +20,12 @@ constexpr Nanos kLongestUnread = 15ms;
 
 constexpr Nanos kPortRetry = 1s;
 constexpr Nanos kSenderGone = 200ms;
+constexpr Nanos kLongestOverlap = 20ms;  // of the old source port and the new, when a sender changes it
+constexpr int kMostReordered = 64;       // packets, at such a change
+constexpr int kMostLate = 2;
+constexpr int kMostLost = 1024;
+constexpr Nanos kLongestStray = 500ms;
+constexpr std::size_t kMostAnothers = 16;
 constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
@@ -136,25 +142,39 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   foreign.stream->leave();
   if (auto& check = foreign.stream->sender_check; check && !foreign.binding.empty()) check->start_again();
   open(foreign, foreign.stream->flow(), binding);
+  if (binding.empty()) return;
+  for (std::uint8_t leg = 0; const Admission& each : std::exchange(foreign.recalled, {})) {
+    if (each.stream == foreign.tag && each.sender != Identity{}) foreign.own[leg] = {each.sender, {}};
+    ++leg;
+  }
 }
 
 void Inputs::name_sender(FlowId flow, const std::string& id, const std::string& description) {
   Foreign& foreign = flows_.at(flow);
   foreign.description = description;
-  if (std::exchange(foreign.sender_id, id) != id) foreign.own.clear();
+  if (std::exchange(foreign.sender_id, id) != id) foreign.forget_senders();
 }
 
 void Inputs::set_stream(FlowId flow, StreamTag stream) {
+  flows_.at(flow).tag = stream;
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
 }
 
 Admissions Inputs::admissions(FlowId flow) const {
-  const auto& check = flows_.at(flow).stream->sender_check;
-  return check ? check->admissions() : Admissions();
+  const Foreign& foreign = flows_.at(flow);
+  if (const auto& check = foreign.stream->sender_check) return check->admissions();
+  Admissions by_leg = foreign.recalled;
+  for (const auto& [leg, heard] : foreign.own) {
+    by_leg.resize(leg);
+    by_leg.push_back({heard.sender, foreign.tag});
+  }
+  return by_leg;
 }
 
 void Inputs::recall(FlowId flow, Admissions admissions) {
-  if (auto& check = flows_.at(flow).stream->sender_check) check->recall(std::move(admissions));
+  Foreign& foreign = flows_.at(flow);
+  if (auto& check = foreign.stream->sender_check) return check->recall(std::move(admissions));
+  foreign.recalled = std::move(admissions);
 }
 
 Inputs::Strangers Inputs::strangers() const {
@@ -270,7 +290,7 @@ void Inputs::unbind(Foreign& foreign) {
   rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
-  foreign.own.clear();
+  foreign.forget_senders();
   for (auto each = listeners_.begin(); each != listeners_.end();)
     each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
@@ -343,6 +363,33 @@ bool Inputs::Listener::hears(EdgePeer from) const {
           std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
 }
 
+void Inputs::Foreign::forget_senders() {
+  own.clear();
+  anothers.clear();
+}
+
+// A stream that is sent twice to one port has two SSRCs, and neither may displace the other.
+void Inputs::Foreign::note_anothers(const Identity& sender) {
+  if (sockets.size() < binding.size() || std::ranges::count(anothers, sender) != 0) return;
+  if (anothers.size() == kMostAnothers) anothers.erase(anothers.begin());
+  anothers.push_back(sender);
+}
+
+// Two senders may have one SSRC and like numbers, but then the old port is heard again.
+bool Inputs::Heard::may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header,
+                                   EdgePeer from) {
+  if (header.ssrc != sender.ssrc || host_of(from) != host_of(sender.peer)) return false;
+  if (abs(now - twin_last) > kSenderGone) {
+    const int lead = wrapped_lead(header.sequence, sequence);
+    const Nanos advance = time_of(flow, wrapped_lead(header.timestamp, timestamp));
+    if (lead < -kMostReordered || lead > kMostLost || abs(advance - (now - last)) > kFarJump) return false;
+    twin_since = now;
+    beside_twin = 0;
+  }
+  twin_last = now;
+  return last - twin_since < kLongestOverlap || beside_twin <= kMostLate;
+}
+
 // Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
 // was there first is the first id's. Only a spare with no id takes whatever comes.
 bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
@@ -375,19 +422,64 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     return other.senders.empty() == listener.senders.empty() ? &other > &listener : listener.senders.empty();
   };
   const auto [first, end] = listeners_.equal_range(socket);
+  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); });
+  const auto claims_it = [&](const Listener& each) {
+    const auto own = each.foreign->own.find(each.leg);
+    if (!is_new || own == each.foreign->own.end()) return owns_it(each);
+    return own->second.may_have_moved(now, each.foreign->stream->flow(), parts->header, from);
+  };
+  const bool is_claimed = claims_it(listener);
   const bool may_be_renamed = !foreign.description.empty() && foreign.own.empty();
   bool is_shared = false;
-  for (auto each = first; each != end && !owns_it(listener); ++each) {
+  for (auto each = first; each != end && !is_claimed; ++each) {
     const Listener& other = each->second;
     if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
         other.foreign->stream->sender_check || !could_be_for(other))
       continue;
-    if (!owns_it(other) && !(goes_first(other) && lacks_one(other))) continue;
-    if (!may_be_renamed || other.foreign->description != foreign.description) return true;
-    is_shared = true;
+    if (!claims_it(other) && !(goes_first(other) && lacks_one(other))) continue;
+    is_shared = may_be_renamed && other.foreign->description == foreign.description;
+    if (is_shared) continue;
+    const bool is_borrowed =
+        std::ranges::count(other.foreign->anothers, sender) != 0;  // perhaps from this id
+    if (owns_it(other) && other.foreign->own.at(other.leg).is_first && !is_borrowed)
+      foreign.note_anothers(sender);
+    return true;
   }
-  if (!is_shared && (owns_it(listener) || lacks_one(listener))) foreign.own[listener.leg] = {sender, now};
-  return false;
+  return !is_shared && !take_sender(now, listener, parts->header, from);
+}
+
+// Returns whether the stream may hear it. What was another id's may have been renamed, so it plays once that
+// id has gone, but only until another sender comes.
+bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header,
+                         EdgePeer from) {
+  Foreign& foreign = *listener.foreign;
+  const Identity sender{header.ssrc, from};
+  const auto is_anothers = [&](const Identity& one) {
+    return std::ranges::count(foreign.anothers, one) != 0;
+  };
+  const auto [found, added] = foreign.own.try_emplace(listener.leg, Heard{sender, now});
+  Heard& own = found->second;
+  if (added) has_new_stranger_ = true;  // so that it is kept on disk
+  if (own.sender != sender) {
+    const bool is_borrowed = is_anothers(own.sender);
+    const bool displaces =
+        is_borrowed && !is_anothers(sender) &&
+        std::ranges::count(foreign.binding, header.payload_type, &LegAddress::payload_type) != 0;
+    const bool is_live = abs(now - own.last) <= kSenderGone;
+    if (!is_borrowed && is_anothers(sender)) {
+      if (is_live && own.last - own.first > kLongestStray) own.is_distinct = true;
+      if (is_live || own.is_distinct) return false;
+    }
+    if (is_live && !displaces) return true;
+    const bool has_moved = own.may_have_moved(now, foreign.stream->flow(), header, from);
+    own = {sender, now, is_borrowed || (own.is_first && has_moved)};
+    has_new_stranger_ = true;
+  }
+  own.last = now;
+  ++own.beside_twin;
+  own.sequence = header.sequence;
+  own.timestamp = header.timestamp;
+  return true;
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.

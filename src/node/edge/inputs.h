@@ -42,7 +42,7 @@ class Inputs {
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
   void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
-  Admissions admissions(FlowId flow) const;
+  Admissions admissions(FlowId flow) const;        // of an open spare: the sender of each leg
   void recall(FlowId flow, Admissions admissions);
 
   // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was
@@ -72,6 +72,16 @@ class Inputs {
   struct Heard {
     Identity sender;
     PlantTime last;
+    bool is_first = true;  // or it took over from another, and may be the next id's sender
+    std::uint16_t sequence = 0;
+    std::uint32_t timestamp = 0;
+    PlantTime twin_since{};  // when its SSRC came from another port of its host
+    PlantTime twin_last{};
+    std::int64_t beside_twin = 0;  // packets since then
+    PlantTime first = last;
+    bool is_distinct = false;  // it has run beside another id's sender, so that was not renamed
+
+    bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from);
   };
   struct Foreign {
     ForeignSource* source = nullptr;
@@ -82,7 +92,13 @@ class Inputs {
     std::string sender_id;
     std::string description;
     std::map<std::uint8_t, Heard> own;  // what is taken for that sender, by leg
-    std::optional<Pairing> pairing;     // as it was asked for, if only with itself
+    std::vector<Identity> anothers;     // first heard under other ids, so they yield to any other sender
+    StreamTag tag = kUntagged;
+    Admissions recalled;             // `own` in the node's last run, until it is bound
+    std::optional<Pairing> pairing;  // as it was asked for, if only with itself
+
+    void forget_senders();
+    void note_anothers(const Identity& sender);
   };
   struct Listener {
     Foreign* foreign = nullptr;
@@ -105,6 +121,7 @@ class Inputs {
   bool is_plants_own(Bytes packet, EdgePeer from) const;
   bool is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
                       EdgePeer from);
+  bool take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header, EdgePeer from);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;

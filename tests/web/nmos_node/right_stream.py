@@ -227,8 +227,7 @@ class UnlikeFiles(TwoOnAPort):
 
 
 class ReceiverFirst(Receiving):
-    @known_issue("the last sender plays on")
-    def test_known_issue_the_next_sender_plays_once_it_starts(self) -> None:
+    def test_the_next_sender_plays_once_it_starts(self) -> None:
         leg = ("127.0.0.1", free_port())
         sdp = audio_sdp(leg).split("a=source-filter")[0]
         with tone(0x11, leg):
@@ -240,11 +239,61 @@ class ReceiverFirst(Receiving):
             with tone(0x22, leg, source="127.0.0.2"):
                 self.heard()
                 self.assertNotIn(0x11, self.heard(), "the last sender plays on")
+                self.hear(0x22)
+            self.assertNotIn(0x11, self.heard(), "it stands in for the next")
+
+    def test_one_that_went_back_meanwhile_keeps_the_first(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x55, leg):
+            first = self.join("speaker", leg, sdp)
+            self.hear(0x55)
+            self.join("speaker", leg, sdp)
+            self.heard()
+            self.hear(0x55)
+            self.patch(self.receiver("speaker audio"), with_file(sdp, sender_id=first, activation=NOW))
+            self.heard()
+            self.hear(0x55)
+            with tone(0x66, leg, source="127.0.0.2"):
+                self.assertNotIn(0x66, self.heard())
+
+    def test_a_lone_sender_plays_on_under_a_new_id_after_a_stray_and_a_restart(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x33, leg):
+            self.join("speaker", leg, sdp)
+            self.hear(0x33)
+            self.join("speaker", leg, sdp)
+            self.heard()
+            self.hear(0x33)
+            with listener() as udp:
+                udp.sendto(rtp(101, 0, 0, bytes(1152)), leg)
+            self.heard()
+            self.hear(0x33)
+        with tone(0x44, leg):
+            self.hear(0x44)
+
+
+class DisconnectedFirst(Receiving):
+    @known_issue("the last sender plays on")
+    def test_known_issue_the_next_sender_plays_once_it_starts(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            source = f"/api/v1/sources?name={self.spare_of('speaker')}"
+            self.take("speaker", "cam1")
+            wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            with tone(0x22, leg, source="127.0.0.2"):
+                self.heard()
+                self.assertNotIn(0x11, self.heard(), "the last sender plays on")
 
 
 class MovedBesideAnIdleId(Receiving):
-    @known_issue("it plays as the other")
-    def test_known_issue_a_sender_keeps_its_id_on_a_new_source_port(self) -> None:
+    def test_a_sender_keeps_its_id_on_a_new_source_port(self) -> None:
         leg = ("127.0.0.1", free_port())
         sdp = audio_sdp(leg).split("a=source-filter")[0]
         before, after = [leg], [leg][:0]
@@ -260,6 +309,8 @@ class MovedBesideAnIdleId(Receiving):
             after.append(before.pop())
             self.heard()
             self.assertNotIn(0x11, self.heard() | self.heard(), "it plays as the other")
+            self.take("speaker", self.spare_of("single"))
+            self.hear(0x11)
 
 
 class GroupUnderTwoIds(Receiving):
@@ -287,8 +338,9 @@ class TwoOnAPortHandOver(TwoOnAPort):
 
 
 class TwoOnAPortCrash(TwoOnAPort):
-    @known_issue("the other sender plays")
-    def test_known_issue_a_node_that_was_killed_knows_which_is_which(self) -> None:
+    def test_a_node_that_was_killed_knows_which_is_which(self) -> None:
+        kept = self.plant.dir / "senders" / "out"
+        wait_until(lambda: kept.exists() and len(kept.read_text().splitlines()) == 2, "both are on disk")
         for legs in self.legs.values():
             legs.clear()
         self.restart("out")
@@ -296,6 +348,8 @@ class TwoOnAPortCrash(TwoOnAPort):
         self.legs[0x11].append(self.leg)
         for _ in range(10):  # a node that has just started may be muted for some seconds
             self.assertNotIn(0x11, self.heard(), "the other sender plays")
+        self.legs[0x22].append(self.leg)
+        self.hear(0x22)
 
 
 class EarlierSender(Receiving):
