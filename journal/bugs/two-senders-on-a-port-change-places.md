@@ -22,9 +22,15 @@ Found on real processes by a model that tested the connectors, and had written n
 - A sender whose source port changed was a newcomer, so an idle id got it. Its SSRC alone cannot tell, since two senders may share one.
   If its host, SSRC, numbers and timestamps run on, it now stays with its id, unless the old port goes on sending.
 
+**What the first fix broke**, as a model that tested it found. Both are between ids whose SDPs differ.
+
+- A sender that restarted went to an idle id, and its own fell silent. The packets are those of one sender stopping and the other starting, so both ids now play it, as they did before.
+- An id that named its sender's host was silent, if that sender had stood in for a stopped one from another host. It now takes the sender from that id.
+
 **Cost.** A sender that really was renamed gives way to the next that sends to its port, and one stray packet can interrupt it. Up to then, the requests and packets are those of a receiver that was connected first.
 
-**Open.** A plays as B until B starts, for the same reason. It also plays on if it had restarted under its own id, if the receiver was disconnected in between, or if the node restarts or hands over before B starts.
+**Open.** A sender that restarts with a new SSRC still plays as an idle id, and only there if their SDPs are alike.
+A plays as B until B starts, for the same reason. It also plays on if it had restarted under its own id, if the receiver was disconnected in between, or if the node restarts or hands over before B starts.
 A list of past senders for the whole node would cover a disconnection. It was not built: every device that comes back under a new id would then give way to a stray, however much later.
 
-**Tests.** `nmos_node.UnlikeFiles`, `TwoOnAPortHandOver`, `GroupUnderTwoIds`, `TwoOnAPortCrash`, `ReceiverFirst` and `MovedBesideAnIdleId`. `DisconnectedFirst` is expected to fail.
+**Tests.** `nmos_node.UnlikeFiles`, `TwoOnAPortHandOver`, `GroupUnderTwoIds`, `TwoOnAPortCrash`, `ReceiverFirst`, `MovedBesideAnIdleId`, `RestartedBesideAnIdleId`, `RestartedAsAnIdGoes` and `NamedHost`. `DisconnectedFirst` and `RestartedAsAnIdleId` are expected to fail.

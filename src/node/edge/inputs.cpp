@@ -390,6 +390,12 @@ bool Inputs::Heard::may_have_moved(PlantTime now, const Flow& flow, const wire::
   return last - twin_since < kLongestOverlap || beside_twin <= kMostLate;
 }
 
+// The next is all that an idle id has heard, and began on this one's host after it stopped.
+bool Inputs::Heard::may_have_restarted_as(const Heard& next) const {
+  return next.is_first && host_of(next.sender.peer) == host_of(sender.peer) && first < last &&
+         last < next.first;
+}
+
 // Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
 // was there first is the first id's. Only a spare with no id takes whatever comes.
 bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
@@ -439,9 +445,19 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     if (!claims_it(other) && !(goes_first(other) && lacks_one(other))) continue;
     is_shared = may_be_renamed && other.foreign->description == foreign.description;
     if (is_shared) continue;
-    const bool is_borrowed =
-        std::ranges::count(other.foreign->anothers, sender) != 0;  // perhaps from this id
-    if (owns_it(other) && other.foreign->own.at(other.leg).is_first && !is_borrowed)
+    if (!owns_it(other)) return true;
+    const Heard& theirs = other.foreign->own.at(other.leg);
+    const auto own = foreign.own.find(listener.leg);
+    const bool may_be_own = own != foreign.own.end() && own->second.may_have_restarted_as(theirs);
+    if (lacks_one(listener) && other.foreign->binding != foreign.binding) {
+      if (!listener.senders.empty() && other.senders.empty() && theirs.first_host != host_of(from)) {
+        other.foreign->own.erase(other.leg);  // it stood in there, and this id names its host
+        continue;
+      }
+      if (may_be_own) continue;
+    }
+    // What the other has only borrowed may be this id's.
+    if (theirs.is_first && !may_be_own && std::ranges::count(other.foreign->anothers, sender) == 0)
       foreign.note_anothers(sender);
     return true;
   }
@@ -472,7 +488,9 @@ bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::Rt
     }
     if (is_live && !displaces) return true;
     const bool has_moved = own.may_have_moved(now, foreign.stream->flow(), header, from);
+    const std::uint32_t first_host = is_borrowed ? host_of(from) : own.first_host;
     own = {sender, now, is_borrowed || (own.is_first && has_moved)};
+    own.first_host = first_host;
     has_new_stranger_ = true;
   }
   own.last = now;

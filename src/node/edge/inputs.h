@@ -79,9 +79,11 @@ class Inputs {
     PlantTime twin_last{};
     std::int64_t beside_twin = 0;  // packets since then
     PlantTime first = last;
+    std::uint32_t first_host = host_of(sender.peer);  // of the id's first sender
     bool is_distinct = false;  // it has run beside another id's sender, so that was not renamed
 
     bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from);
+    bool may_have_restarted_as(const Heard& next) const;
   };
   struct Foreign {
     ForeignSource* source = nullptr;

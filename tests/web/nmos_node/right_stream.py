@@ -289,7 +289,8 @@ class DisconnectedFirst(Receiving):
             self.hear(0x11)
             with tone(0x22, leg, source="127.0.0.2"):
                 self.heard()
-                self.assertNotIn(0x11, self.heard(), "the last sender plays on")
+                for _ in range(10):
+                    self.assertNotIn(0x11, self.heard(), "the last sender plays on")
 
 
 class MovedBesideAnIdleId(Receiving):
@@ -311,6 +312,62 @@ class MovedBesideAnIdleId(Receiving):
             self.assertNotIn(0x11, self.heard() | self.heard(), "it plays as the other")
             self.take("speaker", self.spare_of("single"))
             self.hear(0x11)
+
+
+class Restarting(Receiving):
+    def restart_beside(self, named: bool, idle: str = "speaker") -> None:
+        """That destination is left on the idle id, and the sender on 0x22."""
+        leg = ("127.0.0.1", free_port())
+        sdp = audio_sdp(leg).split("a=source-filter")[0]
+        with tone(0x11, leg):
+            self.join("speaker", leg, sdp)
+            self.hear(0x11)
+            self.first = self.spare_of("speaker")
+            self.take("single", self.first)
+            self.join(idle, leg, audio_sdp(leg) if named else sdp)
+            self.heard()
+        rest = bytes([0, 0, 0, 8]) + bytes([0x22]) * 1152  # from the SSRC on
+        self.enterContext(sending(250, lambda n: [(rtp(101, n, 192 * n, b"")[:8] + rest, leg)]))
+
+
+class RestartedBesideAnIdleId(Restarting):
+    def test_it_plays_on_if_the_sdps_differ(self) -> None:
+        self.restart_beside(named=True, idle="single")
+        self.hear(0x22)
+
+
+class RestartedAsAnIdGoes(Restarting):
+    def test_it_plays_on(self) -> None:
+        self.restart_beside(named=True)
+        self.take("speaker", self.first)
+        self.heard()
+        self.hear(0x22)
+
+
+class RestartedAsAnIdleId(Restarting):
+    @known_issue("it plays as the other")
+    def test_known_issue_the_idle_id_stays_silent(self) -> None:
+        self.restart_beside(named=False)
+        for _ in range(10):
+            self.assertNotIn(0x22, self.heard(), "it plays as the other")
+
+
+class NamedHost(Receiving):
+    def test_it_gets_its_sender_though_that_stood_in_for_another(self) -> None:
+        leg = ("127.0.0.1", free_port())
+        with tone(0x11, leg):
+            self.join("speaker", leg, audio_sdp(leg).split("a=source-filter")[0])
+            self.hear(0x11)
+            first = self.spare_of("speaker")
+            self.take("single", first)
+        with tone(0x22, leg, source="127.0.0.2"):
+            self.hear(0x22)
+            self.join("speaker", leg, audio_sdp(leg, source="127.0.0.2"))
+            self.heard()
+            self.hear(0x22)
+            self.take("speaker", first)
+            with tone(0x11, leg):
+                self.hear(0x11)
 
 
 class GroupUnderTwoIds(Receiving):
