@@ -6,8 +6,10 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `State::apply_edition` took every node to have the change within a second.
 
-**Fix.** The entry's `heard` lists the destinations with takes whose nodes the leader has not heard for a second. Their takes end `unconfirmed`. Earlier entries list none, and replay as before.
+**Fix.** The entry's `heard` lists the destinations with takes whose nodes the leader has not heard for a second. Their cues end `lost`, which shows as `cancelled` and `unconfirmed`. Earlier entries list none, and replay as before.
 
-**Test.** `editions.RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff`.
+**A wrong first fix.** They ended `unknown`, which shows as `accepted`, so a cancel an hour before the frame was refused as too late. A model that tried to break the fix found that.
+
+**Tests.** `editions.RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff` and `CanBeCancelledUntilItsFrame`.
 
 **What is left.** A node that is cut off just before the change, or just after it: `RemovedCue.KnownIssue*`. Only its own word could settle that, and the timeline that would carry it is gone.

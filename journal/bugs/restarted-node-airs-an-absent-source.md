@@ -6,9 +6,11 @@ Found on real processes by a model that checked its record of requests against t
 
 **Cause.** `Crosspoint::starts_on` asks only whether the frame has come.
 
-**Fix.** A node's first push marks an unforced take as closing, if it has come due, its source is absent, and the earlier one is present. The node then starts on it only if its own note, or a replica, says that it aired.
-Otherwise it misses, and fails as any take of an absent source does.
+**Tried, and undone.** A node's first push marked an unforced take as closing, if it had come due, its source was absent, and the earlier one was present. The node then started on it only if its own note, or a replica, said that it aired.
+That took a missing mark for proof that the take had not aired. A node that [had lost its note](aired-cue-fails-after-a-hand-over.md) went back to the earlier source for good, and the cue was on record as `failed`, which is worse than black.
+It also compared each take with the timeline's base, and not with the take before, so it missed the second of two cues.
 
-**Tests.** `registry.DeadNode.ItsCueOfAnAbsentSourceFails` and `ATakeThatHadCutStaysThoughItsSourceHasSinceGone`.
+**Untried.** Have the node report whether its note is whole up to the take's frame, and mark the take only then. A power cut can lose the last 0.2 s of the note.
+A node that has just started reports its own sources as absent, and a replica that has just started knows of none, so neither may count.
 
-**What is left.** A node that has just started reports its own sources as absent, and a replica that has just started knows of none. Neither counts, or a plant that starts would air its earlier routes: `DeadNode.KnownIssueItsCue*`.
+**Tests.** `registry.DeadNode.KnownIssueItsCue*` show the bug. A fix must keep `ATakeThatHadCutStaysThoughItsSourceHasSinceGone` and `UnheardCue.*` passing.

@@ -179,6 +179,8 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     line.has_played = output.has_played();
     reported_[slot].changed = report_number_ + 1;  // the replicas hold the old process's observations
     refresh(slot);
+    // The note is written whole, so its next write would drop the old process's marks.
+    aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
   }
 }
 

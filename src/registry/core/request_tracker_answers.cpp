@@ -147,6 +147,11 @@ std::shared_ptr<const SalvoResult> RequestTracker::answer_cancel(const Stopping&
       any([&](const RouteResult& route) { return stands(route.state) && !(is_ahead && is_blank(route)); });
   const bool unheard = !context_.same_plant() || any(std::bind_front(&RequestTracker::is_unheard, this)) ||
                        (any(is_blank) && !context_.state.unadopted().empty());
+  // One that went with its destination, unheard by its node, cannot have cut before its frame.
+  const bool may_have_cut = any([&](const RouteResult& route) {
+    return route.state == TakeState::lost &&
+           !(is_ahead && route.destination == kNoDestination && !is_blank(route));
+  });
   const auto refuse = [&](const char* reason) {
     result.outcome = Outcome::rejected;
     result.refusal = Refusal::too_late;
@@ -172,7 +177,7 @@ std::shared_ptr<const SalvoResult> RequestTracker::answer_cancel(const Stopping&
         "stopped");
   } else if (any_is(TakeState::reverted)) {
     refuse("the cancel was held up, and the salvo cut; each destination that did is put back");
-  } else if (any_is(TakeState::lost) || cancel.unsure) {
+  } else if (may_have_cut || cancel.unsure) {
     refuse("the cancel is on record, but the salvo may have cut before it arrived");
   } else if (any_is(TakeState::withdrawn)) {
     result.reason = "a node is cut off; unless it is back in time it cuts, and is put back when it returns";

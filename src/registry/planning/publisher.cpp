@@ -296,32 +296,6 @@ bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take
                     due_at(spec, decode_frame(take.place())) <= before_set_back_.until));
 }
 
-// Whether an unforced take has come due, and would put an absent source in place of a present one. A replica
-// that has only just started may not have heard of its cut, nor of its source.
-bool Publisher::would_have_failed(DestinationId destination, const Take& take) const {
-  const Destination& spec = context_.plant.destinations[destination];
-  const Evidence& evidence = context_.evidence;
-  if (take.force || take.repair || take.yields || !context_.knows_time()) return false;
-  const Nanos since_due = context_.time() - due_at(spec, take.frame);
-  if (since_due < -timing::kReportPeriod ||
-      evidence.listening_for() < std::min(since_due, timing::kProcessAge))
-    return false;
-  // Its own node has just started, and a spare sends nothing until it is wanted.
-  const auto is_present = [&](FlowId flow) {
-    if (context_.plant.flows[flow].removed) return false;
-    const ProcessId sender = context_.plant.flows[flow].node;
-    return sender == spec.node || context_.plant.is_open_spare(flow) ||
-           !(evidence.silent_for(sender, timing::kContact) || evidence.of(sender).reports_absent(flow));
-  };
-  const Flows& base = context_.state.timeline(destination).base;
-  for (std::size_t level = 0; level < base.size(); ++level) {
-    const FlowId from = base[level];
-    const FlowId to = take.flows[level];
-    if (std::max(from, to) < context_.plant.flows.size() && is_present(from) && !is_present(to)) return true;
-  }
-  return false;
-}
-
 // It is withdrawn whole unless its locked part has cut, so a node starts on no part that has not.
 bool Publisher::hangs_on_closing_take(SalvoKey key) const {
   if (!context_.state.closing().contains(key)) return false;
@@ -353,8 +327,7 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
       const auto take = [&]() -> const Take& {
         return *context_.state.timeline(destination).find(sent.entry(), decode_frame(sent.place()));
       };
-      if (since == 0 && (hangs_on_closing_take(sent.key()) || would_have_failed(destination, take())))
-        sent.set_closing(true);
+      if (since == 0 && hangs_on_closing_take(sent.key())) sent.set_closing(true);
       if (sent.closing() &&
           context_.evidence.takes().has_ever_aired(context_.plant, context_.era(), destination, take()))
         sent.set_aired(true);

@@ -71,7 +71,6 @@ class Publisher {
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
   bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
-  bool would_have_failed(DestinationId destination, const Take& take) const;
   bool follows_this_log(ProcessId node) const;
   void follow_time();
   bool hangs_on_closing_take(SalvoKey key) const;

@@ -139,11 +139,10 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
   }
 
   const auto removed = newly_removed(before->destinations(), after.destinations());
-  std::vector<DestinationId> unheard;
   for (const pb::TakeReport& each : entry.heard()) {
-    if (std::ranges::binary_search(removed, each.destination())) unheard.push_back(each.destination());
+    if (std::ranges::binary_search(removed, each.destination()))
+      takes().withdraw_unheard(each.destination(), gone_by);
   }
-  if (!unheard.empty()) takes().abandon_removed(unheard, PlantTime::max());
   takes().abandon_removed(removed, gone_by);
   std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_, now);
   schedule_.set_catalog(edition.catalog);

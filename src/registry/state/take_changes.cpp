@@ -228,6 +228,20 @@ void TakeChanges::abandon(DestinationId destination, const Withdrawal& withdrawa
   if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, {TakeState::lost});
 }
 
+// Its node may hear too late to stop a cue, and can never say so.
+void TakeChanges::withdraw_unheard(DestinationId removed, PlantTime gone_by) {
+  for (const Take& take : schedule_[removed].takes) {
+    RouteResult* route = drafts_.take(take.key, removed);
+    if (route == nullptr || !is_pending(route->state) || schedule_.due(removed, take.frame) <= gone_by)
+      continue;
+    advance(Holder::log, route->state, TakeState::withdrawn);
+    conclude(*route, {TakeState::lost});
+    route->levels = foresee(schedule_[removed], take);
+    route->reason = "its destination was removed from the plant before its frame";
+  }
+  commit();
+}
+
 void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by) {
   for (const DestinationId destination : destinations) {
     for (const Take& take : schedule_[destination].takes)

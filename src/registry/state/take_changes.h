@@ -23,6 +23,7 @@ class TakeChanges {
   Changed amend(const pb::AmendEntry& entry);
   Changed settle(const pb::SettleEntry& entry);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
+  void withdraw_unheard(DestinationId removed, PlantTime gone_by);  // before it is abandoned
 
   // In take_adoption.cpp. The salvos are on record already.
   Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, const LostTakes& locked_out,

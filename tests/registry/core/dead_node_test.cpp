@@ -1,4 +1,5 @@
 // What a node starts on, after a take that came due while it was down has been stopped.
+#include "control/hand_over_state.pb.h"
 #include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
@@ -103,7 +104,8 @@ TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
   expect_it_to_start_on("cam2 cam2");
 }
 
-TEST_F(DeadNode, ItsCueOfAnAbsentSourceFails) {
+TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
+  const KnownIssue issue("it starts on the absent source");
   const std::string cue = take("cam2", 3s);
   lose("cam2", 60s);
   run(2s);
@@ -137,6 +139,71 @@ TEST_F(DeadNode, ATakeThatHadCutStaysThoughItsSourceHasSinceGone) {
   sim.start(process("out1"));
   for (int looks = 0; looks < 500; ++looks, run(10ms)) ASSERT_NE(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+// No replica hears of the cut, so only the node's note has it.
+class UnheardCue : public DeadNode {
+ protected:
+  void air_it() {
+    cue = take("cam2", 2s);
+    submit({.id = "other", .frame = frame_in(6s), .routes = {route("mon2", "cam3")}});
+    run(500ms);
+    tap = [this, node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+      return (from != node && to != node) ||
+             std::ranges::count(plant.replicas, from == node ? to : from) == 0;
+    };
+    run(2500ms);
+    ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  }
+
+  void hand_over() {
+    const ProcessId node = process("out1");
+    pb::HandOverState handed;
+    on(node, [&](LocalTime now) { agent(node).write_hand_over(now, handed, 0); });
+    run(1ms);
+    sim.kill(node, false);
+    sim.start(node);
+    on(node, [&](LocalTime now) { agent(node).inherit(now, handed); });
+    run(1ms);
+  }
+
+  void expect_it_to_outlast_its_source() {
+    lose("cam2", 7s);
+    run(3s);
+    tap = nullptr;
+    sim.start(process("out1"));
+    run(7s);
+    EXPECT_EQ(playing("mon1"), "cam2 cam2");
+    EXPECT_NE(state(cue), TakeState::failed);
+  }
+
+  std::string cue;
+};
+
+TEST_F(UnheardCue, OutlastsAHandOverAndACrashThoughItsSourceHasGone) {
+  air_it();
+  hand_over();
+  run(5s);
+  ASSERT_EQ(playing("mon2"), "cam3 cam3");
+  sim.kill(process("out1"), true);
+  expect_it_to_outlast_its_source();
+}
+
+TEST_F(UnheardCue, AndTheLossOfTheNote) {
+  air_it();
+  sim.kill(process("out1"), true);
+  sim.aired(process("out1")).clear();
+  expect_it_to_outlast_its_source();
+}
+
+TEST_F(UnheardCue, StaysInTheNoteThroughAHandOver) {
+  air_it();
+  hand_over();
+  run(5s);
+  ASSERT_EQ(playing("mon2"), "cam3 cam3");
+  lock_after_a_power_cut();
+  tap = nullptr;
+  expect_it_to_start_on("cam2 cam2");
 }
 
 // The parameter is the cue's second destination.

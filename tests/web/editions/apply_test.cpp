@@ -204,7 +204,17 @@ class RemovedCue : public Apply {
 };
 
 TEST_F(RemovedCue, IsNotCalledCancelledIfItsNodeIsCutOff) {
-  EXPECT_EQ(after_a_silence_of(2s), TakeState::unknown);
+  EXPECT_EQ(after_a_silence_of(2s), TakeState::lost);
+  EXPECT_EQ(get("/api/v1/salvos/cue").at("routes").at(0).at("unconfirmed"), true);
+}
+
+TEST_F(RemovedCue, CanBeCancelledUntilItsFrame) {
+  after_a_silence_of(2s);
+  const json::value reply = await(send(follower(), "DELETE", "/api/v1/salvos/cue"));
+  EXPECT_NE(reply.at("outcome"), "rejected") << reply;
+  EXPECT_EQ(reply.at("routes").at(0).at("state"), "cancelled");
+  run(6s);
+  EXPECT_EQ(await(send(follower(), "DELETE", "/api/v1/salvos/cue")).at("outcome"), "rejected");
 }
 
 TEST_F(RemovedCue, KnownIssueNorIfItHasOnlyJustBeen) {
