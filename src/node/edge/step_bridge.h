@@ -38,7 +38,7 @@ struct Step {
   bool measured = false;  // by the sequence numbers
   bool wobbles = false;
   Nanos taken_back{0};  // the jump before it, which had been believed
-  Nanos earlier{0};  // all that was taken off in the wobbles that led up to it
+  Nanos earlier{0};     // all that was taken off in the wobbles that led up to it
 };
 
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
