@@ -14,7 +14,9 @@ class WithSaved(WithConsole):
     def setUp(self) -> None:
         self.addCleanup(self.cancel_all)
         routes = [{"destination": f"mon{n}", "source": f"cam{n}"} for n in (1, 2, 3)]
-        self.change("POST", "salvos", routes=routes)
+        salvo = self.change("POST", "salvos", routes=routes)["id"]
+        # Until it has cut it is one more waiting salvo, which a test would count, cancel or lock out.
+        wait_until(lambda: salvo not in self.waiting(), "the first routes are back")
 
     def save(self, name: str, source: str = "cam2", **more: Any) -> None:
         self.change("PUT", f"saved/{name}", routes=[{"destination": "mon1", "source": source}], **more)
