@@ -10,6 +10,6 @@ Found on real processes by a model that checked its record of requests against t
 
 **A wrong first fix.** They ended `unknown`, which shows as `accepted`, so a cancel an hour before the frame was refused as too late. A model that tried to break the fix found that.
 
-**Tests.** `editions.RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff` and `CanBeCancelledUntilItsFrame`.
+**Tests.** `editions.RemovedCue.IsUnconfirmedIfItsNodeIsCutOff` and `CanBeCancelledUntilItsFrame`.
 
 **What is left.** A node that is cut off just before the change, or just after it: `RemovedCue.KnownIssue*`. Only its own word could settle that, and the timeline that would carry it is gone.

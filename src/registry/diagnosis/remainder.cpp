@@ -89,7 +89,7 @@ std::string Remainder::admit(DestinationId destination, const Route& route) {
   const auto lost = [&](ProcessId node) { return !is_in_touch(node); };
   const auto name = [&](ProcessId node) { return plant_.processes[node].name; };
   if (const ProcessId node = plant_.destinations[destination].node; lost(node))
-    return off_[node] ? "it is an output of that node"
+    return off_[node] ? fmt::format("it is an output of \"{}\"", name(node))
                       : fmt::format("its node, \"{}\", would be cut off", name(node));
   for (FlowId flow : route) {
     if (!is_flow(flow) || !lost(plant_.flows[flow].node)) continue;

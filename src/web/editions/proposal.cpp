@@ -29,6 +29,23 @@ std::vector<std::string> restart_causes(const Plant& running, const Plant& next)
   return causes;
 }
 
+// The registry cannot stop them, and will never hear what became of them.
+void warn_of_unheard_cues(const Plant& running, const Plant& next, const StatusSnapshot& status,
+                          std::vector<std::string>& warnings) {
+  for (const ProcessId node : present(running.processes)) {
+    if (status.age(node) <= timing::kContact) continue;
+    std::vector<DestinationId> cued = running.processes[node].destinations;
+    std::erase_if(cued, [&](DestinationId id) {
+      return !next.destinations[id].removed ||
+             std::ranges::all_of(status.contents().timelines[id]->takes, &Take::immediate);
+    });
+    if (cued.empty()) continue;
+    warnings.push_back(fmt::format(R"("{}" is not heard, so it may still air the scheduled takes of "{}"{})",
+                                   running.processes[node].name, running.destinations[cued.front()].name,
+                                   cued.size() > 1 ? fmt::format(" and {} more", cued.size() - 1) : ""));
+  }
+}
+
 }  // namespace
 
 Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
@@ -67,6 +84,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   if (after.ByteSizeLong() > kMaxCatalogBytes)
     object("the plant file and its names are too large for the registry to store");
   proposal.warnings = warn_of_reach(running, *next);
+  warn_of_unheard_cues(running, *next, *now.status, proposal.warnings);
   proposal.unprotected = harm.unprotected;
   proposal.settling = use.settling && proposal.objections.size() == 1;
   if (proposal.objections.empty()) proposal.catalog = after.SerializeAsString();

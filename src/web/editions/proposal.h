@@ -18,7 +18,7 @@ struct Proposal {
   std::uint32_t edition = 0;  // that the plant would then run
   std::vector<Difference> differences;
   std::vector<std::string> objections;
-  std::vector<std::string> warnings;  // of sources that would be out of reach
+  std::vector<std::string> warnings;  // of sources out of reach, and cues that cannot be stopped
   bool settling = false;              // the only objection will pass in a moment
   std::size_t unprotected = 0;        // destinations that would be left on one plane
 

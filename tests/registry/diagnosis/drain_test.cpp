@@ -228,7 +228,7 @@ TEST_F(Draining, RefusesWhatAnOutputThatIsCutOffWillNeedAgain) {
   inject({.kind = FaultKind::partition, .targets = {process("out")}});
   run(13s);
   EXPECT_THAT(drain("desk"), HasSubstr("its source \"split\""));
-  EXPECT_THAT(drain("out"), HasSubstr("an output of that node"));
+  EXPECT_THAT(drain("out"), HasSubstr(R"(an output of "out")"));
   EXPECT_EQ(drain("blue"), "");
 }
 
@@ -247,7 +247,7 @@ TEST_F(Draining, OfTwoThatAreJudgedTogetherOnlyOneIsAccepted) {
 }
 
 TEST_F(Draining, ANodeMustBeUnusedAndThenTakesNoRoute) {
-  EXPECT_THAT(drain("out"), HasSubstr("an output of that node; so would 4 more"));
+  EXPECT_THAT(drain("out"), HasSubstr(R"(an output of "out"; so would 4 more)"));
   EXPECT_THAT(drain("desk"), HasSubstr("its source \"split\""));
   submit({.id = "later", .frame = frame_in(60s), .routes = {route("unused", "cam1")}});
   EXPECT_THAT(drain("spare"), HasSubstr("\"unused\""));

@@ -198,14 +198,45 @@ class RemovedCue : public Apply {
       return from != node && to != node;
     };
     run(silence);
-    EXPECT_EQ(apply({kFewerMonitors}, {{"force", true}}), "\"accepted\"");
+    const json::value reply = await(order(follower(), {kFewerMonitors}, {{"force", true}}));
+    EXPECT_EQ(verdict(reply), "\"accepted\"");
+    warnings_ = reply.at("warnings");
     return lookup("cue")->routes.at(0).state;
   }
+
+  json::value warnings_;
 };
 
-TEST_F(RemovedCue, IsNotCalledCancelledIfItsNodeIsCutOff) {
+TEST_F(RemovedCue, IsUnconfirmedIfItsNodeIsCutOff) {
   EXPECT_EQ(after_a_silence_of(2s), TakeState::lost);
   EXPECT_EQ(get("/api/v1/salvos/cue").at("routes").at(0).at("unconfirmed"), true);
+}
+
+TEST_F(RemovedCue, IsWarnedOfIfItsNodeIsCutOff) {
+  submit({.id = "stays", .frame = frame_in(60s), .routes = {route("mon2", "cam2")}});
+  after_a_silence_of(2s);
+  EXPECT_EQ(warnings_,
+            json::array({R"("out1" is not heard, so it may still air the scheduled takes of "mon1")"}));
+}
+
+TEST_F(RemovedCue, IsNotWarnedOfIfItsNodeIsHeard) {
+  submit({.id = "cue", .frame = frame_in(6s), .routes = {route("mon1", "cam2")}});
+  run(2s);
+  EXPECT_EQ(await(order(follower(), {kFewerMonitors}, {{"force", true}})).at("warnings"), json::array());
+}
+
+// Its node may air either, so neither may be listed as one that never cuts.
+TEST_F(RemovedCue, IsInTheAsRunLogLikeOneThatIsCancelledUnheard) {
+  submit({.id = "other", .frame = frame_in(60s), .routes = {route("mon2", "cam2")}});
+  after_a_silence_of(2s);
+  cancel("other");
+  run(500ms);
+  const auto latest = [&](const std::string& name) {
+    return get("/api/v1/as-run?destination=" + name).at(0);
+  };
+  EXPECT_EQ(latest("mon2").at("result"), "unconfirmed");
+  EXPECT_EQ(latest("mon1").at("result"), "unconfirmed");
+  EXPECT_THAT(serialize(latest("mon1")), HasSubstr("removed from the plant before its frame"));
 }
 
 TEST_F(RemovedCue, CanBeCancelledUntilItsFrame) {
@@ -217,7 +248,7 @@ TEST_F(RemovedCue, CanBeCancelledUntilItsFrame) {
   EXPECT_EQ(await(send(follower(), "DELETE", "/api/v1/salvos/cue")).at("outcome"), "rejected");
 }
 
-TEST_F(RemovedCue, KnownIssueNorIfItHasOnlyJustBeen) {
+TEST_F(RemovedCue, KnownIssueIsUnconfirmedIfItsNodeHasOnlyJustBeenCutOff) {
   const KnownIssue issue("its node will air it");
   EXPECT_NE(after_a_silence_of(100ms), TakeState::cancelled) << "its node will air it";
 }
