@@ -13,3 +13,4 @@ Found by a model that tested NMOS and had written none of it, on real processes.
 **Test.** `nmos_node.StatedHost`. Its case of two nodes is expected to fail.
 
 **A second tester** found that a paused sender lost its port, which is mended. Senders that are given the host while off still share one, since the port then counts as stated. That is expected to fail too. It also saw a stated 5004 on the node's own host become 5008 once another sender had taken it, since such a leg counts as automatic. `/active` gives the port in use.
+That is open (`StatedPort.KnownIssue*`). A controller may only have restated what it read, and to keep the port would then send two streams to one receiver, which is worse.

@@ -18,6 +18,6 @@ The node's note of what aired marks withdrawals too, so one that had aired is `u
 No part of a whole salvo is brought forward while it waits. The tests are `SetBack.ALockLeavesSuchACueToo`, `ACancelLeaves*` and `WholeSalvoSetBack`.
 
 **What is left.** If the jump is shorter than the cue had waited, and no replica saw its frame come, nothing in the registry shows that the time went back past it: `HalfMinuteSetBack.KnownIssue*`.
-Only the node knows, and by then the take is withdrawn. By reading, a cancel of a salvo with a third party's take is also as before, since one that is `near` would leave that take to cut.
+Only the node knows, and by then the take is withdrawn. A cancel of a salvo with a third party's take is also as before (`SetBack.KnownIssueACancel*`), since one that is `near` would leave that take to cut. To stop that one alone would need a new field in the cancel's entry.
 
 **Rejected.** Closing every cue whose node is away. No cancel could then be confirmed while a node is down.

@@ -49,6 +49,7 @@ the reason still says that the frame is in doubt. The drill is `seed-5100019862`
 
 - In 5100008065 a cue missed at 3.4 s, when there was no quorum to give it a new frame. A later cue cut to the same source at 6.3 s, before the recovery, and the record
   rightly says `replaced`. The judge's last fault ends as the empty replicas start, so it allows 2 s. The drill passes if the later cue comes at 5.2 s, or after the recovery.
+  Seed 913000003450 is the same: a cue missed at 3.9 s, and a later one, which had missed too, replaced it 0.1 s after the recovery. It passes if that one comes 1 s sooner or 0.9 s later.
 - In 5100016036 the operator's replica was killed 9 ms into an `apply`, and a red router 4 ms later. The change was made, but the operator is cabled to the red plane
   alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue. Seeds 8820000246 and 8820006055 are the same, and pass if that router stays up.
 

@@ -13,4 +13,4 @@ Found by the seeded search, once the judge excused no lasting mute while one pla
 
 **Open.** On a long link, noise in the sound plane that is as large as the other's slip is not cleared for a round trip, which we take to be why some frames are still muted (`drills.KnownIssue.seed-611000000159`).
 A step at the very moment of an equal reroute has the stamps of one way's growth (`Symmetry.KnownIssueAStep`).
-One later seed was not traced: a few frames are muted seconds after a venue's power cut (`seed-903000000586`).
+One later seed, 903000000586, is [another bug](venue-power-cut-mutes-until-the-root-returns.md).

@@ -15,7 +15,7 @@ Found on real processes by a model that tested the connectors, and had written n
 
 **Three more, fixed later.** Each test failed without its fix.
 
-- The kill. Each spare's senders are kept in `senders/NODE`, in the lines that registered senders use, with the stream's tag. A spare that is bound with that tag starts with them. A kill before the write ends still loses them.
+- The kill. Each spare's senders are kept in `senders/NODE`, in the lines that registered senders use, with the stream's tag. A spare that is bound with that tag starts with them. A kill before the write ends still loses them (`KilledNode.KnownIssue*`). To play nothing until then would let a slow or full disk mute every new stream.
 - A receiver that went to B before B sent played A once A's spare was released, and kept it after B started. Barring A would mute a renamed sender for good.
   B's spare now notes whom it was refused, and any other sender displaces those. Once the two have run side by side for 0.5 s, A does not stand in for B either.
   Only the first stream that A's spare heard is noted, since a later one may be B's already. Nor is one that a spare had only borrowed, or going back to A would let B displace it. A stream that is sent twice to one port is exempt.

@@ -253,5 +253,23 @@ TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareOutages) {
   EXPECT_FALSE(trusted(old_)) << "between its outages";
 }
 
+// As when its link is too narrow for 3 s at a time. The last spell looks just like those before it.
+TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedSoonAfterItsLastCongestion) {
+  const test::KnownIssue issue("5 s after its last loss");
+  pass(old_, 2s);
+  for (const Nanos lull : {0s, 4s, 4s, 7s, 14s}) {
+    pass(old_, lull);
+    for (int loss = 0; loss < 15; ++loss) {
+      pass(old_, 195ms);
+      pass(old_, 5ms, Fate::lost);
+    }
+  }
+  pass(old_, 5s);
+  const bool is_trusted_soon = trusted(old_);
+  pass(old_, 25s);
+  ASSERT_TRUE(trusted(old_));
+  EXPECT_TRUE(is_trusted_soon) << "5 s after its last loss";
+}
+
 }  // namespace
 }  // namespace fabric

@@ -293,6 +293,28 @@ TEST(Creep, KnownIssueKeepsNoErrorAfterStepsOfASampleOrTwo) {
   }
 }
 
+// Such a step turns the picture's phase round twice, which passes for noise. No step of it then bears out the
+// sound's.
+TEST(Creep, KnownIssuePlaysSoonAfterASmallStepAgainstIt) {
+  const test::KnownIssue issue("until the next reports");
+  Studio studio;
+  const Stretch before{.until = 5600ms, .offset = kRandom, .delay = 3ms, .ppm = 20};
+  Stretch after = before;
+  after.from = std::exchange(after.until, 13s);
+  after.clock = -63us;
+  studio.both(before);
+  studio.both(after);
+  for (const Nanos at : {100ms, 5100ms, 10100ms}) {
+    for (const Essence essence : {Essence::video, Essence::audio})
+      studio.report(essence, at < after.from ? before : after, at);
+  }
+  studio.play(3s);
+  const std::vector<Played> frames = studio.play(12s);
+  expect_nothing_wrong(frames);
+  ASSERT_TRUE(frames.back().clean());
+  EXPECT_LE(marked(frames), 25) << "until the next reports";
+}
+
 TEST(Creep, KeepsNoErrorAfterShortOutages) {
   for (const char* source : {"", kLocked}) {
     for (const EdgeSocket spared : {Studio::kVideo, Studio::kAudio, Studio::kData}) {

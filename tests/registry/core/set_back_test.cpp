@@ -7,6 +7,7 @@
 #include "control/control.pb.h"
 #include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
+#include "web/nmos_registry/registrar.h"
 
 namespace fabric::test {
 namespace {
@@ -461,6 +462,39 @@ TEST_F(SetBack, ACancelLeavesATakeThatCutBeforeThePowerWent) {
   sim.start(process("out1"));
   run(6s);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+TEST_F(SetBack, KnownIssueACancelLeavesItThoughItsSalvoHadAThirdPartysTake) {
+  const KnownIssue issue("it starts on the earlier source");
+  int status = 0;
+  for (const auto& [kind, id, parent] : {std::tuple(nmos::Kind::node, "node", ""),
+                                         {nmos::Kind::device, "box", "node"},
+                                         {nmos::Kind::receiver, "speaker", "box"}}) {
+    nmos::stored::Change change;
+    nmos::stored::Resource& resource = *change.mutable_put();
+    resource.set_kind(static_cast<std::uint32_t>(kind));
+    resource.set_id(id);
+    resource.set_parent(parent);
+    resource.set_essence("audio");
+    resource.set_rtp(true);
+    resource.add_hrefs("http://127.0.0.1/");
+    static_cast<nmos::Registrar&>(annex(leader())).change(change, [&](const nmos::Verdict& verdict) {
+      status = verdict.status;
+    });
+    run(500ms);
+    ASSERT_EQ(status, 201);
+  }
+  const RouteRequest speaker{
+      .refusal = "not the plant's own", .name = "speaker", .asked = R"({"source": null})"};
+  const Answer both = submit({.id = "both", .routes = {route("mon1", "cam2"), speaker}});
+  ASSERT_EQ(both->routes.at(1).state, TakeState::relayed) << both->routes.at(1).reason;
+  cut_unheard("cam2");
+  ASSERT_EQ(playing("mon1"), "cam2 cam2");
+  come_back_without_the_node();
+  cancel("both");
+  sim.start(process("out1"));
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
 }
 
 TEST_F(SetBack, ALaterCueIsCancelledAtOnceIfItsNodeIsHeard) {
