@@ -10,7 +10,8 @@ namespace fabric::registry {
 namespace {
 
 // The node may yet catch up, so none fails until a take that it has not taken in is overdue. That one is
-// spared if the node could play it once the others have gone.
+// spared if the node could play it once the others have gone. Nor can they wait if it is about to cut a take
+// whose withdrawal is on the same timeline.
 std::vector<SalvoKey> takes_in_the_way(const Context& context, DestinationId destination, Revision known,
                                        const LatestReport::Lag& lag) {
   const Destination& spec = context.plant.destinations[destination];
@@ -23,7 +24,10 @@ std::vector<SalvoKey> takes_in_the_way(const Context& context, DestinationId des
       overdue.push_back(take.key);
     if (lacks(take.flows)) unknown.push_back(take.key);
   }
-  return overdue.empty() || lacks(timeline.base) ? overdue : unknown;
+  const bool would_cut = std::ranges::any_of(timeline.withdrawn, [&](const Withdrawal& each) {
+    return each.entry > known && !lacks(each.flows) && each.due < context.time() + timing::kTimeToTakeUp;
+  });
+  return (overdue.empty() && !would_cut) || lacks(timeline.base) ? overdue : unknown;
 }
 
 }  // namespace

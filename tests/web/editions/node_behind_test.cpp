@@ -1,4 +1,5 @@
 // A node or router that cannot take an edition up, while the rest of the plant has.
+#include "tests/known_issue.h"
 #include "tests/registry/diagnosis/two_planes.h"
 #include "tests/web/editions/apply.h"
 
@@ -9,12 +10,12 @@ using testing::HasSubstr;
 
 class NodeBehind : public Apply {
  protected:
-  void change_without_out1(const Edits& edits) {
+  void change_without_out1(const Edits& edits, const json::object& options = {}) {
     tap = [this](ProcessId, ProcessId to, std::string_view bytes) {
       pb::Control message;
       return to != process("out1") || !message.ParseFromString(std::string(bytes)) || !message.has_edition();
     };
-    ASSERT_EQ(apply(edits), "\"accepted\"");
+    ASSERT_EQ(apply(edits, options), "\"accepted\"");
     run(600ms);
   }
 
@@ -70,6 +71,49 @@ TEST_F(NodeBehind, ATakeCutsIfTheNodeCatchesUpSoon) {
   tap = {};
   run(3s);
   EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+class NodeBehindWithCues : public NodeBehind {
+ protected:
+  // The node has the first, and cannot read the timeline that the second is on.
+  void cancel_the_first_of_two(Nanos first_in) {
+    submit({.id = "first", .frame = frame_in(first_in), .routes = {route("mon1", "cam2")}});
+    run(500ms);
+    change_without_out1({kMoreCameras});
+    const json::object second{
+        {"id", "second"},
+        {"frame", frame_in(60s).value},
+        {"routes", json::array{json::object{{"destination", "mon1"}, {"source", "cam0"}}}}};
+    ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/salvos", second))), "\"accepted\"");
+    send(leader(), "DELETE", "/api/v1/salvos/first");
+  }
+};
+
+TEST_F(NodeBehindWithCues, ACancelStopsOneThoughItCannotReadTheOther) {
+  cancel_the_first_of_two(8s);
+  run(10s);
+  EXPECT_EQ(shown("mon1"), "failed \"cam1\"");
+  EXPECT_EQ(lookup("first")->routes.at(0).state, TakeState::cancelled);
+  EXPECT_THAT(fate("/api/v1/history/second"), HasSubstr("has not taken up"));
+}
+
+TEST_F(NodeBehindWithCues, TheOtherIsKeptIfItCatchesUpInTime) {
+  cancel_the_first_of_two(20s);
+  run(10s);
+  tap = {};
+  run(15s);
+  EXPECT_EQ(lookup("first")->routes.at(0).state, TakeState::cancelled);
+  run(40s);
+  EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+TEST_F(NodeBehind, KnownIssueTheCueOfARemovedOutputIsNotCalledCancelled) {
+  const KnownIssue issue("its node has aired it");
+  submit({.id = "cue", .frame = frame_in(6s), .routes = {route("mon1", "cam2")}});
+  run(500ms);
+  change_without_out1({kFewerMonitors}, {{"force", true}});
+  run(7s);
+  EXPECT_NE(lookup("cue")->routes.at(0).state, TakeState::cancelled) << "its node has aired it";
 }
 
 class RouterBehind : public Apply {
