@@ -151,7 +151,8 @@ pb::AsRunLedger Archive::write(const Batches& batches, const Vouching& vouching,
     store(take_blocks(), next);
     return next;
   } catch (const log::StorageError&) {
-    store({}, ledger);  // so that a shorter retention makes room
+    ledger.clear_stopped();  // this process may serve, and never get to say so
+    store({}, ledger);       // so that a shorter retention makes room
     throw;
   }
 }

@@ -124,6 +124,13 @@ void Outages::on_moves(Moves moves) {
   moved_.push_back({std::move(moves), evidence_.clock().now()});
 }
 
+void Outages::await_copies() { copies_due_ = evidence_.clock().now() + kEagerFor; }
+
+bool Outages::is_left_to_others(const std::string& node, const Stretch& ended) const {
+  return copies_due_ && evidence_.clock().now() < *copies_due_ && moved_.empty() && hearing_.contains(node) &&
+         ended.unplayed && ended.unplayed->origin() != origin_of(plant_);
+}
+
 void Outages::extend(const std::string& node, const Stretch& stretch) {
   heard_[node].add(stretch);
   accounts_[node].add(stretch);
@@ -304,7 +311,8 @@ void Outages::poll(PlantTime now, PlantTime watching_from) {
   std::vector<std::pair<std::string, Stretch>> ended;
   for (const auto& [node, account] : accounts_) {
     for (const Stretch& stretch : account.stretches()) {
-      if (stretch.endings.empty() && has_ended(now, node, stretch)) ended.emplace_back(node, stretch);
+      if (stretch.endings.empty() && has_ended(now, node, stretch) && !is_left_to_others(node, stretch))
+        ended.emplace_back(node, stretch);
     }
   }
   for (const auto& [node, stretch] : ended) note_silence(node, stretch);

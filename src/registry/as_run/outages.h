@@ -19,6 +19,7 @@ class Outages {
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
   void on_moves(Moves moves);
+  void await_copies();  // this replica cannot tell which outputs an earlier file had, and another may
   void on_farewell(ProcessId from, const pb::Farewell& farewell);
 
   // Only while the replica is in service, which it has been since `watching_from`.
@@ -64,6 +65,7 @@ class Outages {
   void note_unplayed(const std::string& node, const pb::Report& report);
   void note_return(ProcessId node, const pb::Report& report);
   bool has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const;
+  bool is_left_to_others(const std::string& node, const Stretch& ended) const;
   bool was_unplayed(DestinationId id, const Stretch& ended) const;
   bool was_added_after(const std::string& output, PlantTime time) const;
   void note_silence(const std::string& node, const Stretch& ended);
@@ -83,6 +85,7 @@ class Outages {
       unplayed_;                              // by their last reports
   std::map<std::string, PlantTime> awaited_;  // nodes with no account, and since when they have had outputs
   std::vector<Moved> moved_;  // lately, so that their nodes may prove to have been silent already
+  std::optional<SteadyTime> copies_due_;
   bool changed_ = false;
 };
 

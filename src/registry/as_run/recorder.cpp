@@ -71,6 +71,7 @@ void Recorder::on_state_replaced(bool provisional) {
   history_from_ = std::max(history_from_, from);
   vouch();
   if (watch_ && from > watch_->vouched) end_watch();
+  may_lack_moves_ = std::exchange(has_state_, true);
   provisional_ = provisional;
   if (!provisional) import_history();
   may_have_lost_salvos_ = true;
@@ -103,6 +104,7 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
 void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   scribe_.poll();
   filler_.set_lineage(era.lineage);
+  if (informed && std::exchange(may_lack_moves_, false) && !expected_moves_) outages_.await_copies();
   if (informed && expected_moves_) outages_.on_moves(*std::exchange(expected_moves_, std::nullopt));
   if (informed && std::exchange(provisional_, false)) import_history();
   if (informed && up_to_date && stored_) {

@@ -108,6 +108,8 @@ class Recorder {
   bool may_have_lost_salvos_ = false;
   bool may_lack_lines_ = false;
   bool provisional_ = false;
+  bool has_state_ = false;       // the first comes from this replica's own disk
+  bool may_lack_moves_ = false;  // since a later one stood for entries
   bool ran_before_ = false;
   bool dropped_ = false;
 

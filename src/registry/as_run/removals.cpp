@@ -73,6 +73,8 @@ std::vector<bool> Removals::ended_in(const registry::State& after) const {
 Moves Removals::moves(const registry::State& after) const {
   Moves moves{.made = made_};
   if (is_restart_) moves.added = added_to(*catalog_, after.catalog());
+  // A restart begins at the first edition. This log has only missed the entries that led to a later one.
+  if (is_restart_ && !after.catalog().edition().empty()) return moves;
   const std::size_t edition = is_restart_ ? 0 : digests_in(after.catalog().edition()).size() - 1;
   const std::vector<bool> ended = ended_in(after);
   const TakeNames names(catalog_);

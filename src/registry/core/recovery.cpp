@@ -71,6 +71,9 @@ Salvage salvage(Context& context, const Restored* restored) {
     if (state.destinations() > 0) removals.emplace(entry, state);
     state.apply(entry);
     if (removals) salvaged.moves = removals->moves(state);
+    // A registry has served this file already, so the removals were entered then, and not now.
+    const auto has_routes = [](const auto& each) { return each.second.has_routes(); };
+    if (removals && std::ranges::any_of(context.gleanings.all(), has_routes)) salvaged.moves->removed.clear();
   }
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];

@@ -9,6 +9,7 @@
 #include "app/roles/replica_role.h"
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
+#include "registry/log/storage.h"
 
 namespace fabric::lab {
 
@@ -31,6 +32,23 @@ inline const Plant& three_replicas() {
                    { name = "both", node = "aux", video = "small", audio = "mono", link_offset = "40ms", plane = "red" }])");
   return plant;
 }
+
+// It has room for the ledger, but for no more lines.
+class LowDisk final : public as_run::Storage {
+ public:
+  explicit LowDisk(std::shared_ptr<Storage> disk) : disk_(std::move(disk)) {}
+
+  std::string ledger_as_it_is() override { return disk_->ledger_as_it_is(); }
+  std::optional<as_run::Found> find(const as_run::Search& search) override { return disk_->find(search); }
+  void write(std::span<const as_run::Block> blocks, const std::string& ledger,
+             as_run::Second keep_from) override {
+    if (!blocks.empty()) throw log::StorageError("the disk is nearly full");
+    disk_->write(blocks, ledger, keep_from);
+  }
+
+ private:
+  std::shared_ptr<Storage> disk_;
+};
 
 class KeptLog : public testing::Test {
  protected:
@@ -136,10 +154,12 @@ class KeptLog : public testing::Test {
   std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> disks_;
   std::map<ProcessId, Machine*> machines_;  // the latest that were started
   std::optional<Nanos> retention_;
+  bool is_low_ = false;  // the disk, for replicas that start
   std::string began_;
   Simulation world_{three_replicas(), 1, TrueTime{} + 1'700'000'000s,
                     [this](const Plant& plant, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
                       options.as_run = {disk_of(id), retention_};
+                      if (is_low_) options.as_run.storage = std::make_shared<LowDisk>(disk_of(id));
                       RunningRole role = start_role(plant, id, io, at, options);
                       machines_[id] = role.machine.get();
                       return role;

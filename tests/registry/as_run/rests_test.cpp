@@ -1,6 +1,7 @@
 // What the as-run log says of a time for which every replica was told to stop.
 #include "registry/as_run/rests.h"
 
+#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -18,6 +19,16 @@ class RestedLog : public KeptLog {
   void start_registry() {
     for (const char* replica : kReplicas) start(replica);
     wait(12s);
+  }
+
+  void stop_plant() {
+    stop_registry();
+    for (const char* node : {"in", "out", "aux"}) kill(node);
+    wait(5s);
+  }
+  void start_plant() {
+    for (const char* node : {"in", "out", "aux"}) start(node);
+    start_registry();
   }
 };
 
@@ -91,6 +102,29 @@ TEST_F(RestedLog, NorCanOneWhoseFileIsAnOldCopy) {
   for (const char* node : {"in", "out", "aux"}) start(node);
   start_registry();
   for (const char* replica : {"reg2", "reg3"}) EXPECT_THAT(all(replica), Contains("missing"));
+}
+
+TEST_F(RestedLog, ARunOnALowDiskIsAGap) {
+  stop_plant();
+  is_low_ = true;
+  start_plant();
+  lose_signal(1s);
+  stop_plant();
+  is_low_ = false;
+  start_plant();
+  for (const char* replica : kReplicas) EXPECT_THAT(all(replica), Contains("missing"));
+}
+
+TEST_F(RestedLog, KnownIssueARunThatCouldWriteNothingAtAllIsNoGap) {
+  const test::KnownIssue issue("Value of: all()");
+  stop_plant();
+  for (const char* replica : kReplicas) disk(replica).set_full(true);
+  start_plant();
+  lose_signal(1s);
+  stop_plant();
+  for (const char* replica : kReplicas) disk(replica).set_full(false);
+  start_plant();
+  EXPECT_THAT(all(), Contains("missing"));
 }
 
 TEST_F(RestedLog, ItDoesNotCountTowardTheRetention) {

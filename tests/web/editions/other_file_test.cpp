@@ -190,6 +190,77 @@ TEST_F(OtherFile, ARecoveryLogsWhatItDrops) {
   EXPECT_THAT(logged("mon2", now()), ElementsAre("unheard"));
 }
 
+TEST_F(OtherFile, NoSurvivorOfARecoveryHasOutagesOfOutputsToCome) {
+  keep_as_run();
+  const std::string since = now();
+  run(2s);
+  stop_for({kMoreMonitors});
+  sim.disk(process("reg3")) = {};
+  start_without("reg3");
+  ASSERT_EQ(verdict(await(send(process("reg1"), "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  run(10s);
+  sim.start(process("reg3"));
+  run(20s);
+  EXPECT_THAT(logged("mon0", since), testing::Not(Contains("unheard")));
+  EXPECT_THAT(logged("mon1", since), Contains("unheard"));
+}
+
+// reg3 misses a change. The others then fail, and it is recovered.
+class MissedChange : public OtherFile {
+ protected:
+  MissedChange() {
+    keep_as_run();
+    sim.kill(process("reg3"), false);
+    run(3s);
+  }
+
+  // Returns a time just before the recovery.
+  std::string recover_alone() {
+    run(8s);
+    std::string time = await(send(process("reg1"), "GET", "/api/v1/plant")).at("time").as_string().c_str();
+    for (const char* name : {"reg1", "reg2"}) sim.kill(process(name), false);
+    sim.start(process("reg3"));
+    run(10s);
+    EXPECT_EQ(verdict(await(send(process("reg3"), "POST", "/api/v1/admin/recover?confirm=0"))),
+              "\"accepted\"");
+    for (const char* name : {"reg1", "reg2"}) sim.start(process(name));
+    run(20s);
+    return time;
+  }
+};
+
+TEST_F(MissedChange, ARecoveryDoesNotLogAnApplyAgain) {
+  ASSERT_EQ(verdict(await(order(process("reg1"), {kFewerMonitors}, {{"force", true}}))), "\"accepted\"");
+  EXPECT_THAT(logged("mon1", recover_alone()), IsEmpty());
+  EXPECT_EQ(std::ranges::count(logged("mon1", "0:0"), "removed"), 1);
+}
+
+TEST_F(MissedChange, NorARestart) {
+  stop_for({kFewerMonitors});
+  start_without("reg3");
+  ASSERT_EQ(verdict(await(send(process("reg1"), "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  EXPECT_THAT(logged("mon1", recover_alone()), IsEmpty());
+  EXPECT_EQ(std::ranges::count(logged("mon1", "0:0"), "removed"), 1);
+}
+
+TEST_F(OtherFile, KnownIssueReplicasFromOlderDisksLogItsRemovalsAgain) {
+  const KnownIssue issue("Value of: after_their_return");
+  keep_as_run();
+  stop_for({kFewerMonitors});
+  std::map<ProcessId, std::remove_cvref_t<decltype(sim.disk(0))>> old;
+  for (const ProcessId replica : plant.replicas) old[replica] = sim.disk(replica);
+  start(15s);
+  const std::string since = now();
+  for (const ProcessId replica : plant.replicas) {
+    sim.kill(replica, false);
+    sim.disk(replica) = old.at(replica);
+    sim.start(replica);
+  }
+  run(20s);
+  const std::vector<std::string> after_their_return = logged("mon1", since);
+  EXPECT_THAT(after_their_return, IsEmpty());
+}
+
 // No entry drops it, since the registry begins afresh.
 class DroppedUnseen : public OtherFile {
  protected:
