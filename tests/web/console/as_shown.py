@@ -117,6 +117,7 @@ class Overrides(WithSaved):
         self.preset("mon", "cam3")
         self.page.click("label", "Override 1 lock")
         self.page.run(HOLD, "/api/v1/locks")
+        wait_until(lambda: self.page.run("return held"), "no earlier reading of the locks is on its way")
         self.lock("mon2")
         self.page.take()
         self.page.see(".notice", "Rejected: mon2: locked")

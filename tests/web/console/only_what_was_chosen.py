@@ -170,6 +170,7 @@ class Cues(WithSaved):
         self.page.see(".preset")
         self.page.take()
         self.assert_scheduled_only()
+        self.page.see_none(".preset-row")  # the list may have the salvo before the take has its answer
         self.assertEqual(self.page.value("Take at"), "")
         self.page.type("3")
         self.page.see(".saved .take", "Schedule")
@@ -183,7 +184,8 @@ class Cues(WithSaved):
         self.pick("again")
         self.page.click("label", "Force")
         self.page.type("t", "+600")
-        self.save("again", "cam3")
+        self.save("again", "cam3", description="anew")
+        self.page.see(".salvo-row", "anew")  # or the list would yet replace the buttons under a click
         self.page.see(".held", "has saved this again")
         self.page.type(CONTROL_ENTER)
         self.assertEqual(self.firings("again"), [])

@@ -42,6 +42,7 @@ class Breakaways(WithSaved):
     def test_a_level_that_is_off_adds_no_level_that_the_source_lacks(self) -> None:
         self.open()
         self.change("POST", "salvos", routes=[{"destination": "dual", "source": "cam3", "audio2": "cam3"}])
+        self.plant.wait_for("dual", audio2="cam3", data="cam3")
         self.preset("dual", "cam1")
         self.page.type("x")
         self.page.take()

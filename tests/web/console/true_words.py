@@ -141,6 +141,7 @@ class AddedReplica(WithConsole):
         listed = json.loads((self.plant.dir / "plant.json").read_text())["processes"]
         url = next(each["url"] for each in listed if each["name"] == "reg4")
         self.page.run(f"return fetch('{url}/readyz', {{ mode: 'no-cors' }}).then(() => 1, () => 0)")
+        self.page.driver.get("about:blank")  # or it may ask again, and leave a breach for tearDown
         breaches = [each for each in self.page.errors() if url in each]
         self.assertEqual(breaches, [], "the page's policy forbids it")
 

@@ -103,6 +103,7 @@ class OnAir(WithFile):
         """Returns a function that stops the takes, and checks that every one is in the history."""
         done = threading.Event()
         runs: list["subprocess.CompletedProcess[str]"] = []
+        self.runs = runs
 
         def work() -> None:
             while not done.wait(0.1):
@@ -125,6 +126,11 @@ class OnAir(WithFile):
                 self.assertEqual(salvo["outcome"], "accepted")
 
         return finish
+
+    def await_takes(self) -> None:
+        """So that one is made wholly in the plant's present state, however short that would have been."""
+        ended = len(self.runs)
+        wait_until(lambda: len(self.runs) >= ended + 2, "takes have gone on")
 
 
 class Replicas(OnAir):
@@ -243,13 +249,16 @@ class Secrets(OnAir):
         self.credentials(0, "--replace", "authority")
         self.assertIn("from a replaced authority", self.credentials(1, "--revoke"))
         self.hand_out(self.copy)
+        self.await_takes()
         self.credentials(0, "--renew")
         self.hand_out(self.copy)
         wait_until(lambda: self.status("reg1", authority=old / "authority.pem") == 0, "the new one is shown")
         self.assertEqual(self.status("reg3"), 200)
+        self.await_takes()
         self.credentials(0, "--revoke")
         self.hand_out(self.copy)
         wait_until(lambda: self.status("reg3", authority=old / "authority.pem") == 503, "it is shut out")
+        self.await_takes()
         finish("reg1")
 
         self.hand_out(old)
