@@ -900,5 +900,5 @@ A model that had written none of these changes read them.
 |---|---|
 | `cli.Limits.Exports` [runs alone](steady-tests.md#a-plant-that-needs-more-than-its-three-cpus) | **Easier conditions**, with the same assertions. It has since passed beside other tests too. |
 | The known issues of `PlaneTrustTest` (lulls of 12 s, not 6 s), `RenamedSender` and `ShortSetBack` have harder cases | Each old case is now a plain test. |
-| Five new tests of real NMOS plants could fail by chance | They now wait for what they need. That of a receiver which stays away excuses a cut only after a stall of 0.1 s or an election, and then tries again, as its neighbours do. The reader asked for these changes. A later one noted that the second try would also excuse a stall that the product causes. |
+| Five new tests of real NMOS plants could fail by chance | They now wait for what they need. That of a receiver which stays away tried again after a stall or an election, and is [now simulated](bugs/nmos-tests-and-stalls.md). The reader asked for these changes. A later one noted that the second try would also excuse a stall that the product causes. |
 | `DeadNode.ItsCueOfAnAbsentSourceFails` is expected to fail again, since its fix was undone. `RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff` (now `IsUnconfirmedIfItsNodeIsCutOff`) expects `lost` with `unconfirmed`, not `unknown`. `TwoOnAPortCrash` waits for the senders' file before the kill | These came after that reading. Another model that had written none of them found their reasons sound. |

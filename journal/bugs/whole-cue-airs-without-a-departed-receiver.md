@@ -8,4 +8,4 @@ A lead of a model that tested the connectors, shown on real processes by one tha
 
 **Fix.** A receiver or third-party sender that is still away 0.5 s before the cut counts as a refusal. That is not so if the device may already hold the take, since it could then cut alone.
 
-**Test.** `test_a_receiver_that_stays_away_stops*` in `nmos_registry.EndToEnd.Waiting`.
+**Test.** `editions.DepartedReceiver.StopsASalvoThatRequiresAll`, in virtual time.

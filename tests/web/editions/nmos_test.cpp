@@ -21,8 +21,10 @@ TEST(Versions, OfAReceiverGrowWithEachCutOnEitherSideOfAnEdition) {
   }
 }
 
-class LargeNode : public Apply {
+class Registering : public Apply {
  protected:
+  using Apply::Apply;
+
   void change(const nmos::stored::Change& change) {
     ++open;
     static_cast<nmos::Registrar&>(annex(follower())).change(change, [this](const nmos::Verdict& verdict) {
@@ -31,12 +33,20 @@ class LargeNode : public Apply {
     });
   }
 
-  void put(nmos::Kind kind, const std::string& id, const std::string& parent) {
+  void put(nmos::Kind kind, const std::string& id, const std::string& parent,
+           const nmos::stored::Resource& rest = {}) {
     nmos::stored::Change put;
+    *put.mutable_put() = rest;
     put.mutable_put()->set_kind(static_cast<std::uint32_t>(kind));
     put.mutable_put()->set_id(id);
     put.mutable_put()->set_parent(parent);
     change(put);
+  }
+
+  void remove(const std::string& id) {
+    nmos::stored::Change removal;
+    removal.mutable_remove()->set_id(id);
+    change(removal);
   }
 
   void settle() {
@@ -45,6 +55,8 @@ class LargeNode : public Apply {
 
   int open = 0;
 };
+
+using LargeNode = Registering;
 
 // Work takes no time here, so the size of an entry stands for that: 128 resources are about 2 ms.
 TEST_F(LargeNode, ThatLeavesHoldsUpNoTakeFor40Ms) {
@@ -57,9 +69,7 @@ TEST_F(LargeNode, ThatLeavesHoldsUpNoTakeFor40Ms) {
   }
   const auto applied = [&] { return get("/api/v1/admin/log").at("applied").to_number<int>(); };
   const int before = applied();
-  nmos::stored::Change removal;
-  removal.mutable_remove()->set_id("node");
-  change(removal);
+  remove("node");
   int takes = 0;
   for (; open > 0; ++takes) {
     const TrueTime sent = sim.now();
@@ -68,6 +78,46 @@ TEST_F(LargeNode, ThatLeavesHoldsUpNoTakeFor40Ms) {
   }
   EXPECT_GE(takes, kReceivers / (4 * 128));
   EXPECT_GE(applied() - before - takes, kReceivers / (2 * 128));
+}
+
+// It leaves before its take is due to be handed over, so nothing is ever called.
+class DepartedReceiver : public Registering {
+ protected:
+  DepartedReceiver() : Registering(kCameras, "allowed_networks = [\"127.0.0.1\"]" + std::string(kHall)) {
+    nmos::stored::Resource rest;
+    rest.set_essence("audio");
+    rest.set_rtp(true);
+    rest.add_hrefs("http://127.0.0.1/");
+    put(nmos::Kind::node, "node", "");
+    put(nmos::Kind::device, "box", "node", rest);
+    put(nmos::Kind::receiver, "speaker", "box", rest);
+    settle();
+  }
+
+  // The states of the receiver's take and of mon1's, 2 s after their frame.
+  std::string outcome(json::object cue) {
+    cue["id"] = "cue";
+    cue["frame"] = frame_in(4s).value;
+    cue["routes"] = json::parse(
+        R"([{"destination": "speaker", "source": "cam1"}, {"destination": "mon1", "source": "cam2"}])");
+    EXPECT_EQ(await(send(follower(), "POST", "/api/v1/salvos", cue)).at("rejected"), 0);
+    remove("node");
+    for (const TrueTime end = sim.now() + 6s; sim.now() < end; run(10ms)) aired.insert(playing("mon1"));
+    const json::value routes = get("/api/v1/salvos/cue").at("routes");
+    return serialize(json::array{routes.at(0).at("state"), routes.at(1).at("state")});
+  }
+
+  std::set<std::string> aired;  // on mon1
+};
+
+TEST_F(DepartedReceiver, StopsASalvoThatRequiresAll) {
+  EXPECT_EQ(outcome({{"require", "all"}}), R"(["failed","cancelled"])");
+  EXPECT_THAT(aired, testing::ElementsAre("cam1 cam1"));
+}
+
+TEST_F(DepartedReceiver, StopsNoOtherSalvo) {
+  EXPECT_THAT(outcome({}), testing::StartsWith(R"(["failed",)"));
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
 using NameLists = Apply;

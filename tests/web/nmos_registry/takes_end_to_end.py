@@ -181,26 +181,6 @@ class Waiting(Takes):
         self.assertEqual(self.plant.fabric("acknowledge", "speaker").returncode, 0)
         self.assertEqual(self.plant.call("GET", "/api/v1/destinations/speaker")[0], 404)
 
-    def test_a_receiver_that_stays_away_stops_a_salvo_that_requires_all(self) -> None:
-        def is_stopped() -> bool:
-            """That is decided in the last half second, so a cut is excused only by a stall or an election."""
-            for kind, resource in (("node", self.node), ("device", self.device), ("receiver", self.speaker)):
-                self.add(kind, resource)
-            term = self.plant.get("/api/v1/admin/log")["term"]
-            salvo = self.take("cam1", frame=self.frame_in(4), require="all")
-            self.leave()
-            last, is_fair = time.monotonic(), time.monotonic() < due_of(salvo) - 1
-            while last < due_of(salvo):
-                time.sleep(0.02)
-                is_fair &= self.plant.get("/api/v1/admin/log")["term"] == term
-                before, last = last, time.monotonic()
-                is_fair &= last < due_of(salvo) - 0.5 or last - before < 0.1
-            stopped = self.is_stopped(salvo)
-            self.assertTrue(stopped or not is_fair, "the salvo cut in part")
-            return stopped
-
-        wait_until(is_stopped, "one leader has had the time to stop it")
-
     def test_a_refusal_stops_a_salvo_that_requires_all(self) -> None:
         self.box.refusals = [400]
         salvo = self.take("mic", frame=self.frame_in(4), require="all")
