@@ -1,9 +1,12 @@
 """A receiver plays the stream that it was last given, and no other, and says so."""
+import contextlib
 import itertools
+import socket
+import threading
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, Callable, Iterator
 
 from editions import Applying
 from keeping import Keeping
@@ -18,6 +21,27 @@ CANCEL = {"activation": {"mode": None}}
 
 def in_seconds(seconds: int) -> dict[str, str]:
     return {"mode": "activate_scheduled_absolute", "requested_time": f"{int(true_time()) + seconds}:0"}
+
+
+@contextlib.contextmanager
+def tone_and_rival(byte: int, rival: int, leg: tuple[str, int]) -> Iterator[Callable[[], None]]:
+    """Yields what starts the rival, on another host.
+
+    One thread sends both, and the rival last. With a thread each, the rival could be the first to wake after
+    a stall of this process, and would rightly take the place of a sender that had fallen silent.
+    """
+    has_rival = threading.Event()
+    with socket.socket(type=socket.SOCK_DGRAM) as first, socket.socket(type=socket.SOCK_DGRAM) as second:
+        second.bind(("127.0.0.2", 0))
+
+        def send(n: int) -> list[tuple[bytes, tuple[str, int]]]:
+            first.sendto(rtp(101, n, 192 * n, bytes([byte]) * 1152), leg)
+            if has_rival.is_set():
+                second.sendto(rtp(101, n, 192 * n, bytes([rival]) * 1152), leg)
+            return []
+
+        with sending(250, send):
+            yield has_rival.set
 
 
 class Receiving(Keeping, Applying):
@@ -245,7 +269,7 @@ class ReceiverFirst(Receiving):
     def test_one_that_went_back_meanwhile_keeps_the_first(self) -> None:
         leg = ("127.0.0.1", free_port())
         sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x55, leg):
+        with tone_and_rival(0x55, 0x66, leg) as start_rival:
             first = self.join("speaker", leg, sdp)
             self.hear(0x55)
             self.join("speaker", leg, sdp)
@@ -254,8 +278,8 @@ class ReceiverFirst(Receiving):
             self.patch(self.receiver("speaker audio"), with_file(sdp, sender_id=first, activation=NOW))
             self.heard()
             self.hear(0x55)
-            with tone(0x66, leg, source="127.0.0.2"):
-                self.assertNotIn(0x66, self.heard())
+            start_rival()
+            self.assertNotIn(0x66, self.heard())
 
     def test_a_lone_sender_plays_on_under_a_new_id_after_a_stray_and_a_restart(self) -> None:
         leg = ("127.0.0.1", free_port())
