@@ -12,4 +12,4 @@ Found by a model that tested foreign sound with scripted cameras.
 **Left open.** If the picture's path changes or jitters by as much, it may take each step for a phase. If the sound has made both by the first verdict, only its last is shared, and it stays out by the other.
 Scripted cameras on a busy host ended so in 1 of 45 cases. To mend it, each of the sound's steps would have to be kept until the picture has judged it. That was not tried, for lack of time.
 
-**Tests.** `ClockSteps.ThatAPicture*`, and `ClockSteps.KnownIssue*` for what is open.
+**Tests.** `ClockSteps.ThatAPicture*`, and `ClockSteps.KnownIssueThat*` for what is open. [Longer runs](run-of-clock-steps-loses-lip-sync.md) had other causes.

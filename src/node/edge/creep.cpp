@@ -174,8 +174,13 @@ void Creep::judge_noise(std::int64_t excess, bool whole_periods) {
   way_ = way_of(std::exchange(retreat_, 0));
 }
 
+// Rounding and noise go to and fro. So steps that keep one way, with even periods between, count as one.
 void Creep::judge_period(std::int64_t excess) {
-  const bool is_uneven = std::abs(excess - std::exchange(excess_, excess)) > kNoisyTicks;
+  const bool is_odd = std::abs(excess) > kNoisyTicks;
+  const bool was_odd = std::abs(excess_) > kNoisyTicks;
+  if (is_odd) steps_on_ = std::exchange(odd_way_, way_of(excess)) == way_of(excess) && !was_odd && !rough_;
+  const bool is_excused = steps_on_ && (is_odd || was_odd);
+  const bool is_uneven = std::abs(excess - std::exchange(excess_, excess)) > kNoisyTicks && !is_excused;
   uneven_ = uneven_ << 1U | (is_uneven ? 1U : 0U);
   periods_ = std::min(periods_ + 1, kPeriodsKept);
   rough_ = rough_ ? uneven_ != 0 : std::popcount(uneven_) * kRoughOneIn > periods_;

@@ -80,7 +80,9 @@ class Creep {
   std::uint32_t uneven_ = 0;  // a bit for each of the last periods that was unlike the one before
   int periods_ = 0;           // how many bits that has so far
   bool rough_ = false;
-  int heading_ = 0;  // which way the phase last moved
+  int odd_way_ = 0;        // whether the last odd period was long or short
+  bool steps_on_ = false;  // that was one more step the same way
+  int heading_ = 0;        // which way the phase last moved
 
   // Its pace, while it has kept that way.
   double ticks_timed_ = 0;

@@ -436,7 +436,7 @@ bool StepBridge::follow_phase(Piece& piece) {
   piece.off_phase = exact && !on_grid;
   if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks) {
     // A change that had yet to be judged is part of this one, and must not pass for the usual.
-    const bool adds_to_last = !on_grid && drifted_.frames >= kSureOfPhase;
+    const bool adds_to_last = !on_grid && drifted_.frames >= (exact ? 1 : kSureOfPhase);
     const PlantTime usual = adds_to_last ? drifted_.usual_origin : usual_origin();
     drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual};
   }

@@ -293,6 +293,57 @@ TEST(ClockSteps, ThatAPictureShowsAsOneLeaveSoundInStep) {
   }
 }
 
+std::vector<Setting> run_of_steps(int count, Nanos size, Nanos gap) {
+  std::vector<Setting> settings{{0s, 0ns, 0ns}};
+  for (int i = 1; i <= count; ++i) settings.push_back({3s + (i - 1) * gap, i * size, i * size});
+  return settings;
+}
+
+TEST(ClockSteps, InARunLeaveSoundInStep) {
+  for (const int count : {4, 6, 8}) {
+    for (const Nanos size : {-500us, 125us, 500us}) {
+      for (const Nanos gap : {90ms, 250ms, 400ms}) {
+        SCOPED_TRACE(testing::Message() << count << ' ' << size / 1us << ' ' << gap / 1ms);
+        expect_to_end_in_step(run_of_steps(count, size, gap));
+        Studio studio;
+        send_settings(studio, run_of_steps(count, size, gap), std::nullopt);
+        expect_nothing_wrong(studio.play(11s));
+      }
+    }
+  }
+}
+
+TEST(ClockSteps, KnownIssueInARunLeaveSoundThatReportsPlaceInStep) {
+  const test::KnownIssue issue("sync_error()");
+  Studio studio;
+  send_settings(studio, run_of_steps(5, 875us, 120ms), 50ms);
+  studio.play(2s);
+  expect_nothing_wrong(studio.play(11s));
+}
+
+TEST(ClockSteps, KnownIssueInARunLeaveAFreeRunningCameraInStep) {
+  const test::KnownIssue issue("sync_error()");
+  Studio studio;
+  for (int i = 0; i <= 12; ++i) {
+    studio.both({.from = i == 0 ? 0ms : 3s + i * 400ms,
+                 .until = i == 12 ? 12s : 3400ms + i * 400ms,
+                 .clock = -250us * i,
+                 .delay = 15ms,
+                 .ppm = -50});
+  }
+  studio.play(10s);
+  expect_nothing_wrong(studio.play(11s));
+}
+
+TEST(ClockSteps, KnownIssueInARunLeaveThePicturePlaying) {
+  const test::KnownIssue issue("black");
+  Studio studio;
+  send_settings(studio, run_of_steps(5, 375us, 120ms), std::nullopt);
+  studio.play(2s);
+  const auto black = std::ranges::count(studio.play(8s), std::optional<std::uint32_t>(), &Played::picture);
+  EXPECT_LE(black, 5) << "one for each step";
+}
+
 TEST(Playlist, IsToldFromASmallStepThatAReportShowsFirst) {
   for (const Nanos step : {-1500us, -500us, 250us, 1500us}) {
     SCOPED_TRACE(step / 1us);
