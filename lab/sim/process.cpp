@@ -63,9 +63,9 @@ RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
     done("");
   };
   std::string& aired = world_.aired(self_);
-  const auto note = [&aired](const std::string& bytes, bool sync, const std::function<void()>& done) {
+  const auto note = [&aired](const std::string& bytes, bool sync, const AiredDisk::Done& done) {
     if (sync) aired.replace(0, bytes.size(), bytes);  // a power cut may lose any other
-    done();
+    done(true);
   };
   const RoleOptions options{.storage = &world_.disk(self_),
                             .test_signal = true,

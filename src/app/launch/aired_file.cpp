@@ -23,7 +23,7 @@ void write_over(const std::filesystem::path& file, std::string_view bytes, bool 
 
 AiredDisk aired_disk(const std::filesystem::path& file, std::string found, Io& io) {
   const auto write = [&io, file, told = std::make_shared<bool>()](std::string bytes, bool sync,
-                                                                  std::function<void()> done) {
+                                                                  AiredDisk::Done done) {
     auto work = [file, told, sync, bytes = std::move(bytes)] {
       try {
         write_over(file, bytes, sync);
@@ -32,7 +32,7 @@ AiredDisk aired_disk(const std::filesystem::path& file, std::string found, Io& i
         if (!std::exchange(*told, true)) spdlog::error("cannot note what it has aired: {}", error.what());
       }
     };
-    io.aside(std::move(work), [done = std::move(done)](LocalTime) { done(); });
+    io.aside(std::move(work), [told, done = std::move(done)](LocalTime) { done(!*told); });
   };
   return {std::move(found), write};
 }

@@ -8,7 +8,7 @@
 
 namespace fabric::launch {
 
-// A failure is only logged: the registry has the same news a moment later, and the node must play.
+// A failure is logged once, and stops nothing: the node must play.
 AiredDisk aired_disk(const std::filesystem::path& file, std::string found, Io& io);
 
 }  // namespace fabric::launch

@@ -58,7 +58,10 @@ void AiredNote::poll(SteadyTime now) {
   is_written_ = is_writing_ = true;
   is_synced_ = syncs;
   if (syncs) next_sync_ = now + kBetweenSyncs;
-  disk_.write(std::move(bytes), syncs, [this] { is_writing_ = false; });
+  disk_.write(std::move(bytes), syncs, [this](bool written) {
+    is_writing_ = false;
+    is_synced_ = is_synced_ && written;  // so the next sync tries again
+  });
 }
 
 }  // namespace fabric

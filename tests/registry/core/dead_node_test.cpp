@@ -196,6 +196,27 @@ TEST_F(UnheardCue, AndTheLossOfTheNote) {
   expect_it_to_outlast_its_source();
 }
 
+TEST_F(UnheardCue, IsNotedOnceAFullDiskHasRoom) {
+  air_it();
+  bool has_room = false;
+  int writes = 0;
+  std::string disk;
+  AiredNote note;
+  note.open({.write = [&](const std::string& bytes, bool sync, const AiredDisk::Done& done) {
+    ++writes;
+    if (has_room && sync) disk = bytes;
+    done(has_room);
+  }});
+  const DestinationId mon1 = plant.destination_ids.at("mon1");
+  note.note(plant.destinations[mon1], agent(process("out1")).crosspoint(mon1));
+  for (Nanos time = 0s; time < 3s; time += 10ms) {
+    has_room = time >= 1s;
+    note.poll(SteadyTime{} + time);
+  }
+  EXPECT_EQ(disk.size(), sizeof(std::uint64_t));
+  EXPECT_LE(writes, 6);
+}
+
 TEST_F(UnheardCue, StaysInTheNoteThroughAHandOver) {
   air_it();
   hand_over();

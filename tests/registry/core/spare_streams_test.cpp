@@ -1,6 +1,7 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
@@ -114,6 +115,43 @@ TEST_F(SpareStreams, ItStillIsAfterAnEditThatLeavesThatRouteAlone) {
       {.id = "edit", .intent = ask::Save{.name = "show", .description = "new", .routes = "[]", .count = 1}});
   const ask::Fire fire{.name = "show", .revision = registry(follower()).library()->find("show")->revision()};
   EXPECT_EQ(try_to(fire, {sound("mon1", "spare")}).state, TakeState::rejected) << "it airs the other stream";
+}
+
+class DescribedSalvo : public SpareStreams {
+ protected:
+  void save(const std::string& description) {
+    const std::string body = R"({"routes": [{"destination": "mon1", "audio": "spare"}], "id": "as )" +
+                             description + R"(", "description": ")" + description + R"("})";
+    sim.request(leader(), {"PUT", "/api/v1/saved/show", body, {{"content-type", "application/json"}}},
+                [](const auto&) {});
+    run(1s);
+    const auto library = registry(leader()).library();
+    ASSERT_NE(library->find("show"), nullptr);
+    ASSERT_EQ(library->find("show")->description(), description);
+    revision_ = library->find("show")->revision();
+  }
+
+  void expect_it_to_keep_its_stream_once_it_is(const std::string& description) {
+    save("first half");
+    leave("mon1");
+    connect("mon2", 2);
+    save(description);
+    EXPECT_EQ(try_to(ask::Fire{.name = "show", .revision = revision_}, {sound("mon1", "spare")}).state,
+              TakeState::rejected)
+        << "it airs the other stream";
+  }
+
+ private:
+  std::uint64_t revision_ = 0;
+};
+
+TEST_F(DescribedSalvo, KeepsItsStreamIfItIsDescribedAnew) {
+  expect_it_to_keep_its_stream_once_it_is("second half");
+}
+
+TEST_F(DescribedSalvo, KnownIssueKeepsItIfItsDescriptionIsCleared) {
+  const KnownIssue issue("it airs the other stream");
+  expect_it_to_keep_its_stream_once_it_is("");
 }
 
 TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
