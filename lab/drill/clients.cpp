@@ -239,6 +239,7 @@ void Clients::look_up_salvos(bool last) {
   harness_.aside([this, last, &harness = harness_] {
     harness.at(harness.now(), [this, last, ids = judge_.lookups(harness.now(), last)] {
       --waiting_;
+      if (last) unanswered_.clear();
       for (const auto& id : last&& history_ != nullptr ? history_->ids() : ids) {
         if (queued_.insert(id).second) lookups_.push_back(id);
       }
@@ -252,11 +253,13 @@ void Clients::send_lookups() {
     const ProcessId via = next_replica();
     full = open_lookups_[via] < kMostOpenLookups ? 0 : full + 1;
     if (full > 0) continue;
-    const web::Request request = salvo_request("GET", lookups_.front());
-    queued_.erase(lookups_.front());
+    const std::string id = lookups_.front();
+    queued_.erase(id);
     lookups_.pop_front();
     ++open_lookups_[via];
-    ask(via, request, harness_.now(), [this, via](const auto&) {
+    unanswered_.insert(id);
+    ask(via, salvo_request("GET", id), harness_.now(), [this, via, id](const auto& response) {
+      if (response && response->status < 500) unanswered_.erase(id);
       --open_lookups_[via];
       send_lookups();
     });

@@ -44,7 +44,8 @@ class Clients {
   ProcessId leader() const { return leader_; }  // as the replicas last said
   ProcessId next_replica();                     // in turn, of those that last answered
   std::size_t waiting() const { return waiting_; }
-  void count_from(TrueTime begin) { begin_ = begin; }  // for the trace
+  std::size_t unanswered() const { return unanswered_.size(); }  // of the last round
+  void count_from(TrueTime begin) { begin_ = begin; }            // for the trace
   void stop_polling() { polling_ = false; }
 
  private:
@@ -70,6 +71,7 @@ class Clients {
   std::vector<bool> silent_;
   std::deque<std::string> lookups_;  // waiting their turn
   std::set<std::string> queued_;     // the same
+  std::set<std::string> unanswered_;
   std::map<ProcessId, std::size_t> open_lookups_;
   ProcessId leader_;
   TrueTime begin_ = harness_.launched();

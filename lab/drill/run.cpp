@@ -25,6 +25,7 @@ namespace {
 constexpr Nanos kLongestStart = 60s;
 constexpr Nanos kLongestSqueezedStart = 15s;  // on too few CPUs it may never be all live at once
 constexpr Nanos kLongestLookups = 60s;
+constexpr Nanos kRecovery = 10s;  // for a plant that had collapsed to elect a leader and make its takes
 constexpr Nanos kStep = 20ms;
 constexpr Nanos kLivePoll = 200ms;
 constexpr double kFullShare =
@@ -90,24 +91,39 @@ std::optional<web::Response> await_reply(Harness& harness, ProcessId to, web::Re
   return reply;
 }
 
-std::size_t ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) {
-  const auto await_replies = [&](TrueTime give_up) {
-    std::size_t dropped = 0;
-    while (clients.waiting() > 0) {
-      if (harness.now() >= give_up) dropped += clients.drop_lookups();
-      harness.run_until(harness.now() + kStep);
-    }
-    harness.flush();
-    return dropped;
-  };
+namespace {
+
+// Returns how many lookups it has dropped.
+std::size_t await_replies(Harness& harness, Clients& clients, TrueTime give_up) {
+  std::size_t dropped = 0;
+  while (clients.waiting() > 0) {
+    if (harness.now() >= give_up) dropped += clients.drop_lookups();
+    harness.run_until(harness.now() + kStep);
+  }
+  harness.flush();
+  return dropped;
+}
+
+}  // namespace
+
+std::size_t ask_last_questions(const Plant& plant, Harness& harness, Clients& clients,
+                               const std::vector<int>& all_cpus) {
   clients.stop_polling();
-  await_replies(harness.now());  // the last round asks again for what this drops
+  await_replies(harness, clients, harness.now());  // the last round asks again for what this drops
   clients.look_up_salvos(true);
-  const std::size_t unasked = await_replies(harness.now() + kLongestLookups);
+  std::size_t unasked = await_replies(harness, clients, harness.now() + kLongestLookups);
   for (const ProcessId replica : plant.replicas) clients.list_destinations(replica);
+  if (!all_cpus.empty() && unasked + clients.unanswered() > 0) {
+    unasked += clients.unanswered();
+    await_replies(harness, clients, harness.now());
+    harness.move_to(all_cpus);
+    harness.run_until(harness.now() + kRecovery);
+    clients.look_up_salvos(true);
+    await_replies(harness, clients, harness.now() + kLongestLookups);
+  }
   clients.look_up_put_backs();
   clients.look_up_as_run();
-  await_replies(harness.now());
+  await_replies(harness, clients, harness.now());
   return unasked;
 }
 
@@ -155,7 +171,8 @@ void run_watching_load(Harness& harness, TrueTime until, Judge& judge, std::opti
 }
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
-                            Judge& judge, bool watch_host, std::optional<double> cpus, bool audits) {
+                            Judge& judge, bool watch_host, std::optional<double> cpus, bool audits,
+                            const std::vector<int>& all_cpus) {
   AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
@@ -177,7 +194,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   const Usage spent = harness.usage().since(before);
 
   run_watching_load(harness, harness.now() + drill.settle, judge, cpus);
-  const std::size_t unasked = ask_last_questions(plant, harness, clients);
+  const std::size_t unasked = ask_last_questions(plant, harness, clients, all_cpus);
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
   judge.note_hold_ups(harness.hold_ups());
@@ -227,6 +244,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   const Leeway leeway = options.host_unwatched                              ? Leeway::any
                         : real && !weather && real->timing == Timing::judge ? Leeway::stalls
                                                                             : Leeway::none;
+  const std::vector<int> all_cpus = real && drill.cpus ? runtime::allowed_cpus() : std::vector<int>();
   if (real && drill.cpus) runtime::keep_to(first_cpus(*drill.cpus));
   const auto cpus = real ? cpus_for_media(plant) : drill.cpus;
   Judge judge(whole, options);
@@ -240,7 +258,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   report["weather"] = weather;
   try {
     const auto findings =
-        conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus, !real);
+        conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus, !real, all_cpus);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();

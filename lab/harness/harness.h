@@ -71,6 +71,9 @@ class Harness {
   // Those that have died without being killed. In a simulation such a death ends the simulator.
   virtual std::vector<ProcessId> crashed() const { return {}; }
 
+  // Lets real processes, and this one, run on any of these CPUs from now on.
+  virtual void move_to(const std::vector<int>& /*cpus*/) {}
+
   // Ends the processes that it started, so that they leave the host to the judge.
   virtual void halt() {}
 

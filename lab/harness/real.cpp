@@ -2,6 +2,7 @@
 #include <set>
 
 #include "app/launch/succession.h"
+#include "host/runtime/pin.h"
 #include "host/runtime/true_clock.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
@@ -69,6 +70,11 @@ class RealPlant final : public RealTime {
       if (edition.processes[id].removed && removed_.insert(id).second) processes_.forget(id);
     }
     find_added(edition);
+  }
+
+  void move_to(const std::vector<int>& cpus) override {
+    runtime::keep_to(cpus);
+    for (const pid_t pid : pids()) runtime::keep_to(cpus, pid);
   }
 
   std::vector<ProcessId> crashed() const override { return processes_.crashed(); }

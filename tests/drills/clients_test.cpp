@@ -7,7 +7,7 @@
 namespace fabric::lab {
 namespace {
 
-// Each request takes the same time, and gets no reply.
+// Each request takes the same time, and gets no reply until the registry has CPUs enough.
 class SlowRegistry final : public Harness {
  public:
   explicit SlowRegistry(Nanos delay) : delay_(delay) {}
@@ -29,7 +29,7 @@ class SlowRegistry final : public Harness {
     most_open = std::max(most_open, ++open_);
     at(now_ + delay_, [this, done = std::move(done)] {
       --open_;
-      done(std::nullopt);
+      done(cpus.empty() ? std::nullopt : std::optional(web::Response{.status = 404}));
     });
   }
   void inject(const Fault& /*fault*/) override {}
@@ -37,8 +37,10 @@ class SlowRegistry final : public Harness {
   void kill(ProcessId /*process*/, bool /*power_loss*/) override {}
   void set_paused(ProcessId /*process*/, bool /*paused*/) override {}
   void change_disk(ProcessId /*replica*/, DiskChange /*change*/) override {}
+  void move_to(const std::vector<int>& given) override { cpus = given; }
   Usage usage() override { return {}; }
 
+  std::vector<int> cpus;
   std::map<std::string, int> lookups;
   int most_open = 0;
 
@@ -80,6 +82,21 @@ TEST(Lookups, EndInBoundedTimeAndFailTheDrillIfSomeWereNotMade) {
   EXPECT_LT(backlog.registry.now(), TrueTime{30s + 75s});
   EXPECT_THAT(unasked, testing::AllOf(testing::Gt(500U), testing::Lt(1'000U)));
   EXPECT_EQ(report_findings({}, {}, 1s, unasked).at("violations").at(0).at("kind"), "unasked");
+}
+
+TEST(Lookups, ThatASqueezedPlantLeavesUnansweredAreMadeAgainOnAllCpusAndStillFailTheDrill) {
+  Backlog backlog(10ms);
+  EXPECT_EQ(ask_last_questions(backlog.plant, backlog.registry, backlog.clients, {0, 1}), 1'000U);
+  EXPECT_THAT(backlog.registry.cpus, testing::ElementsAre(0, 1));
+  EXPECT_THAT(backlog.registry.lookups, testing::Each(testing::Pair(testing::_, 2)));
+  EXPECT_EQ(backlog.clients.unanswered(), 0U);
+}
+
+TEST(Lookups, ThatAreAllAnsweredLeaveAPlantSqueezed) {
+  Backlog backlog(10ms);
+  backlog.registry.cpus = {0};
+  EXPECT_EQ(ask_last_questions(backlog.plant, backlog.registry, backlog.clients, {0, 1}), 0U);
+  EXPECT_THAT(backlog.registry.cpus, testing::ElementsAre(0));
 }
 
 TEST(Lookups, OfASalvoThatNeverSettlesGrowRare) {
