@@ -20,7 +20,7 @@ Ten expected failures now pass, and are ordinary drills. More messages also move
 Two others [did pass by chance](bugs/root-stands-down-for-anothers-step.md), and are expected to fail with other noise.
 
 **Guessed wrongly.** That the cost would not show. `drills.runaway-client`, which starves a plant of CPU, failed. Its plant has one source node, so no route has two clocks, and such a plant keeps the slower pace.
-The CPU that the messages cost on real processes was not measured.
+The CPU that the messages cost on real processes was not measured. [The model](bugs/reports-of-lost-frames-feed-an-overload.md) charges a quarter of Larkspur 0.07 of a CPU more.
 
 **Tests that changed.** `Larkspur.LocksQuickly` allowed 62,000 datagrams a second, and now allows 75,000: that is **looser**, so `Larkspur.KnownIssue*` keeps the old limit. `Twins.Limit` stalls the router too, since a source's stall alone no longer hides a blip.
 The timings of `drills.Limit.frame-is-due` pass, and are kept as `drills.venue-steps-by-its-one-paths-growth`. Drawn timings still misalign 5 frames in 80 steps, and the limit's drill has those.

@@ -43,6 +43,6 @@ These are the shares of clean frames in `squeezed --cpus 12 --seed 1 --seconds 8
 | second | c7579155: 0.03, 16 and 31%. 9c9311ba: 65, 49 and 41% |
 | third | b2d49fba: 40 and 22%. 1ca2a959: 22%, and 99.998% on 16 CPUs. On 10, no replica came to lead |
 
-b2d49fba had over 99.7% on an earlier machine. So 12 CPUs are at the edge, and 0.8.0 goes over it sooner than 0.7.0. Which fix costs that was not traced.
+b2d49fba had over 99.7% on an earlier machine. So 12 CPUs are at the edge, and 0.8.0 goes over it sooner than 0.7.0. [The reports of lost frames](bugs/reports-of-lost-frames-feed-an-overload.md) are the likeliest cause.
 
-Six of the nine collapsed runs whose causes were read had `wrong_source` frames, up to 7,016 of 3.6 million. One of those reports was read. It had a cut on a frame that no answer had named, with no later lookup answered, so the judge may only lack the registry's word. That is a guess. The three runs on the third machine misaligned nothing.
+Six of the nine collapsed runs whose causes were read had `wrong_source` frames, up to 7,016 of 3.6 million. [The judge lacked the registry's word](bugs/judge-lacks-a-collapsed-registrys-word.md) for their cuts. The three runs on the third machine misaligned nothing.
