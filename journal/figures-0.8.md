@@ -45,4 +45,4 @@ These are the shares of clean frames in `squeezed --cpus 12 --seed 1 --seconds 8
 
 b2d49fba had over 99.7% on an earlier machine. So 12 CPUs are at the edge, and 0.8.0 goes over it sooner than 0.7.0. [The reports of lost frames](bugs/reports-of-lost-frames-feed-an-overload.md) are the likeliest cause.
 
-Six of the nine collapsed runs whose causes were read had `wrong_source` frames, up to 7,016 of 3.6 million. [The judge lacked the registry's word](bugs/judge-lacks-a-collapsed-registrys-word.md) for their cuts. The three runs on the third machine misaligned nothing.
+Six of the nine collapsed runs whose causes were read had `wrong_source` frames, up to 7,016 of 3.6 million. [The judge lacked the registry's word](bugs/judge-lacks-a-collapsed-registrys-word.md) for such cuts, in every later run that could be checked. The three runs on the third machine misaligned nothing.
