@@ -32,3 +32,7 @@ The machine was busy throughout, so these runs say little of races that need a q
 - `console.FractionalRate` indexes an as-run log that starts empty, but the line is there once the source is active (30 of 30). An edit that expected one line failed, since a take has one for each level.
 - Once a take is reported as cut, `wanted` has it (30 of 30).
 - `console.LongNames` might cut one plane with its button and the other by itself. Its alarms stay in sight then too.
+
+## Left as it is
+
+`editions.real` failed in one of six release runs, on a machine that other work was overloading. Its `expect` at 7 s wants `live`, and found an output `degraded`. `--timing ignore` excuses a missed limit, but not an unmet `expect`. Two more of those runs were inconclusive, and three passed. To excuse it would loosen the drill.
