@@ -12,5 +12,6 @@ Found by the seeded search, once the judge excused no lasting mute while one pla
 | Both uplinks were rerouted just as 10 us of jitter began, and stayed muted. The fix above caused this. | Two messages each way were then 8 us late, which was entered as a second reroute. Its end was too small to be entered, and counted as asymmetry. | Unless there is a step, each way must have moved by over 12 us. | `drills.seed-611000003555` |
 
 **Open.** On a long link, noise in the sound plane that is as large as the other's slip is not cleared for a round trip, which we take to be why some frames are still muted (`drills.KnownIssue.seed-611000000159`).
+Seeds 915000000359 and 915000002261 look the same: 15 and 3 frames, under about 57 us of jitter in one plane of a long link. Both pass without that jitter.
 A step at the very moment of an equal reroute has the stamps of one way's growth (`Symmetry.KnownIssueAStep`).
 One later seed, 903000000586, is [another bug](venue-power-cut-mutes-until-the-root-returns.md).
