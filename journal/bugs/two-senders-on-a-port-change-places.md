@@ -30,7 +30,8 @@ Found on real processes by a model that tested the connectors, and had written n
 **Cost.** A sender that really was renamed gives way to the next that sends to its port, and one stray packet can interrupt it. Up to then, the requests and packets are those of a receiver that was connected first.
 
 **Open.** A sender that restarts with a new SSRC still plays as an idle id, and only there if their SDPs are alike.
-A plays as B until B starts, for the same reason. It also plays on if it had restarted under its own id, if the receiver was disconnected in between, or if the node restarts or hands over before B starts.
+A plays as B until B starts, for the same reason. It also plays on if it had restarted under its own id, if the receiver was disconnected in between, or if the node restarts before B starts.
+[A later page](known-sender-loses-its-id.md) has four more.
 A list of past senders for the whole node would cover a disconnection. It was not built: every device that comes back under a new id would then give way to a stray, however much later.
 
 **Tests.** `nmos_node.UnlikeFiles`, `TwoOnAPortHandOver`, `GroupUnderTwoIds`, `TwoOnAPortCrash`, `ReceiverFirst`, `MovedBesideAnIdleId`, `RestartedBesideAnIdleId`, `RestartedAsAnIdGoes` and `NamedHost`. `DisconnectedFirst` and `RestartedAsAnIdleId` are expected to fail.

@@ -269,11 +269,18 @@ void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
       pairing.set_shielded(foreign.pairing->shielded);
       pairing.set_leader_too(foreign.pairing->leader_too);
     }
+    const auto write = [](const Identity& sender, pb::InputHandOver::Sender& to) {
+      to.set_ssrc(sender.ssrc);
+      to.set_peer(sender.peer);
+    };
     for (const auto& [leg, heard] : foreign.own) {
-      pb::InputHandOver::Sender& sender = (*input.mutable_own())[leg];
-      sender.set_ssrc(heard.sender.ssrc);
-      sender.set_peer(heard.sender.peer);
+      write(heard.sender, (*input.mutable_own())[leg]);
+      pb::InputHandOver::Past& past = (*input.mutable_pasts())[leg];
+      past.set_took_over(!heard.is_first);
+      past.set_is_distinct(heard.is_distinct);
+      for (const Identity& former : heard.formers) write(former, *past.add_formers());
     }
+    for (const Identity& sender : foreign.anothers) write(sender, *input.add_anothers());
     foreign.stream->write_hand_over(now, input);
   }
 }
@@ -286,7 +293,15 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
     Foreign& foreign = found->second;
     const Admissions guessed = admissions(input.flow());
     foreign.forget_senders();
-    for (const auto& [leg, sender] : input.own()) foreign.own[leg] = {{sender.ssrc(), sender.peer()}, now};
+    for (const auto& [leg, sender] : input.own()) {
+      Heard& own = foreign.own[leg] = {{sender.ssrc(), sender.peer()}, now};
+      const auto past = input.pasts().find(leg);
+      if (past == input.pasts().end()) continue;
+      own.is_first = !past->second.took_over();
+      own.is_distinct = past->second.is_distinct();
+      for (const auto& former : past->second.formers()) own.formers.push_back({former.ssrc(), former.peer()});
+    }
+    for (const auto& sender : input.anothers()) foreign.anothers.push_back({sender.ssrc(), sender.peer()});
     if (admissions(input.flow()) != guessed) has_new_stranger_ = true;
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());

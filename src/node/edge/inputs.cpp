@@ -26,6 +26,7 @@ constexpr int kMostLate = 2;
 constexpr int kMostLost = 1024;
 constexpr Nanos kLongestStray = 500ms;
 constexpr std::size_t kMostAnothers = 16;
+constexpr std::size_t kMostFormers = 16;
 constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
@@ -144,7 +145,8 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   open(foreign, foreign.stream->flow(), binding);
   if (binding.empty()) return;
   for (std::uint8_t leg = 0; const Admission& each : std::exchange(foreign.recalled, {})) {
-    if (each.stream == foreign.tag && each.sender != Identity{}) foreign.own[leg] = {each.sender, {}};
+    if (each.stream == foreign.tag && each.sender != Identity{})
+      foreign.own[leg] = {.sender = each.sender, .last = {}, .is_awaited = true};
     ++leg;
   }
 }
@@ -281,6 +283,11 @@ EdgeSocket Inputs::listen(const EdgePort& port, const Listener& listener) {
     if (listener.rtcp == each->second.rtcp) widen(each->second.senders, listener.senders);
     return open->second;
   }
+  for (auto [each, end] = listeners_.equal_range(open->second); each != end; ++each) {
+    Heard* own = each->second.own();
+    if (own != nullptr && listener.is_rival_of(each->second))
+      own->formers.clear();  // one may be the new id's
+  }
   listeners_.emplace(open->second, listener);
   return open->second;
 }
@@ -363,6 +370,16 @@ bool Inputs::Listener::hears(EdgePeer from) const {
           std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
 }
 
+Inputs::Heard* Inputs::Listener::own() const {
+  const auto found = foreign->own.find(leg);
+  return rtcp || found == foreign->own.end() ? nullptr : &found->second;
+}
+
+bool Inputs::Listener::is_rival_of(const Listener& other) const {
+  return !rtcp && !foreign->sender_id.empty() && foreign->sender_id != other.foreign->sender_id &&
+         !foreign->stream->sender_check;
+}
+
 void Inputs::Foreign::forget_senders() {
   own.clear();
   anothers.clear();
@@ -375,19 +392,30 @@ void Inputs::Foreign::note_anothers(const Identity& sender) {
   anothers.push_back(sender);
 }
 
-// Two senders may have one SSRC and like numbers, but then the old port is heard again.
+// Two senders may have one SSRC and like numbers, but then the old port is heard again. If `ssrc_tells`,
+// neither host nor numbers are needed.
 bool Inputs::Heard::may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header,
-                                   EdgePeer from) {
-  if (header.ssrc != sender.ssrc || host_of(from) != host_of(sender.peer)) return false;
+                                   EdgePeer from, bool ssrc_tells) {
+  if (header.ssrc != sender.ssrc || (!ssrc_tells && host_of(from) != host_of(sender.peer))) return false;
   if (abs(now - twin_last) > kSenderGone) {
     const int lead = wrapped_lead(header.sequence, sequence);
     const Nanos advance = time_of(flow, wrapped_lead(header.timestamp, timestamp));
-    if (lead < -kMostReordered || lead > kMostLost || abs(advance - (now - last)) > kFarJump) return false;
+    const bool runs_on =
+        lead >= -kMostReordered && lead <= kMostLost && abs(advance - (now - last)) <= kFarJump;
+    if (!runs_on && !ssrc_tells) return false;
     twin_since = now;
     beside_twin = 0;
   }
   twin_last = now;
   return last - twin_since < kLongestOverlap || beside_twin <= kMostLate;
+}
+
+void Inputs::Heard::give_way_to(const Identity& next, PlantTime now) {
+  *this = {.sender = next,
+           .last = now,
+           .is_first = false,
+           .first_host = first_host,
+           .formers = std::move(formers)};
 }
 
 // The next is all that an idle id has heard, and began on this one's host after it stopped.
@@ -428,11 +456,14 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     return other.senders.empty() == listener.senders.empty() ? &other > &listener : listener.senders.empty();
   };
   const auto [first, end] = listeners_.equal_range(socket);
-  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); });
+  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); }) &&
+                      !give_back(now, socket, sender);
+  if (awaits_recalled(now, socket) && is_new) return true;
   const auto claims_it = [&](const Listener& each) {
     const auto own = each.foreign->own.find(each.leg);
     if (!is_new || own == each.foreign->own.end()) return owns_it(each);
-    return own->second.may_have_moved(now, each.foreign->stream->flow(), parts->header, from);
+    return own->second.may_have_moved(now, each.foreign->stream->flow(), parts->header, from,
+                                      ssrc_tells(socket, each, sender.ssrc));
   };
   const bool is_claimed = claims_it(listener);
   const bool may_be_renamed = !foreign.description.empty() && foreign.own.empty();
@@ -461,13 +492,55 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
       foreign.note_anothers(sender);
     return true;
   }
-  return !is_shared && !take_sender(now, listener, parts->header, from);
+  return !is_shared && !take_sender(now, socket, listener, parts->header, from);
+}
+
+// Whether the port has other ids, and each has a sender with another SSRC.
+bool Inputs::ssrc_tells(EdgeSocket socket, const Listener& listener, std::uint32_t ssrc) const {
+  bool has_rival = false;
+  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
+    if (!each->second.is_rival_of(listener)) continue;
+    const Heard* theirs = each->second.own();
+    if (theirs == nullptr || theirs->sender.ssrc == ssrc) return false;
+    has_rival = true;
+  }
+  return has_rival;
+}
+
+// The senders that were recalled get a moment from the port's first packet, in which no other can take their
+// ids. Whose packet comes first is chance.
+bool Inputs::awaits_recalled(PlantTime now, EdgeSocket socket) {
+  bool awaits = false;
+  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
+    Heard* own = each->second.own();
+    if (own == nullptr || !own->is_awaited) continue;
+    if (!own->awaited_since) own->awaited_since = now;
+    own->is_awaited = abs(now - *own->awaited_since) <= kSenderGone;
+    awaits = awaits || own->is_awaited;
+  }
+  return awaits;
+}
+
+// A sender that no id has goes back to the one that it had, if any. Those that came after it only stood in.
+bool Inputs::give_back(PlantTime now, EdgeSocket socket, const Identity& sender) {
+  const Listener* home = nullptr;
+  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
+    Heard* own = each->second.own();
+    if (own == nullptr || (home != nullptr && each->second.is_rival_of(*home))) continue;
+    const auto former = std::ranges::find(own->formers, sender);
+    if (former == own->formers.end()) continue;
+    own->formers.erase(former, own->formers.end());
+    own->give_way_to(sender, now);
+    has_new_stranger_ = true;
+    home = &each->second;
+  }
+  return home != nullptr;
 }
 
 // Returns whether the stream may hear it. What was another id's may have been renamed, so it plays once that
 // id has gone, but only until another sender comes.
-bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header,
-                         EdgePeer from) {
+bool Inputs::take_sender(PlantTime now, EdgeSocket socket, const Listener& listener,
+                         const wire::RtpHeader& header, EdgePeer from) {
   Foreign& foreign = *listener.foreign;
   const Identity sender{header.ssrc, from};
   const auto is_anothers = [&](const Identity& one) {
@@ -488,9 +561,16 @@ bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::Rt
     }
     if (is_live && !displaces) return true;
     const bool has_moved = own.may_have_moved(now, foreign.stream->flow(), header, from);
-    const std::uint32_t first_host = is_borrowed ? host_of(from) : own.first_host;
-    own = {sender, now, is_borrowed || (own.is_first && has_moved)};
-    own.first_host = first_host;
+    const bool is_first = is_borrowed || (own.is_first && has_moved);
+    const auto [first, end] = listeners_.equal_range(socket);
+    if (!is_borrowed && !has_moved &&
+        std::any_of(first, end, [&](const auto& each) { return each.second.is_rival_of(listener); })) {
+      if (own.formers.size() == kMostFormers) own.formers.erase(own.formers.begin());
+      own.formers.push_back(own.sender);
+    }
+    own.give_way_to(sender, now);
+    own.is_first = is_first;
+    if (is_borrowed) own.first_host = host_of(from);
     has_new_stranger_ = true;
   }
   own.last = now;

@@ -80,9 +80,14 @@ class Inputs {
     std::int64_t beside_twin = 0;  // packets since then
     PlantTime first = last;
     std::uint32_t first_host = host_of(sender.peer);  // of the id's first sender
-    bool is_distinct = false;  // it has run beside another id's sender, so that was not renamed
+    bool is_distinct = false;         // it has run beside another id's sender, so that was not renamed
+    std::vector<Identity> formers{};  // oldest first: they fell silent while another id had the port too
+    bool is_awaited = false;          // it was recalled, and has yet to have its time to be heard
+    std::optional<PlantTime> awaited_since{};
 
-    bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from);
+    bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from,
+                        bool ssrc_tells = false);
+    void give_way_to(const Identity& next, PlantTime now);
     bool may_have_restarted_as(const Heard& next) const;
   };
   struct Foreign {
@@ -109,6 +114,8 @@ class Inputs {
     Hosts senders;
 
     bool hears(EdgePeer from) const;
+    Heard* own() const;                             // or null
+    bool is_rival_of(const Listener& other) const;  // it tells senders apart, under another id
   };
 
   void add(const Plant& plant, FlowId id);
@@ -123,7 +130,11 @@ class Inputs {
   bool is_plants_own(Bytes packet, EdgePeer from) const;
   bool is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
                       EdgePeer from);
-  bool take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header, EdgePeer from);
+  bool ssrc_tells(EdgeSocket socket, const Listener& listener, std::uint32_t ssrc) const;
+  bool awaits_recalled(PlantTime now, EdgeSocket socket);
+  bool give_back(PlantTime now, EdgeSocket socket, const Identity& sender);
+  bool take_sender(PlantTime now, EdgeSocket socket, const Listener& listener, const wire::RtpHeader& header,
+                   EdgePeer from);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
