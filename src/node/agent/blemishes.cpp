@@ -19,17 +19,13 @@ Flows route_of(const OutputFrame& frame) {
   return route;
 }
 
-void set_route(const Plant& plant, const Flows& route, pb::Blemish& run) {
-  append_flows(*run.mutable_active(), route);
-  for (std::string& name : source_names(plant, run.destination(), route)) run.add_sources(std::move(name));
-}
-
 pb::Blemish one_frame(const Plant& plant, DestinationId destination, const Flows& route, FrameNumber frame) {
   pb::Blemish one;
   one.set_destination(destination);
   one.set_first_frame(frame.value);
   one.set_last_frame(frame.value);
-  set_route(plant, route, one);
+  append_flows(*one.mutable_active(), route);
+  for (std::string& name : source_names(plant, destination, route)) one.add_sources(std::move(name));
   return one;
 }
 
@@ -96,7 +92,9 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
       run.set_first_frame(first.value);
       run.set_mark(static_cast<std::uint32_t>(mark));
       run.set_marked_level(level);
-      set_route(*plant_, route, run);
+      append_flows(*run.mutable_active(), route);
+      // The log names no other level, and a plant that is short of CPU reports a run for every output.
+      if (mark != Mark::none) run.set_source(source_names(*plant_, destination, route)[level]);
     }
     run.set_last_frame(last.value);
     run.set_frames(run.frames() + (last - first + 1));

@@ -59,11 +59,10 @@ std::optional<Destination> output_of(const Plant& plant, ProcessId from, const p
   const auto is_a_frame = [&](std::int64_t frame) {
     return frame > 0 && frame < first_due(output, kEndOfTime).value;
   };
-  const bool is_sound = output.node == from && output.rate.num > 0 && output.rate.den > 0 &&
-                        run.marked_level() < output.levels.size() &&
-                        run.sources_size() == std::ssize(output.levels) &&
-                        !std::ranges::all_of(run.sources(), &std::string::empty) &&
-                        is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
+  const bool is_sound =
+      output.node == from && output.rate.num > 0 && output.rate.den > 0 &&
+      run.marked_level() < output.levels.size() && run.sources_size() <= std::ssize(output.levels) &&
+      is_routed(decode_flows(run.active())) && is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
   return is_sound ? std::optional(std::move(output)) : std::nullopt;
 }
 
@@ -262,7 +261,7 @@ void Outages::note_run(const std::string& node, const Destination& output, const
     if (skipped) {
       item.add_lines();
     } else {
-      add_line(item, output.levels[run.marked_level()], run.sources(static_cast<int>(run.marked_level())));
+      add_line(item, output.levels[run.marked_level()], run.source());
     }
   };
   note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
