@@ -902,3 +902,15 @@ A model that had written none of these changes read them.
 | The known issues of `PlaneTrustTest` (lulls of 12 s, not 6 s), `RenamedSender` and `ShortSetBack` have harder cases | Each old case is now a plain test. |
 | Five new tests of real NMOS plants could fail by chance | They now wait for what they need. That of a receiver which stays away tried again after a stall or an election, and is [now simulated](bugs/nmos-tests-and-stalls.md). The reader asked for these changes. A later one noted that the second try would also excuse a stall that the product causes. |
 | `DeadNode.ItsCueOfAnAbsentSourceFails` is expected to fail again, since its fix was undone. `RemovedCue.IsNotCalledCancelledIfItsNodeIsCutOff` (now `IsUnconfirmedIfItsNodeIsCutOff`) expects `lost` with `unconfirmed`, not `unknown`. `TwoOnAPortCrash` waits for the senders' file before the kill | These came after that reading. Another model that had written none of them found their reasons sound. |
+
+## Tests that raced with themselves
+
+A model that had written none of these changes read them, and ran none.
+
+| Change | Verdict |
+|---|---|
+| The console's [set-up](bugs/test-cancels-its-own-set-up.md) and [other steps](bugs/console-tests-race-with-the-page.md) wait for what they assumed | As strict. But one test of `console.Cues` changed a description as well as a route, which was easier. It now changes only routes, and that has had no second reader. |
+| `editions.EndToEnd.Secrets` waits for takes in each state | Stricter in takes. **A little easier,** since its steps no longer come back to back. |
+| `nmos_node.ReceiverFirst` sends a tone and its rival [from one thread](bugs/nmos-tests-and-stalls.md) | The same assertions. **A little easier,** since the rival never sends first. |
+| The test of a receiver that stays away is simulated, as `editions.DepartedReceiver` | Stricter, with one try. **Narrower,** since it runs no real processes. |
+| A real drill on few CPUs [asks again with all of them](bugs/judge-lacks-a-collapsed-registrys-word.md) | Stricter. One lookup that is not answered now fails it. CI runs no such drill. |

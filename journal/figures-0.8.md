@@ -46,3 +46,10 @@ These are the shares of clean frames in `squeezed --cpus 12 --seed 1 --seconds 8
 b2d49fba had over 99.7% on an earlier machine. So 12 CPUs are at the edge, and 0.8.0 goes over it sooner than 0.7.0. [The reports of lost frames](bugs/reports-of-lost-frames-feed-an-overload.md) are the likeliest cause.
 
 Six of the nine collapsed runs whose causes were read had `wrong_source` frames, up to 7,016 of 3.6 million. [The judge lacked the registry's word](bugs/judge-lacks-a-collapsed-registrys-word.md) for such cuts, in every later run that could be checked. The three runs on the third machine misaligned nothing.
+
+These are the runs on the first machine in full, of 0.7.0 and 2c89580e. [The cause has since been traced, and lessened](bugs/reports-of-lost-frames-feed-an-overload.md).
+
+| Drill | Release | Big salvos failed | Their median | Singles failed | Their median | Clean frames, % | Late frames | Cores | `pss_mib` | Withheld, s | The judge passed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `squeezed --cpus 12`, 8 s, 3.6 million | 0.7.0 | 6 of 12 | 118; failed; 86 | 131 of 1,176 | 28 to 48 | 97.1; 75.1; 99.95 | 33,734; 120,720; 1,040 | 8.8 to 9.7 | 1,667 to 1,952 | 0.02 to 0.04 | 0 of 3 |
+| | 0.8.0 | 11 of 12 | failed | 772 of 1,176 | failed; 455; failed | 37.4; 52.7; 40.6 | 203,994; 133,843; 163,637 | 10.2 to 10.5 | 2,892 to 3,297 | 0.02 to 0.03 | 0 of 3 |

@@ -9,8 +9,10 @@ A cancel of the first, 4 s ahead, got 504. The cue aired, and stayed on air for 
 
 **Fix.** It does so too for a withdrawal that the node has not heard, once that take is 2 s away. Until then the node may catch up, and keep both.
 
-**Cost.** The later cue fails, and says why. The cancel still gets 504 if it comes over 2 s ahead. A cue that is due within 2 s of the `apply` can still cut, and is then put back.
+**The first fix made a bug.** It cleared the way for any withdrawal, even of a take that the node had never read, and so failed a cue for nothing. A model that tried to break the fix found that. The take's own entry is now compared with what the node has.
+
+**Cost.** The later cue fails, and says why. Only that route does, so an all-or-nothing cue splits: `NodeBehindWithCues.KnownIssue*`. That was judged better than airing a cancelled take with no end. The cancel still gets 504 if it comes over 2 s ahead. A cue that is due within 2 s of the `apply` can still cut, and is then put back.
 
 **Not chosen.** The node could obey the withdrawals alone. It would then hold a timeline of no revision, of which its reports could say nothing.
 
-**Tests.** `editions.NodeBehindWithCues.*`. The first failed before the fix.
+**Tests.** `editions.NodeBehindWithCues.*`. The first and third failed before their fixes.

@@ -15,3 +15,5 @@ Found on real processes by a model that checked its record of requests against t
 **What is left.** A node that is cut off just before the change, or just after it: `RemovedCue.KnownIssue*`. Only its own word could settle that, and the timeline that would carry it is gone.
 Another model, which had written none of it, showed the same of a node that is heard but cannot take the change up, for a full `/dev/shm` or a hung disk: `NodeBehind.KnownIssue*`. The leader cannot foresee that when it writes the entry.
 Calling every such cue `unconfirmed` would never be false, but would put the doubt on every ordinary removal too, for good. It was not done.
+
+The warning of `apply` first overlooked a cue whose cancel had not reached the node: `RemovedCue.IsWarnedOfThoughACancelHasYetToReachItsNode`.

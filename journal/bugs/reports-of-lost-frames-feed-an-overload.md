@@ -1,6 +1,6 @@
 # Reports of lost frames feed an overload
 
-Open. Found by a model that measured what 0.8.0's fixes cost.
+Fixed in part. Found by a model that measured what 0.8.0's fixes cost.
 
 **How it showed.** [On 12 CPUs](../figures-0.8.md#twelve-cpus) Larkspur lost most of its frames, where 0.7.0 lost up to a quarter.
 
@@ -24,9 +24,12 @@ The clocks' [extra messages](../every-beat.md) bring the edge nearer too. The mo
 Profiles of real processes agree, as far as one run of each on a busy machine can. Collapsed on 2 CPUs, the output nodes spent 49% of their time on runs, messages and memory allocation, against 33% in 0.7.0.
 With room to spare, on 4 CPUs, the two builds used 2.56 and 2.54 cores. All of Larkspur was not run without the names.
 
-**Not fixed.** Leaving the names out would undo that fix: a replica ignores a run that has none. Naming them once for all levels, or only until a replica has acknowledged the run, would cost less.
-But a replica of b2d49fba would ignore those runs too, so an upgrade would lose lines of the log. Neither was built.
+**Fix.** The log names only the source of a run's marked level, so a run now carries that name alone. Starts and stops still name every level.
+The same quarter then had 100%, 99.99% and 99.94% on 1.6, 1.65 and 1.7 CPUs, and 1% on 1.5. All of Larkspur on 12 real CPUs had 80, 47, 86 and 87%, against 41, 99.7, 87 and 40% for 0.7.0 in turn with it.
+The build before the fix was not run on that machine, so only the simulation shows what the fix gained.
 
-**Guessed wrongly.** That the clocks' messages were the main cost, or the nodes' new notes of what has aired. The thread that writes those took 0.1% of the plant's time.
+**What is left.** The loop itself, which 0.7.0 has too.
 
-**Test.** None. A seed that lies between the two builds' edges would move with any change to the size of a message.
+**Guessed wrongly.** That the clocks' messages were the main cost, or the nodes' new notes of what has aired. The thread that writes those took 0.1% of the plant's time. That no remedy was safe, since an earlier replica would ignore such runs: the protocol's number has changed already, so the two never meet.
+
+**Test.** `agent.Blemishes.ARunNamesOnlyTheSourceOfItsMarkedLevel`. The loop has none: a seed that lies between two builds' edges would move with any change to the size of a message.

@@ -25,7 +25,9 @@ std::vector<SalvoKey> takes_in_the_way(const Context& context, DestinationId des
     if (lacks(take.flows)) unknown.push_back(take.key);
   }
   const bool would_cut = std::ranges::any_of(timeline.withdrawn, [&](const Withdrawal& each) {
-    return each.entry > known && !lacks(each.flows) && each.due < context.time() + timing::kTimeToTakeUp;
+    if (each.entry <= known || each.due >= context.time() + timing::kTimeToTakeUp) return false;
+    const auto salvo = context.state.history().record(each.key);
+    return !salvo || salvo->entry <= known;  // or the node never had it
   });
   return (overdue.empty() && !would_cut) || lacks(timeline.base) ? overdue : unknown;
 }

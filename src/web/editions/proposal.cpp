@@ -36,8 +36,9 @@ void warn_of_unheard_cues(const Plant& running, const Plant& next, const StatusS
     if (status.age(node) <= timing::kContact) continue;
     std::vector<DestinationId> cued = running.processes[node].destinations;
     std::erase_if(cued, [&](DestinationId id) {
-      return !next.destinations[id].removed ||
-             std::ranges::all_of(status.contents().timelines[id]->takes, &Take::immediate);
+      if (!next.destinations[id].removed) return true;
+      const Timeline& timeline = *status.contents().timelines[id];
+      return timeline.withdrawn.empty() && std::ranges::all_of(timeline.takes, &Take::immediate);
     });
     if (cued.empty()) continue;
     warnings.push_back(fmt::format(R"("{}" is not heard, so it may still air the scheduled takes of "{}"{})",

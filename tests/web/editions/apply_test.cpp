@@ -239,6 +239,16 @@ TEST_F(RemovedCue, IsInTheAsRunLogLikeOneThatIsCancelledUnheard) {
   EXPECT_THAT(serialize(latest("mon1")), HasSubstr("removed from the plant before its frame"));
 }
 
+TEST_F(RemovedCue, IsWarnedOfThoughACancelHasYetToReachItsNode) {
+  submit({.id = "cue", .frame = frame_in(60s), .routes = {route("mon1", "cam2")}});
+  run(500ms);
+  sim.set_paused(process("out1"), true);
+  run(2s);
+  await(send(leader(), "DELETE", "/api/v1/salvos/cue"));
+  EXPECT_THAT(serialize(await(order(leader(), {kFewerMonitors}, {{"force", true}})).at("warnings")),
+              HasSubstr("may still air"));
+}
+
 TEST_F(RemovedCue, CanBeCancelledUntilItsFrame) {
   after_a_silence_of(2s);
   const json::value reply = await(send(follower(), "DELETE", "/api/v1/salvos/cue"));

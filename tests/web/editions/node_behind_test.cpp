@@ -75,16 +75,21 @@ TEST_F(NodeBehind, ATakeCutsIfTheNodeCatchesUpSoon) {
 
 class NodeBehindWithCues : public NodeBehind {
  protected:
+  void cue(const char* id, Nanos in, const char* source, const std::vector<const char*>& outputs = {"mon1"}) {
+    json::array routes;
+    for (const char* each : outputs)
+      routes.push_back(json::object{{"destination", each}, {"source", source}});
+    const json::object salvo{
+        {"id", id}, {"frame", frame_in(in).value}, {"require", "all"}, {"routes", routes}};
+    ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/salvos", salvo))), "\"accepted\"");
+  }
+
   // The node has the first, and cannot read the timeline that the second is on.
-  void cancel_the_first_of_two(Nanos first_in) {
-    submit({.id = "first", .frame = frame_in(first_in), .routes = {route("mon1", "cam2")}});
+  void cancel_the_first_of_two(Nanos first_in, const std::vector<const char*>& second_on = {"mon1"}) {
+    cue("first", first_in, "cam2");
     run(500ms);
     change_without_out1({kMoreCameras});
-    const json::object second{
-        {"id", "second"},
-        {"frame", frame_in(60s).value},
-        {"routes", json::array{json::object{{"destination", "mon1"}, {"source", "cam0"}}}}};
-    ASSERT_EQ(verdict(await(send(leader(), "POST", "/api/v1/salvos", second))), "\"accepted\"");
+    cue("second", 60s, "cam0", second_on);
     send(leader(), "DELETE", "/api/v1/salvos/first");
   }
 };
@@ -105,6 +110,33 @@ TEST_F(NodeBehindWithCues, TheOtherIsKeptIfItCatchesUpInTime) {
   EXPECT_EQ(lookup("first")->routes.at(0).state, TakeState::cancelled);
   run(40s);
   EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+TEST_F(NodeBehindWithCues, TheOtherIsKeptIfItNeverHadTheOneThatIsCancelled) {
+  change_without_out1({kMoreCameras});
+  cue("added", 13s, "cam0");
+  cue("unread", 6s, "cam2");
+  send(leader(), "DELETE", "/api/v1/salvos/unread");
+  run(9s);
+  tap = {};
+  run(6s);
+  EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+TEST_F(NodeBehindWithCues, KnownIssueTheOtherFailsWhole) {
+  const KnownIssue issue("it has split");
+  cancel_the_first_of_two(8s, {"mon1", "far1"});
+  run(62s);
+  ASSERT_THAT(shown("mon1"), HasSubstr("cam1"));
+  EXPECT_THAT(shown("far1"), HasSubstr("cam1")) << "it has split";
+}
+
+TEST_F(NodeBehind, KnownIssueItGoesOnCuttingAfterASecondChange) {
+  const KnownIssue issue("it is out of contact");
+  change_without_out1({kMoreCameras});
+  change_without_out1({kMoreCameras, kMoreMonitors});
+  run(3s);
+  EXPECT_EQ(await(take(leader(), "mon1", "cam2")).at("rejected"), 0) << "it is out of contact";
 }
 
 TEST_F(NodeBehind, KnownIssueTheCueOfARemovedOutputIsNotCalledCancelled) {
