@@ -6,7 +6,7 @@ Found by a model that tested the operator's tools on real processes.
 
 **Cause.** A recovery makes a catalog entry whenever its log's catalog is not the running plant's, and every catalog entry was taken for a restart.
 
-**Fix.** A restart begins at the first edition, so a catalog entry of a later one removes nothing. Nor does a recovery while a node has routes under this file, since a registry has served the file already. The lines of the real change are copied from the other replicas, if those still have them.
+**Fix.** A restart begins at the first edition, so a catalog entry of a later one removes nothing. Nor does a recovery while a node has routes under this file, since a registry has served the file already. The lines of the real change are copied from the other replicas, if those still have them. If not, [an outage can lack its end](as-run-outage-outlasts-a-lost-change.md), which this fix caused.
 
 **Tests.** Both of `MissedChange` failed before.
 

@@ -11,3 +11,5 @@ Found by a model that tested the operator's tools on real processes.
 **Wrong guess.** Comparing the catalogs before and after the snapshot did nothing. A replica that has had no quorum since its start need not have applied the entry with the old one.
 
 **Test.** `OtherFile.NoSurvivorOfARecoveryHasOutagesOfOutputsToCome` failed before.
+
+**Still open.** What a replica knows of the change, and that it awaits copies, are only in memory. If either survivor restarts at once after the recovery, the false lines are back. If it is the recovering one, the `removed` lines are lost too. A restart 5 s later did no harm. No fix was tried: `OtherFile.KnownIssueARestartJustAfterARecoveryHasOutagesOfOutputsToCome`.

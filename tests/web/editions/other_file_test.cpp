@@ -205,6 +205,23 @@ TEST_F(OtherFile, NoSurvivorOfARecoveryHasOutagesOfOutputsToCome) {
   EXPECT_THAT(logged("mon1", since), Contains("unheard"));
 }
 
+TEST_F(OtherFile, KnownIssueARestartJustAfterARecoveryHasOutagesOfOutputsToCome) {
+  const KnownIssue issue("Value of: of_the_added_output");
+  keep_as_run();
+  const std::string since = now();
+  run(2s);
+  stop_for({kMoreMonitors});
+  sim.disk(process("reg3")) = {};
+  start_without("reg3");
+  ASSERT_EQ(verdict(await(send(process("reg1"), "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
+  sim.kill(process("reg1"), false);
+  for (const char* name : {"reg1", "reg3"}) sim.start(process(name));
+  run(30s);
+  ASSERT_THAT(logged("mon1", since), Contains("unheard"));
+  const std::vector<std::string> of_the_added_output = logged("mon0", since);
+  EXPECT_THAT(of_the_added_output, testing::Not(Contains("unheard")));
+}
+
 // reg3 misses a change. The others then fail, and it is recovered.
 class MissedChange : public OtherFile {
  protected:
@@ -241,6 +258,56 @@ TEST_F(MissedChange, NorARestart) {
   ASSERT_EQ(verdict(await(send(process("reg1"), "POST", "/api/v1/admin/recover?confirm=0"))), "\"accepted\"");
   EXPECT_THAT(logged("mon1", recover_alone()), IsEmpty());
   EXPECT_EQ(std::ranges::count(logged("mon1", "0:0"), "removed"), 1);
+}
+
+// reg3 sees an outage begin, and misses the change that ends it. The others then lose their disks.
+class LostChange : public OtherFile {
+ protected:
+  LostChange() { keep_as_run(); }
+
+  void recover(const char* replica) {
+    run(10s);
+    EXPECT_EQ(verdict(await(send(process(replica), "POST", "/api/v1/admin/recover?confirm=0"))),
+              "\"accepted\"");
+  }
+
+  void lose_the_others() {
+    run(8s);
+    for (const char* name : {"reg1", "reg2"}) {
+      sim.kill(process(name), false);
+      sim.disk(process(name)) = {};
+    }
+    sim.start(process("reg3"));
+    recover("reg3");
+    keeps_as_run = false;
+    for (const char* name : {"reg1", "reg2"}) sim.start(process(name));
+    run(20s);
+  }
+};
+
+TEST_F(LostChange, KnownIssueAnIdleOutputStaysUnheard) {
+  const KnownIssue issue("Value of: of_the_idle_output");
+  await(take(leader(), "mon2", "cam4"));
+  run(3s);
+  lose("out1");
+  stop_for({kFewerCameras});
+  for (const char* name : {"reg1", "reg2", "hub", "in", "out2"}) sim.start(process(name));
+  recover("reg1");
+  lose_the_others();
+  run(70s);
+  const std::vector<std::string> of_the_idle_output = logged("mon2", now());
+  EXPECT_THAT(of_the_idle_output, testing::Not(Contains("unheard")));
+}
+
+TEST_F(LostChange, KnownIssueADroppedOutputStaysMarked) {
+  const KnownIssue issue("Value of: of_the_dropped_output");
+  lose("in");
+  sim.kill(process("reg3"), false);
+  run(3s);
+  ASSERT_EQ(verdict(await(order(process("reg1"), {kFewerMonitors}, {{"force", true}}))), "\"accepted\"");
+  lose_the_others();
+  const std::vector<std::string> of_the_dropped_output = logged("mon1", now());
+  EXPECT_THAT(of_the_dropped_output, testing::Not(Contains("marked")));
 }
 
 TEST_F(OtherFile, KnownIssueReplicasFromOlderDisksLogItsRemovalsAgain) {
