@@ -278,7 +278,6 @@ void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
       pb::InputHandOver::Past& past = (*input.mutable_pasts())[leg];
       past.set_took_over(!heard.is_first);
       past.set_is_distinct(heard.is_distinct);
-      for (const Identity& former : heard.formers) write(former, *past.add_formers());
     }
     for (const Identity& sender : foreign.anothers) write(sender, *input.add_anothers());
     foreign.stream->write_hand_over(now, input);
@@ -299,7 +298,6 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
       if (past == input.pasts().end()) continue;
       own.is_first = !past->second.took_over();
       own.is_distinct = past->second.is_distinct();
-      for (const auto& former : past->second.formers()) own.formers.push_back({former.ssrc(), former.peer()});
     }
     for (const auto& sender : input.anothers()) foreign.anothers.push_back({sender.ssrc(), sender.peer()});
     if (admissions(input.flow()) != guessed) has_new_stranger_ = true;

@@ -26,7 +26,6 @@ constexpr int kMostLate = 2;
 constexpr int kMostLost = 1024;
 constexpr Nanos kLongestStray = 500ms;
 constexpr std::size_t kMostAnothers = 16;
-constexpr std::size_t kMostFormers = 16;
 constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
@@ -283,11 +282,6 @@ EdgeSocket Inputs::listen(const EdgePort& port, const Listener& listener) {
     if (listener.rtcp == each->second.rtcp) widen(each->second.senders, listener.senders);
     return open->second;
   }
-  for (auto [each, end] = listeners_.equal_range(open->second); each != end; ++each) {
-    Heard* own = each->second.own();
-    if (own != nullptr && listener.is_rival_of(each->second))
-      own->formers.clear();  // one may be the new id's
-  }
   listeners_.emplace(open->second, listener);
   return open->second;
 }
@@ -410,14 +404,6 @@ bool Inputs::Heard::may_have_moved(PlantTime now, const Flow& flow, const wire::
   return last - twin_since < kLongestOverlap || beside_twin <= kMostLate;
 }
 
-void Inputs::Heard::give_way_to(const Identity& next, PlantTime now) {
-  *this = {.sender = next,
-           .last = now,
-           .is_first = false,
-           .first_host = first_host,
-           .formers = std::move(formers)};
-}
-
 // The next is all that an idle id has heard, and began on this one's host after it stopped.
 bool Inputs::Heard::may_have_restarted_as(const Heard& next) const {
   return next.is_first && host_of(next.sender.peer) == host_of(sender.peer) && first < last &&
@@ -456,8 +442,7 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
     return other.senders.empty() == listener.senders.empty() ? &other > &listener : listener.senders.empty();
   };
   const auto [first, end] = listeners_.equal_range(socket);
-  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); }) &&
-                      !give_back(now, socket, sender);
+  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); });
   if (awaits_recalled(now, socket) && is_new) return true;
   const auto claims_it = [&](const Listener& each) {
     const auto own = each.foreign->own.find(each.leg);
@@ -492,7 +477,7 @@ bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& li
       foreign.note_anothers(sender);
     return true;
   }
-  return !is_shared && !take_sender(now, socket, listener, parts->header, from);
+  return !is_shared && !take_sender(now, listener, parts->header, from);
 }
 
 // Whether the port has other ids, and each has a sender with another SSRC.
@@ -521,26 +506,10 @@ bool Inputs::awaits_recalled(PlantTime now, EdgeSocket socket) {
   return awaits;
 }
 
-// A sender that no id has goes back to the one that it had, if any. Those that came after it only stood in.
-bool Inputs::give_back(PlantTime now, EdgeSocket socket, const Identity& sender) {
-  const Listener* home = nullptr;
-  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
-    Heard* own = each->second.own();
-    if (own == nullptr || (home != nullptr && each->second.is_rival_of(*home))) continue;
-    const auto former = std::ranges::find(own->formers, sender);
-    if (former == own->formers.end()) continue;
-    own->formers.erase(former, own->formers.end());
-    own->give_way_to(sender, now);
-    has_new_stranger_ = true;
-    home = &each->second;
-  }
-  return home != nullptr;
-}
-
 // Returns whether the stream may hear it. What was another id's may have been renamed, so it plays once that
 // id has gone, but only until another sender comes.
-bool Inputs::take_sender(PlantTime now, EdgeSocket socket, const Listener& listener,
-                         const wire::RtpHeader& header, EdgePeer from) {
+bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header,
+                         EdgePeer from) {
   Foreign& foreign = *listener.foreign;
   const Identity sender{header.ssrc, from};
   const auto is_anothers = [&](const Identity& one) {
@@ -561,16 +530,9 @@ bool Inputs::take_sender(PlantTime now, EdgeSocket socket, const Listener& liste
     }
     if (is_live && !displaces) return true;
     const bool has_moved = own.may_have_moved(now, foreign.stream->flow(), header, from);
-    const bool is_first = is_borrowed || (own.is_first && has_moved);
-    const auto [first, end] = listeners_.equal_range(socket);
-    if (!is_borrowed && !has_moved &&
-        std::any_of(first, end, [&](const auto& each) { return each.second.is_rival_of(listener); })) {
-      if (own.formers.size() == kMostFormers) own.formers.erase(own.formers.begin());
-      own.formers.push_back(own.sender);
-    }
-    own.give_way_to(sender, now);
-    own.is_first = is_first;
-    if (is_borrowed) own.first_host = host_of(from);
+    const std::uint32_t first_host = is_borrowed ? host_of(from) : own.first_host;
+    own = {sender, now, is_borrowed || (own.is_first && has_moved)};
+    own.first_host = first_host;
     has_new_stranger_ = true;
   }
   own.last = now;

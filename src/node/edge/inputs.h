@@ -80,14 +80,12 @@ class Inputs {
     std::int64_t beside_twin = 0;  // packets since then
     PlantTime first = last;
     std::uint32_t first_host = host_of(sender.peer);  // of the id's first sender
-    bool is_distinct = false;         // it has run beside another id's sender, so that was not renamed
-    std::vector<Identity> formers{};  // oldest first: they fell silent while another id had the port too
-    bool is_awaited = false;          // it was recalled, and has yet to have its time to be heard
+    bool is_distinct = false;  // it has run beside another id's sender, so that was not renamed
+    bool is_awaited = false;   // it was recalled, and has yet to have its time to be heard
     std::optional<PlantTime> awaited_since{};
 
     bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from,
                         bool ssrc_tells = false);
-    void give_way_to(const Identity& next, PlantTime now);
     bool may_have_restarted_as(const Heard& next) const;
   };
   struct Foreign {
@@ -132,9 +130,7 @@ class Inputs {
                       EdgePeer from);
   bool ssrc_tells(EdgeSocket socket, const Listener& listener, std::uint32_t ssrc) const;
   bool awaits_recalled(PlantTime now, EdgeSocket socket);
-  bool give_back(PlantTime now, EdgeSocket socket, const Identity& sender);
-  bool take_sender(PlantTime now, EdgeSocket socket, const Listener& listener, const wire::RtpHeader& header,
-                   EdgePeer from);
+  bool take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header, EdgePeer from);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
