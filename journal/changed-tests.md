@@ -909,7 +909,7 @@ A model that had written none of these changes read them, and ran none.
 
 | Change | Verdict |
 |---|---|
-| The console's [set-up](bugs/test-cancels-its-own-set-up.md) and [other steps](bugs/console-tests-race-with-the-page.md) wait for what they assumed | As strict. But one test of `console.Cues` changed a description as well as a route, which was easier. It now changes only routes, and that has had no second reader. |
+| The console's [set-up](bugs/test-cancels-its-own-set-up.md) and [other steps](bugs/console-tests-race-with-the-page.md) wait for what they assumed | As strict. But one test of `console.Cues` changed a description as well as a route, which was easier. It now changes only routes, but their number too, which another reader found **a little easier** still. |
 | `editions.EndToEnd.Secrets` waits for takes in each state | Stricter in takes. **A little easier,** since its steps no longer come back to back. |
 | `nmos_node.ReceiverFirst` sends a tone and its rival [from one thread](bugs/nmos-tests-and-stalls.md) | The same assertions. **A little easier,** since the rival never sends first. |
 | The test of a receiver that stays away is simulated, as `editions.DepartedReceiver` | Stricter, with one try. **Narrower,** since it runs no real processes. |

@@ -26,7 +26,8 @@ With room to spare, on 4 CPUs, the two builds used 2.56 and 2.54 cores. All of L
 
 **Fix.** The log names only the source of a run's marked level, so a run now carries that name alone. Starts and stops still name every level.
 The same quarter then had 100%, 99.99% and 99.94% on 1.6, 1.65 and 1.7 CPUs, and 1% on 1.5. All of Larkspur on 12 real CPUs had 80, 47, 86 and 87%, against 41, 99.7, 87 and 40% for 0.7.0 in turn with it.
-The build before the fix was not run on that machine, so only the simulation shows what the fix gained.
+On another machine, six runs each in turn gave 56, 99.8, 51, 98.8, 99.9 and 99.4% before the fix, and 27, 58, 94, 99.9, 99.7 and 9% after.
+**So real processes show no gain,** and their median is worse, within a very wide spread. Only the simulation shows one. The fix stays, since it sends less and the log is the same.
 
 **What is left.** The loop itself, which 0.7.0 has too.
 

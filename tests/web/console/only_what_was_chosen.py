@@ -186,7 +186,7 @@ class Cues(WithSaved):
         self.page.type("t", "+600")
         routes = [{"destination": each, "source": "cam3"} for each in ("mon1", "mon2")]
         self.change("PUT", "saved/again", routes=routes)
-        self.page.see(".salvo-row", "again2 routes")  # or the list would yet replace the buttons under a click
+        self.page.see(".salvo-row", "again2 routes")  # or the list may change under a click
         self.page.see(".held", "has saved this again")
         self.page.type(CONTROL_ENTER)
         self.assertEqual(self.firings("again"), [])
