@@ -48,7 +48,7 @@ class ControlOnlyIo : public Io {
 };
 
 // The product's registry, with every link up.
-struct BareReplica final : Machine {
+struct BareReplica : Machine {
   BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now,
               as_run::Options as_run = {})
       : clock(io, now),

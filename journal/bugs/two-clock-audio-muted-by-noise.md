@@ -38,7 +38,7 @@ and to admit only routes with a slot to spare refuses some that play. A link off
 
 **Tests.** `drills.seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away`. The three seeds have no long link, so their traffic and noise are as they were.
 
-**One more seed** from the search is open and not traced. In `drills.KnownIssue.seed-1310002175` a venue steps, and a route between two other clocks has a frame muted.
+**One more seed** from the search is open and not traced. In `drills.seed-1310002175` a venue steps, and a route between two other clocks had a frame muted. It passes since its timing moved.
 The same faults passed on all of 100 other seeds, so we take it for a coincidence of noise.
 
 Seed 1310002175 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.

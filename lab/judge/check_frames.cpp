@@ -74,7 +74,7 @@ class FrameCheck {
   }
 
   TrueTime due_of(const FrameSpan& run, std::int64_t frame) const {
-    return run.due + (frame - run.frame) * tape_.grid().period();
+    return run.due + (tape_.grid().due(frame) - tape_.grid().due(run.frame));
   }
 
   Window on_its_way(TrueTime due) const {
@@ -259,9 +259,21 @@ void check_coverage(Hearing& hearing) {
       fmt::format("{:.1f}% of the frames went unchecked, or were lost while the host stalled", 100 * share));
 }
 
+// Due times follow what the plant announces, so it must announce nothing that it had no cause for.
+void check_offsets(Hearing& hearing) {
+  if (!hearing.ledger.editions_asked.empty()) return;
+  for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
+    const Destination& destination = hearing.plant.destinations[id];
+    if (destination.has_auto_offset() || !hearing.tapes[id].grid().has_changes()) continue;
+    hearing.accuse("P2", "mislabelled", destination.name, hearing.measured.until,
+                   "its link offset was changed, and nobody had asked for a change");
+  }
+}
+
 }  // namespace
 
 void check_frames(Hearing& hearing) {
+  check_offsets(hearing);
   for (DestinationId id = 0; id < hearing.tapes.size(); ++id) FrameCheck(hearing, id).run();
   check_coverage(hearing);
 }

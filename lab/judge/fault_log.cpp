@@ -134,16 +134,15 @@ bool FaultLog::spare_all_but(ProcessId node, Window window) const {
 bool FaultLog::may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const {
   const Paths& paths = intact_paths({window.until, window.until});
   const auto is_troubled = [&](FlowId flow) {
-    if (flow >= plant_.flows.size()) return false;
+    if (!plant_.has_flow(flow)) return false;
     const ProcessId source = plant_.flows[flow].node;
     return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
       const auto is_touched = [&](const Port& port) { return touches(fault, port.link); };
       const auto lies_on = [&](Plane plane) {
         return std::ranges::any_of(paths.path(node, flow, plane), is_touched);
       };
-      return overlaps(fault, window) &&
-             (aims_at(fault, source) || std::ranges::count(fault.flows, flow) > 0 ||
-              std::ranges::any_of(kPlanes, lies_on));
+      return overlaps(fault, window) && (aims_at(fault, source) || uses_flow(fault.flows, flow) ||
+                                         std::ranges::any_of(kPlanes, lies_on));
     });
   };
   return may_hold_up(node, window) || std::ranges::any_of(flows, is_troubled);

@@ -34,6 +34,10 @@ class FaultLog {
   // When the plant may have been starved, and may rightly have shed. In order, and apart.
   std::vector<Window> full_cpus;
 
+  // When weather took CPU time from each process. It founds a refusal that names that process, and no more.
+  HoldUps starvation;
+  std::vector<RateLimit> rate_limits;  // likewise, for one that names the link
+
   // Each process's are in order, and apart.
   HoldUps hold_ups;
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "lab/judge/slews.h"
 #include "plant/plant.h"
 
 namespace fabric::lab {
@@ -14,10 +15,31 @@ inline constexpr Nanos kLateAfter = 5ms;
 // them by an offset that the judge learns from the test signal.
 class Grid {
  public:
-  Grid(Rate rate, Nanos link_offset) : rate_(rate), link_offset_(link_offset) {}
+  // Copies share the `slews`.
+  Grid(Rate rate, Nanos link_offset, std::shared_ptr<Slews> slews = nullptr)
+      : rate_(rate), link_offset_(link_offset), slews_(std::move(slews)) {}
+
+  // It starts from where the offset is by then, whatever the plant says. False if it is no news.
+  bool announce(std::int64_t frame, Nanos offset) const {
+    if (latest() != nullptr && frame <= latest()->frame) return false;
+    slews_->add(frame, offset_of(frame - 1), offset);
+    return true;
+  }
+
+  bool has_changes() const { return latest() != nullptr; }
+  Nanos offset_of(std::int64_t frame) const { return offset_by(latest(), frame); }
+
+  // These are true if it would have been so, but for some of the latest changes.
+  bool was_due(std::int64_t frame, Nanos time) const {
+    return before_some_change([&](const Slew* slew) { return due_by(slew, frame) == time; });
+  }
+  bool was_first_due_at(std::int64_t frame, Nanos time) const {
+    return before_some_change(
+        [&](const Slew* slew) { return due_by(slew, frame - 1) < time && time <= due_by(slew, frame); });
+  }
 
   Nanos start(std::int64_t frame) const { return Nanos{units_before(frame, 1'000'000'000)}; }
-  Nanos due(std::int64_t frame) const { return start(frame + 1) + link_offset_; }
+  Nanos due(std::int64_t frame) const { return due_by(latest(), frame); }
   std::int64_t first_sample(std::int64_t frame) const { return units_before(frame, 48'000); }
   Nanos period() const { return start(1); }
   std::int64_t whole_rate() const { return (rate_.num - 1) / rate_.den + 1; }
@@ -33,11 +55,33 @@ class Grid {
     auto frame = static_cast<std::int64_t>(static_cast<double>((time - link_offset_).count()) / 1e9 *
                                            static_cast<double>(rate_.num) / static_cast<double>(rate_.den)) -
                  3;
+    while (latest() != nullptr && due(frame) >= time) --frame;
     while (due(frame) < time) ++frame;
     return frame;
   }
 
  private:
+  const Slew* latest() const { return slews_ ? slews_->latest() : nullptr; }
+  Nanos due_by(const Slew* slew, std::int64_t frame) const {
+    return start(frame + 1) + offset_by(slew, frame);
+  }
+
+  // The manual's rule: a sixteenth of a frame period with each frame.
+  Nanos offset_by(const Slew* slew, std::int64_t frame) const {
+    while (slew != nullptr && slew->frame > frame) slew = slew->earlier;
+    if (slew == nullptr) return link_offset_;
+    const Nanos most = period() / 16 * (frame + 1 - slew->frame);
+    return std::clamp(slew->to, slew->from - most, slew->from + most);
+  }
+
+  template <class Test>
+  bool before_some_change(const Test& holds) const {
+    for (const Slew* slew = latest(); slew != nullptr; slew = slew->earlier) {
+      if (holds(slew->earlier)) return true;
+    }
+    return false;
+  }
+
   // Every `num` frames last exactly `den` seconds, and the rest fits in 64 bits. Rounded up.
   std::int64_t units_before(std::int64_t frame, std::int64_t per_second) const {
     const std::int64_t cycle = rate_.den * per_second;
@@ -45,7 +89,8 @@ class Grid {
   }
 
   Rate rate_;
-  Nanos link_offset_;
+  Nanos link_offset_;  // at first
+  std::shared_ptr<Slews> slews_;
 };
 
 inline Grid grid_of(const Destination& destination) { return {destination.rate, destination.link_offset}; }

@@ -40,6 +40,10 @@ std::string cause_of(Flaw flaw, Mark mark) {
       return "marked_out_of_step";
     case Mark::other_stream:
       return "marked_other_stream";
+    case Mark::oversized:
+      return "marked_oversized";
+    case Mark::no_such_channels:
+      return "marked_no_such_channels";
   }
   return "marked_" + std::to_string(static_cast<int>(mark));
 }

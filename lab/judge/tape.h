@@ -68,7 +68,8 @@ struct FrameSpan : Finding {
 class Tape {
  public:
   explicit Tape(const Destination& destination)
-      : grid_(grid_of(destination)), levels_(destination.levels.size()) {}
+      : grid_(destination.rate, destination.link_offset, std::make_shared<Slews>()),
+        levels_(destination.levels.size()) {}
 
   // Frames that were passed over since the last call get `gap` as their flaw.
   void add(const Finding& finding, std::span<const FlowId> route, Flaw gap);

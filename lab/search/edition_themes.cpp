@@ -65,6 +65,7 @@ void add_cues(Pen& pen, int recovered, int doomed) {
   }
 }
 
+<<<<<<< HEAD
 // It requires a route at each node.
 void add_whole_cue(Pen& pen, int recovered) {
   const int sent = pen.roll(100, 2200);
@@ -77,6 +78,21 @@ void add_whole_cue(Pen& pen, int recovered) {
           R"({{ destination = "mon{1}", source = "cam{2}" }}])",
           first, second, pen.roll(1, 4));
   pen.end();
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+// It spans two nodes, and a lock meets it after the recovery. Either node may be away until past its frame.
+void add_locked_whole_cue(Pen& pen, int recovered) {
+  const int sent = pen.roll(100, 2200);
+  const int locked = recovered + pen.roll(1000, 1500);
+  const int due = locked + pen.roll(100, 1000);
+  const int camera = pen.roll(1, 4);
+  pen.begin("salvo", at_ms(sent));
+  pen.add(R"(id = "s{0}", require = "all", scheduled_in_ms = {1}, routes = [)"
+          R"({{ destination = "mon1", source = "cam{2}" }}, {{ destination = "mon3", source = "cam{2}" }}])",
+          ++pen.salvos, due - sent, camera);
+  pen.end();
+  add_lock(pen, at_ms(locked), "lock-cue", 2 * pen.roll(0, 1) + 1);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
@@ -171,7 +187,11 @@ void write_recovery(Pen& pen) {
   ask(2500, left % 3 + 1,
       R"(method = "POST", path = "/api/v1/unlock", body = { id = "last", destinations = ["mon2", "mon4"] })");
   // A restore cancels cues, which the judge would not know.
-  if (!restores) add_cues(pen, kRecovered, left % 3 + 1);
+  if (!restores && pen.dice.chance(0.25)) {
+    add_locked_whole_cue(pen, kRecovered);
+  } else if (!restores) {
+    add_cues(pen, kRecovered, left % 3 + 1);
+  }
   for (int count = pen.roll(-1, 2); count > 0; --count) {
     const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(1500, 3000);
     // A restore that waits for a silent node would lift a sooner one. The unlock below is lost with the

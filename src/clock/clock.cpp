@@ -133,6 +133,7 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     note_slip(now, port, *waver);
     witness_.allow_no_excuse(port);
   }
+<<<<<<< HEAD
   if (const auto late = neighbour.take_late(); late && asker_.duty() == Duty::source) {
     const auto [came, excess] = *late;
     if (const auto other = stalls_.on_late({port, came, excess}, neighbour.link().tolerance())) {
@@ -140,6 +141,9 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
         neighbours_[each].note_outage(came - kShortestBlip - to_nanos(excess), now);
     }
   }
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   // It may have been excused for looking like a reroute at first.
   if (const auto run = neighbour.take_late_run(); run && judges_lateness(neighbour) && locked())
     witness_.on_slip(now, port, plant_time(run->from), run->lateness, false);
@@ -361,11 +365,17 @@ void Clock::turn_dial(LocalTime now) {
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
   founded_ = PlantTime{timescale.tenure.founded.time_since_epoch()};
-  if (slewed_clock_.turn_to(safe_aim(now))) {
+  const Estimate<PlantTime> aim = safe_aim(now);
+  const double noise = aim.error - timescale.error_of_length;
+  if (slewed_clock_.turn_to(aim, asker_.duty() == Duty::source ? std::optional(noise) : std::nullopt)) {
     ++pass_;
     custody_.renumber();
   }
   recent_bounds_.add(now, follower_.trusted() ? to_double(bound(now)) : kUnknown);
+}
+
+Course Clock::course(LocalTime now) const {
+  return {follower_.aim(now).value.time_since_epoch() - now.time_since_epoch(), follower_.trusted()};
 }
 
 Estimate<PlantTime> Clock::safe_aim(LocalTime now) {

@@ -77,8 +77,15 @@ LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& 
       injected_round_trip_(2 * to_double(std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay)) *
                            (1 - assumed.drift)),
       longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
+<<<<<<< HEAD
       wander_(assumed.wander),
       symmetry_(injected_round_trip_, wander_) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+      wander_(assumed.wander) {
+=======
+      shortest_(std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns ? longest_round_trip_ : kUnknown),
+      wander_(assumed.wander) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   restart();
 }
 
@@ -253,10 +260,21 @@ bool LinkFilter::first_shifted_by(double each_way) const {
 }
 
 LinkFilter::Verdict LinkFilter::conclude() {
+<<<<<<< HEAD
   const double by_in = least_excess_.in.transit;
   const double by_out = least_excess_.out.transit;
   const auto [least, most] = std::minmax(by_in, by_out);
   const bool stepped = opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
+  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
+    return Verdict::stepped;
+=======
+  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
+  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
+    return Verdict::stepped;
+  grown_evenly_ = std::max(grown_evenly_ + 2 * least, 0.0);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
   if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
@@ -344,6 +362,8 @@ bool LinkFilter::holds_small_step(const Pair& block) const {
   constexpr double kHarmless = 800;
   const double trip = round_trip(block) + kHarmless;
   if (trip >= floor_) return false;
+  // Jitter scatters single exchanges by more than such a step, but hardly the best of each block.
+  if (!sharp() && trip < floor_ - 2 * slack_) return true;
   const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
   return trip < low - 2 * (usual - low);
 }
@@ -470,11 +490,28 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
     symmetry_.start_from({theirs, own.home ? own.home : own.now, own.survey});
 }
 
+<<<<<<< HEAD
 // The declared asymmetry is of the path as it first was.
 void LinkFilter::compare_delay(LocalTime now) {
   const Reading latest = reading(now);
   heed_other_end(latest.trip);
   if (!first_trip().now && is_longer_than_stated()) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
+void LinkFilter::compare_delay() {
+  const RoundTrip delay = this->delay();
+  heed_other_end(delay);
+  if (!first_.now && is_longer_than_stated()) {
+=======
+// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
+void LinkFilter::compare_delay() {
+  const RoundTrip delay = this->delay();
+  if (!compared_) shortest_ = std::min(shortest_, told_length_);
+  shortest_ = std::clamp(delay.value, 0.0, shortest_);
+  grown_evenly_ = std::clamp(delay.value - shortest_, 0.0, grown_evenly_);
+  heed_other_end(delay);
+  if (!first_.now && is_longer_than_stated()) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     path_change_ = floor_ - injected_round_trip_;
     return;
   }
@@ -501,6 +538,11 @@ double LinkFilter::asymmetry_told(const RoundTrip& trip) {
 double LinkFilter::hidden_asymmetry() const {
   const double declared = asymmetry_ + path_change_;
   return trusts_asymmetry_ ? declared : std::max(floor_ - injected_round_trip_, asymmetry_);
+}
+
+double LinkFilter::error_of_length() const {
+  const double queue = std::max(floor_ - own_length(), 0.0);
+  return std::max(hidden_asymmetry() - asymmetry_ - queue, 0.0) / 2;
 }
 
 // The best block's round trip, at the least favourable rate.

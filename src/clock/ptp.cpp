@@ -226,6 +226,7 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.error(timescale.base.error);
   codec.rate(timescale.base.rate_error);
   codec.error(timescale.doubt);
+  codec.error(timescale.error_of_length);
   codec.template number<2>(timescale.detours);
   codec.template number<2>(timescale.grown_ms);
 }
@@ -254,11 +255,22 @@ void extension_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
+<<<<<<< HEAD
   for (auto& error : advert.error_within) codec.error(error);
   for (auto* objection : {&advert.objection, &advert.returned_objection}) {
     codec.error(objection->doubt);
     codec.template number<1>(objection->witness);
   }
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  codec.error(advert.doubt);
+  codec.error(advert.returned_doubt);
+=======
+  for (auto* objection : {&advert.objection, &advert.returned_objection}) {
+    codec.error(objection->doubt);
+    codec.template number<1>(objection->witness);
+  }
+  codec.error(advert.own_length);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 template <class Codec>

@@ -298,6 +298,7 @@ void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
   out.set_entry(withdrawal.entry);
   out.set_new_frame(withdrawal.new_frame.value);
   append_flows(*out.mutable_flows(), withdrawal.flows);
+  out.set_new_frame(withdrawal.new_frame.value);
 }
 
 void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {

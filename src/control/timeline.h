@@ -65,7 +65,13 @@ struct Withdrawal {
   Revision entry = 0;     // that withdrew it
   Flows flows;            // which its node may still fetch
   FrameNumber new_frame;  // its last, if it had been rescheduled
+<<<<<<< HEAD
   bool aired = false;     // by its node's own note; neither sent nor stored
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  Revision entry = 0;  // that withdrew it
+  Flows flows;         // which its node may still fetch
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.
@@ -171,12 +177,12 @@ inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   return flows;
 }
 
-constexpr PlantTime due_at(const Destination& destination, FrameNumber frame) {
-  return frame_due(frame, destination.rate, destination.link_offset);
+inline PlantTime due_at(const Destination& destination, FrameNumber frame) {
+  return destination.times().due(frame);
 }
 
-constexpr FrameNumber first_due(const Destination& destination, PlantTime time) {
-  return first_frame_due(time, destination.rate, destination.link_offset);
+inline FrameNumber first_due(const Destination& destination, PlantTime time) {
+  return destination.times().first_due(time);
 }
 
 }  // namespace fabric

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/wire/trunk.h"
+
 namespace fabric {
 namespace {
 
@@ -157,7 +159,7 @@ TEST_F(Ledger, AConfirmationOneWrapOldConfirmsNothing) {
   EXPECT_EQ(judge(span({video}), span({audio}), end), unconfirmed);
 }
 
-class Confirmations : public Ledger {
+class StampConfirmations : public Ledger {
  protected:
   using Gate = ClockStamp::Gate;
 
@@ -174,7 +176,7 @@ class Confirmations : public Ledger {
   std::array<StampSpan, 2> spans{StampSpan(0), StampSpan(1)};
 };
 
-TEST_F(Confirmations, GoNoFurtherThanTheLeastCheckedLink) {
+TEST_F(StampConfirmations, GoNoFurtherThanTheLeastCheckedLink) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(0, kEnd - 1ms), Gate(0, kEnd + 5ms)});
   EXPECT_FALSE(plays());
@@ -184,7 +186,7 @@ TEST_F(Confirmations, GoNoFurtherThanTheLeastCheckedLink) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
+TEST_F(StampConfirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::blue);
   EXPECT_TRUE(plays());
@@ -195,7 +197,19 @@ TEST_F(Confirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
+TEST_F(StampConfirmations, ThatAreWithheldNeitherConfirmNorEndAnObjection) {
+  ClockStamp withheld = ClockStamp::of(good(1));
+  withheld.bytes[wire::kFlawsAt] |= wire::kWithheld;
+  hear(0, Plane::red);
+  ledger.note(1, withheld, Plane::red);
+  EXPECT_FALSE(plays());
+  hear(1, Plane::blue);
+  hear(1, Plane::red, {Gate(ClockStamp::objected, kEnd - 1ms)});
+  ledger.note(1, withheld, Plane::red);
+  EXPECT_FALSE(plays());
+}
+
+TEST_F(StampConfirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   const Gate outward = Gate::broken(true, true);
   const Gate inward = Gate::broken(false, true);
   hear(0, Plane::red, {inward});
@@ -210,7 +224,7 @@ TEST_F(Confirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, ThatAreThinWillDoUntilALinkObjects) {
+TEST_F(StampConfirmations, ThatAreThinWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(ClockStamp::thin)});
   EXPECT_TRUE(plays());
@@ -226,6 +240,38 @@ TEST_F(Ledger, AForeignStreamIsNeverProven) {
   EXPECT_EQ(judge(foreign, foreign), assumed);
   EXPECT_EQ(judge(own, foreign), assumed);
   EXPECT_EQ(judge(span({good(1)}), foreign), assumed);
+}
+
+TEST_F(Ledger, AnAssumedStreamPlaysWhileTheClocksAreWithinAMillisecond) {
+  StampSpan foreign;
+  foreign.add(ClockStamp::of(good(0)).as_assumed());
+  span({good(0)});
+  EXPECT_EQ(judge(foreign, span({good(1, 850us)})), assumed);
+  EXPECT_EQ(judge(foreign, span({good(2, 1ms)})), too_wide);
+}
+
+TEST_F(Ledger, AToleranceIsMetByABoundThatIsRoundedUp) {
+  const StampSpan picture = span({good(0)});
+  for (Nanos bound = 17us; bound < 10ms; bound += bound / 20) {
+    const StampSpan sound = span({good(1, bound)});
+    const Nanos apart = ledger.most_apart(picture, sound, kEnd - 20ms);
+    ASSERT_GE(apart, bound + 9us);
+    ASSERT_LE(apart, bound * 9 / 8 + 10us);
+    ASSERT_EQ(judge(picture, sound), too_wide);
+    ASSERT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, apart), proven);
+    ASSERT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, apart - 1ns), too_wide);
+  }
+}
+
+TEST_F(Ledger, AWideStampConfirmsOnlyAsWellAsItsOwnBound) {
+  const StampSpan picture = span({good(0)});
+  Fields early = good(1);
+  early.confirmed = kEnd - 1ms;
+  const StampSpan sound = span({early});
+  span({good(1, 300us)});
+  EXPECT_EQ(judge(picture, sound), unconfirmed);
+  EXPECT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, 100us), too_wide);
+  EXPECT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, 500us), proven);
 }
 
 TEST_F(Ledger, AForeignStreamsCohortCostsItNoBridge) {

@@ -16,7 +16,13 @@ function(failing_drills folder kind)
     cmake_path(GET drill STEM name)
     file(STRINGS ${drill} expected REGEX "^# Expected: ")
     string(REPLACE "# Expected: " "" expected ${expected})
+<<<<<<< HEAD
     add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+      add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
+=======
+    add_test(NAME drills.${kind}.${name} COMMAND ${here}/must_show.sh "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   endforeach()
 endfunction()
 failing_drills(known KnownIssue)  # bugs that are still open
@@ -50,9 +56,28 @@ add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000000 --s
 add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)
 add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000000000 --seeds 12 --jobs 1 --theme kept-editions)
+<<<<<<< HEAD
 add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
 add_test(NAME drills.search-disks COMMAND fabric-lab search --first 900000000000 --seeds 24 --jobs 1 --theme bad-disks power-cuts full-restore)
 add_test(NAME drills.search-long-history COMMAND fabric-lab search --first 900000000000 --seeds 2 --jobs 1 --theme long-history)
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+add_test(NAME drills.search-weather COMMAND fabric-lab search --first 10000000000 --seeds 30 --jobs 1 --theme host-stalls burst-loss narrow-link)
+add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 20000000000 --seeds 30 --jobs 1 --theme offset-changes)
+add_test(NAME drills.search-channels COMMAND fabric-lab search --first 70000000000 --seeds 60 --jobs 1)
+
+# The link offset that is advised must play clean on drawn links.
+set(advised ${python} ${PROJECT_SOURCE_DIR}/bench/link_offsets.py --lab $<TARGET_FILE:fabric-lab> --only-advised)
+add_test(NAME drills.advised-offsets COMMAND ${advised} --seeds 6 --seconds 120)
+add_test(NAME drills.KnownIssue.advised-offset COMMAND ${must_fail} "which lost [1-9]" ${advised} --first 211 --seeds 1)
+
+# Takes on rough networks, cut short to 30 big salvos.
+foreach(name lossy-long-link lossy-planes slow-room stalling-nodes)
+  add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds 24)
+endforeach()
+add_test(NAME drills.KnownIssue.slow-venues
+         COMMAND ${must_fail} "limit[^\n]*take_ms.salvo" $<TARGET_FILE:fabric-lab> drill slow-venues --simulate --seconds 24)
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
@@ -90,6 +115,7 @@ function(sabotaged name defence violation)
   add_test(NAME drills.${name} COMMAND ${must_fail} ${violation} ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged drill ${ARGN} --simulate)
   set_tests_properties(drills.${name} PROPERTIES ENVIRONMENT FABRIC_SABOTAGE=${defence})
 endfunction()
+sabotaged(kernel-stamps-believed kernel-stamps-believed "P3 misaligned" ${here}/kernel-steps-in-a-gap.toml)
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
 sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
@@ -100,6 +126,13 @@ add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab>
 add_test(NAME drills.real-big-pictures COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/big-pictures.toml --timing ignore)
 set_tests_properties(drills.real drills.real-loss drills.real-apply drills.real-big-pictures PROPERTIES PROCESSORS 2)
 set_tests_properties(drills.real drills.real-apply drills.real-big-pictures PROPERTIES SKIP_RETURN_CODE 3)
+add_test(NAME drills.real-hand-over COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/hand-over-big-pictures.toml --timing ignore)
+set_tests_properties(drills.real-hand-over PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 3)
+execute_process(COMMAND unshare --net test -w /dev/net/tun RESULT_VARIABLE no_tunnels ERROR_QUIET)
+if(NOT no_tunnels)
+  add_test(NAME drills.real-wan COMMAND fabric-lab drill ${here}/real/wan.toml --timing ignore)
+  set_tests_properties(drills.real-wan PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 3)
+endif()
 add_test(NAME drills.real-limit COMMAND ${must_fail} "limit[^\n]*frames.total" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/limit.toml)
 set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2)
 add_test(NAME drills.real-verdicts COMMAND ${python} ${here}/verdicts.py)
@@ -118,7 +151,8 @@ clock_drill(leader-handover 120 clock-handover-jumps)
 clock_drill(leader-handover-source-step 60 clock-skips-confirmation)
 clock_drill(leader-handover-boundary-step 40 clock-follows-steps)
 clock_drill(leader-handover-asymmetry 40 clock-ignores-path-change clock-ignores-bounds)
-clock_drill(clock-queues 58 clock-follows-queues)
+clock_drill(clock-queues 58)
+sabotaged(queues-at-a-room.clock-follows-queues clock-follows-queues "P6 lost_frames" ${here}/queues-at-a-room.toml)
 clock_drill(clock-steps 200)
 clock_drill(clock-venues 32 clock-ignores-rifts)
 clock_drill(host-clocks 60)

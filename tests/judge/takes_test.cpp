@@ -78,7 +78,8 @@ TEST(Takes, ARejectedTakeFailsAndShowsInThePercentiles) {
   const Verdict verdict = play(stage, {{10, "mon2", "cam2"}});
   EXPECT_THAT(kinds(verdict), IsEmpty());
   EXPECT_EQ(serialize(to_json(verdict)["take_ms"].at("single")),
-            R"({"count":2,"failed":1,"p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
+            R"({"count":2,"failed":1,"failed_share":5E-1,"p50_of_rest":5E1,"p99_of_rest":5E1,)"
+            R"("p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
 }
 
 // Without an answer since, the registry may have rescheduled the take or ended it. The drill fails either
@@ -187,6 +188,25 @@ TEST(Takes, OneThatIsReplacedLateAtAStarvedOutputFailsTheDrillButIsNotCalledLost
   };
   EXPECT_THAT(judged("mon1"), ElementsAre("replaced_late"));
   EXPECT_THAT(judged("mon2"), ElementsAre("lost_change"));
+}
+
+TEST(Takes, ATakeMayBeReplacedWhileTheRegistryAwaitsAForcedRecovery) {
+  const auto judged = [](bool disks_are_lost, std::optional<std::int64_t> recovered) {
+    Stage stage;
+    for (const ProcessId replica : stage.plant().replicas) {
+      if (disks_are_lost) stage.fault(Kind::disk, {stage.plant().processes[replica].name}, 12, 12);
+    }
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("b", 11, "accepted", 200, {{"mon1", "cam3"}});
+    if (recovered)
+      stage.record("POST", "/api/v1/admin/recover?confirm=0", "", *recovered, 200,
+                   R"({"outcome": "accepted"})");
+    return kinds(play(stage, {{200, "mon1", "cam3"}}));
+  };
+  EXPECT_THAT(judged(true, 210), IsEmpty());
+  EXPECT_THAT(judged(true, 50), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(true, std::nullopt), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(false, 210), ElementsAre("lost_change"));
 }
 
 TEST(Takes, ATakeMayBeReplacedWhileASlowDisksLastWriteLasts) {

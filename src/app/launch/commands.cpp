@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "app/launch/credentials_command.h"
+#include "app/launch/gateways.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
 #include "app/launch/up.h"
@@ -36,6 +37,10 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       .add_option("--as-run-days", options.as_run_days,
                   "How long a replica keeps its as-run log (as last given, or else 31)")
       ->check(CLI::Range(1, 36'500));
+  command.add_flag("--no-shared-memory", options.no_shared_memory, "Use UDP even for links within this host")
+      ->envname("FABRIC_NO_SHARED_MEMORY");
+  command.add_flag("--no-kernel-forwarding", options.no_kernel_forwarding,
+                   "Have routers forward big pictures themselves");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }
@@ -72,6 +77,15 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.callback([options, &exit_code] { exit_code = run_process(*options); });
 }
 
+void add_gateway(CLI::App& app) {
+  auto options = std::make_shared<ProcessOptions>();
+  CLI::App& command = *app.add_subcommand("gateway", "Run one gateway, for SRT or to convert a picture");
+  command.footer("Example:\n  fabric gateway PLANT.toml --name NAME --dir run");
+  add_plant_options(command, options->plant);
+  command.add_option("--name", options->name, "Its name in the plant file")->required();
+  command.callback([options] { become_gateway(options->plant, options->name); });
+}
+
 void add_up(CLI::App& app, int& exit_code) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command = *app.add_subcommand("up", "Start a whole plant, and stop it on SIGINT or SIGTERM");
@@ -79,6 +93,7 @@ void add_up(CLI::App& app, int& exit_code) {
   add_plant_options(command, options->plant);
   command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--restart", options->restart, "Start a process again if it dies");
   command.add_option("--host", options->host,
                      "Start only the processes that the plant file puts on this host");
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
@@ -106,6 +121,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);
   add_role(app, Role::router, "Run one router", exit_code);
   add_role(app, Role::node, "Run one node", exit_code);
+  add_gateway(app);
 }
 
 }  // namespace fabric::launch

@@ -18,12 +18,14 @@ struct PlantOptions {
   std::uint64_t seed = 0;
   std::int64_t started_ns = 0;  // true time from which oscillators drift; 0 means now
   bool test_signal = false;
+  bool no_kernel_forwarding = false;
   std::optional<int> as_run_days;
   bool json = false;                  // for all that is printed or logged
   bool as_kept = false;               // run the edition that `dir` holds, whatever the file says by now
   bool new_plant = false;             // found it though some of its hosts have never answered
   std::string join;                   // the URL of a process that has the edition to start on
   std::filesystem::path credentials;  // needed to listen beyond loopback
+  bool no_shared_memory = false;      // links within a host use UDP too
 };
 
 struct ProcessOptions {

@@ -65,7 +65,11 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
     new_frames_.note(message);
+<<<<<<< HEAD
     if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     timeline->term = waiting.push.term();
     crosspoint.update(std::move(*timeline), now);
     if (const auto aside = set_aside_.find(destination);
@@ -86,7 +90,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
 bool Agent::is_of_later_edition(const pb::Timeline& message) const {
   const auto has_unknown = [&](const WireFlows& flows) {
     return std::ranges::any_of(
-        flows, [&](FlowId flow) { return is_flow(flow) && flow >= plant_->flows.size(); }, decode_flow);
+        flows, [&](FlowId flow) { return is_flow(flow) && !plant_->has_flow(flow); }, decode_flow);
   };
   if (message.destination() >= slots_.size()) return message.destination() < kMaxFlows;
   return is_mine(message.destination()) &&

@@ -15,7 +15,7 @@ constexpr std::size_t kMostRepeated = 1'000;
 
 Flows route_of(const OutputFrame& frame) {
   Flows route;
-  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
+  for (const OutputLevel& each : frame.levels) route.push_back(with_channels(each.flow, each.channels));
   return route;
 }
 

@@ -75,7 +75,7 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
   miss.set_due(epoch_ns(due));
   if (run.short_of_media || (run.lacking != kNoFlow && !run.displaced)) {
     miss.set_step(pb::Miss::MEDIA);
-    miss.set_flow(run.lacking);
+    miss.set_flow(whole_flow(run.lacking));
   } else if (run.displaced) {
     miss.set_step(pb::Miss::DISPLACED);
   } else if (run.heard_too_late && run.named_at >= due) {

@@ -59,15 +59,29 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
+<<<<<<< HEAD
 std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
+=======
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, DropRecord* drops) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
     const bool unasked = gap->end <= joined_by;
     if (!unasked && feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
+<<<<<<< HEAD
       latest_loss_ = {gap->first, length_of(feed.packing(), gap->first, gap->end)};
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+      if (drops != nullptr)
+        drops->note({gap->first.value, gap->end.value, feed.packing().packet_start(gap->end - 1),
+                     length_of(feed.packing(), gap->first, gap->end - 1)});
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       interrupted_ = true;
+      last_lost_ = gap->first;
       start_again(gap->end);
     } else if (unasked || length_of(feed.packing(), gap->first, gap->end) > kSilence) {
       start_again(gap->end);
@@ -76,6 +90,18 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumb
   gaps_.erase(gaps_.begin(), gap);
   std::erase_if(backfilled_, [&](const Range& range) { return range.end <= useful_from; });
   return lost;
+}
+
+bool Leg::lacks(const Feed& feed, PacketNumber end) const {
+  return std::ranges::any_of(gaps_, [&](const Range& gap) {
+    return gap.first < end && feed.next_present(gap.first, gap.end) < std::min(gap.end, end);
+  });
+}
+
+Nanos Leg::longest_open_gap(const Packing& packing) const {
+  Nanos longest{0};
+  for (const Range& gap : gaps_) longest = std::max(longest, length_of(packing, gap.first, gap.end - 1));
+  return longest;
 }
 
 Nanos Leg::whole_for(const Packing& packing, PacketNumber latest) const {

@@ -1,6 +1,7 @@
 #include "node/core/lone_planes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "clock/assumptions.h"
 #include "clock/expected_leans.h"
@@ -28,6 +29,7 @@ PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destinati
 bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
+<<<<<<< HEAD
   if (edited || !ranking_) {
     ranking_.emplace(plant);
     loosest_host_ = clock::Assumptions(plant).loosest_host;
@@ -37,25 +39,55 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
       std::ranges::any_of(plant.replicas, gives_time) ? paths.control_version() : paths.version();
   if (std::exchange(version_, version) != version || edited) {
     known_.clear();
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (edited) ranking_.reset();
+  if (std::exchange(version_, paths.version()) != paths.version() || edited) {
+    known_.clear();
+=======
+  if (edited) ranking_.reset();
+  if (std::exchange(version_, paths.version()) != paths.version() || edited) known_.clear();
+  if (std::exchange(control_version_, paths.control_version()) != paths.control_version() || edited)
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     bounds_.clear();
-  }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
+<<<<<<< HEAD
     const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
     const auto fails = [&](Plane plane) {
       return would_mute(plant, paths, route, plane) ||
              would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
+    const auto mutes = [&](Plane plane) { return would_mute(plant, paths, route, plane); };
+    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, mutes)};
+=======
+    const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
+    known = {{route.begin(), route.end()}, late.red != late.blue};
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
-  return known.one_left;
+  const auto mutes = [&](Plane plane) {
+    return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane);
+  };
+  return known.one_is_late || std::ranges::any_of(kPlanes, mutes);
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
+<<<<<<< HEAD
                             Plane plane) {
   return has_clocks_too_wide(plant, route, [&](ProcessId node) {
     return least_bound(plant, paths, node, plane, Asymmetry::declared);
   });
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+                            Plane plane) {
+  return has_clocks_too_wide(plant, route,
+                             [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
+=======
+                            Nanos tolerance, Plane plane) {
+  return has_clocks_too_wide(plant, route, tolerance,
+                             [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // The clocks lean only by the better plane's links now, but would come to lean by this one's.

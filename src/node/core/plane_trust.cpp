@@ -28,6 +28,7 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   const Nanos length = packets == 1 ? 0ns : loss.length;  // one packet of data spans a frame
   if (moved && length <= kSeam) return watch.leg.forgive();
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
+<<<<<<< HEAD
   losses_[{origin, plane}].note(now, !moved && length <= Leg::kSilence);
 }
 
@@ -54,6 +55,16 @@ void PlaneTrust::Losses::note_outage(PlantTime now) {
 
 void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {
   doubt = std::max(span, doubt - abs(now - std::exchange(lossy_at, now)));
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (is_within(kOneOutage, watch.lost_at, now)) return;
+  if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
+=======
+  // What is lost as a flow moves was not lost by its new path.
+  if (!watch.links.empty() && watch.leg.last_lost() >= watch.moved_by)
+    spells_[{plane, watch.links}].note(now);
+  if (is_within(kOneOutage, watch.lost_at, now)) return;
+  if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
@@ -63,6 +74,11 @@ bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
   losses.lossy_at =
       std::min(losses.lossy_at, now);  // or a clock that has gone back would meet the loss again
   return now - losses.lossy_at < losses.doubt;
+}
+
+std::size_t PlaneTrust::loss_spells(PlantTime now, Plane plane, const Watch& watch) {
+  const auto found = spells_.find({plane, watch.links});
+  return found == spells_.end() ? 0 : found->second.count(now);
 }
 
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
@@ -90,6 +106,12 @@ void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
     lossy.set_at(epoch_ns(losses.lossy_at));
     lossy.set_doubt(losses.doubt.count());
   }
+  for (const auto& [path, spells] : spells_) {
+    pb::LossSpellsHandOver& written = *out.add_loss_spells();
+    written.set_plane(static_cast<std::uint32_t>(path.first));
+    for (const LinkId link : path.second) written.add_links(link);
+    spells.write_hand_over(written);
+  }
   for (const auto& [link, standing] : links_) {
     if (standing.suspect) out.add_suspect_links(link);
   }
@@ -101,6 +123,9 @@ void PlaneTrust::inherit(const pb::HandOverState& old) {
     losses.lossy_at = std::max(losses.lossy_at, PlantTime{Nanos{lossy.at()}});
     losses.doubt = std::max({losses.doubt, kDoubt, Nanos{lossy.doubt()}});
   }
+  for (const pb::LossSpellsHandOver& path : old.loss_spells())
+    spells_[{static_cast<Plane>(path.plane()), Links(path.links().begin(), path.links().end())}].inherit(
+        path);
   for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }
 

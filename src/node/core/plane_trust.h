@@ -7,6 +7,7 @@
 
 #include "base/io/counters.h"
 #include "node/core/leg.h"
+#include "node/core/loss_spells.h"
 
 namespace fabric {
 
@@ -23,9 +24,20 @@ class PlaneTrust {
   static constexpr Nanos kMemory = 10s;        // two losses this close make a plane lossy
   static constexpr Nanos kDoubt = 3s;          // until it has lost nothing for the span that `live` speaks of
 
+  using Links = boost::container::small_vector<LinkId, 8>;
+
   struct Watch {
     Leg leg;
+<<<<<<< HEAD
     boost::container::small_vector<LinkId, 8> links;  // of its path
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    boost::container::small_vector<LinkId, 8> links;  // of its path
+    PlantTime lost_at;                                // on that path
+=======
+    Links links;            // of its path
+    PlantTime lost_at;      // on that path
+    DropRecord drops = {};  // likewise
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     PlantTime vouched_at;
     PlantTime joined_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
@@ -41,6 +53,9 @@ class PlaneTrust {
   // flow from that node, since one flow has too few datagrams to show light loss soon.
   void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets);
   bool is_losing(PlantTime now, ProcessId origin, Plane plane);
+
+  // Of its path, whichever flows it carried then.
+  std::size_t loss_spells(PlantTime now, Plane plane, const Watch& watch);
 
   // Only of a leg that is delivering.
   bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);
@@ -73,8 +88,15 @@ class PlaneTrust {
   };
 
   std::unordered_map<LinkId, Standing> links_;
+<<<<<<< HEAD
   // By source node, so that they outlive flows and paths.
   std::map<std::pair<ProcessId, Plane>, Losses> losses_;
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
+=======
+  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
+  std::map<std::pair<Plane, Links>, LossSpells> spells_;       // by path, so that they outlast a take
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

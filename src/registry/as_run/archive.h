@@ -7,7 +7,7 @@
 #include "registry/as_run/items.h"
 #include "registry/state/history.h"
 
-namespace fabric::pb {
+namespace fabric::registry {
 class Catalog;
 }
 
@@ -32,9 +32,17 @@ Spans written_off(const pb::AsRunLedger& ledger);
 
 // What has yet to be written. Takes stay in their records until then, which costs a take next to nothing.
 struct Batch {
-  std::shared_ptr<const pb::Catalog> catalog;  // of the records' ids
+  std::shared_ptr<const registry::Catalog> catalog;  // of the records' ids
   std::vector<std::shared_ptr<const registry::Record>> salvos;
+<<<<<<< HEAD
   Items events;
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  Items events;
+  std::int64_t earliest = kForever;  // of the salvos that have just ended
+=======
+  WaitingItems events;
+  std::int64_t earliest = kForever;  // of the salvos that have just ended
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 using Batches = std::vector<std::shared_ptr<const Batch>>;
 

@@ -203,10 +203,10 @@ class Inquiry {
   }
 
   void add_waiting() {
-    const pb::Catalog* catalog = nullptr;
+    const registry::Catalog* catalog = nullptr;
     std::optional<TakeNames> names;
     for (const auto& batch : view_.waiting) {
-      add_ended(batch->events);
+      add_ended(batch->events.items());
       if (batch->salvos.empty()) continue;
       if (std::exchange(catalog, batch->catalog.get()) != batch->catalog.get()) names.emplace(batch->catalog);
       for (const auto& salvo : batch->salvos) {

@@ -10,7 +10,7 @@
 namespace fabric::registry {
 
 bool Rescheduler::is_present(FlowId flow) const {
-  if (flow >= context_.plant.flows.size() || context_.plant.flows[flow].removed) return false;
+  if (!context_.plant.has_flow(flow) || context_.plant.flows[flow].removed) return false;
   const ProcessId sender = context_.plant.flows[flow].node;
   return !context_.evidence.silent_for(sender, timing::kContact) &&
          !context_.evidence.of(sender).reports_absent(flow);

@@ -5,10 +5,44 @@
 #include "clock/least_bound.h"
 #include "clock/stamp.h"
 #include "control/timing.h"
+#include "plant/channel_map.h"
 
 namespace fabric::diagnosis {
 namespace {
 
+<<<<<<< HEAD
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+// What the destination plays now, and after each take that is waiting.
+std::vector<Route> routes_of(const Timeline& timeline) {
+  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
+  for (const Take& take : timeline.takes) {
+    routes.push_back(routes.back());
+    overlay(routes.back(), take.flows);
+  }
+  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
+  return routes;
+}
+
+=======
+// What the destination plays now, and after each take that is waiting. A level that a restart has left with
+// a flow that it cannot play is silent, and the others play on.
+std::vector<Route> routes_of(const Plant& plant, DestinationId id, const Timeline& timeline) {
+  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
+  for (const Take& take : timeline.takes) {
+    routes.push_back(routes.back());
+    overlay(routes.back(), take.flows);
+  }
+  for (Route& route : routes) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      if (is_flow(route[level]) && !can_play(plant, route[level], plant.destinations[id].levels[level]))
+        route[level] = kNoFlow;
+    }
+  }
+  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
+  return routes;
+}
+
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 std::string loss_of(const Destination& destination, const std::string& cause) {
   return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
 }
@@ -75,7 +109,7 @@ Apart apart(const StatusSnapshot& status) {
 
 Remainder::Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off,
                      std::span<const std::int64_t> links_up, const Apart& apart, std::size_t first_newcomer)
-    : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
+    : plant_(plant), paths_(plant), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
@@ -96,9 +130,10 @@ std::string Remainder::admit(DestinationId destination, const Route& route) {
     return fmt::format(R"(its source "{}" comes from "{}")", plant_.source_of(flow).name,
                        name(plant_.flows[flow].node));
   }
-  std::string refusal = admission_.check(destination, route).refusal;
+  if (!admission_) admission_.emplace(plant_, paths_);
+  std::string refusal = admission_->check(destination, route).refusal;
   for (FlowId flow : route) {
-    if (refusal.empty()) admission_.reserve(destination, flow, Use::playing);
+    if (refusal.empty()) admission_->reserve(destination, flow, Use::playing);
   }
   return refusal;
 }
@@ -158,8 +193,15 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 }
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+<<<<<<< HEAD
                   const Remainder& after, const Admit& admit, const Remainder& after_mended,
                   const Admit& admit_mended) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+                  const Remainder& after, const Admit& admit, const Admit& admit_mended) {
+=======
+                  const Remainder& after, const Admit& admit, const Admit& admit_mended,
+                  const Concerns& concerns) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
   const auto if_mended = [mended, admit_mended, &after_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty()
@@ -171,9 +213,16 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
   for (DestinationId id = 0; id < timelines.size(); ++id) {
+    if (concerns && !concerns(id, *timelines[id])) continue;
     bool loses = false;
     bool weakens = false;
+<<<<<<< HEAD
     for (const Route& route : status.possible_routes(id).all()) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    for (const Route& route : routes_of(*timelines[id])) {
+=======
+    for (const Route& route : routes_of(plant, id, *timelines[id])) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       const bool plays = before.admit(id, route).empty();
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
@@ -199,10 +248,23 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
+<<<<<<< HEAD
   harm.judge_later = [&plant, &after, &status, empty, admit, if_mended](DestinationId id,
                                                                         const Timeline& timeline) {
     const std::vector<Route> judged = status.possible_routes(id).all();
     for (const Route& route : status.possible_routes(id, timeline).all()) {
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
+                                                                   const Timeline& timeline) {
+    const std::vector<Route> judged = routes_of(*timelines[id]);
+    for (const Route& route : routes_of(timeline)) {
+=======
+  harm.judge_later = [&plant, &timelines, empty, admit, if_mended, concerns](DestinationId id,
+                                                                             const Timeline& timeline) {
+    if (concerns && !concerns(id, timeline)) return std::string();
+    const std::vector<Route> judged = routes_of(plant, id, *timelines[id]);
+    for (const Route& route : routes_of(plant, id, timeline)) {
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       if (std::ranges::count(judged, route) != 0) continue;
       const auto cause = empty->admit(id, route).empty()
                              ? unless_muted(admit(id, route), *empty, after, route)

@@ -168,8 +168,8 @@ bool Reservations::recount_some(PlantTime now) {
 void Reservations::recount(DestinationId destination, PlantTime now) {
   const Timeline& timeline = state_.timeline(destination);
   const auto& reported = evidence_.observation(destination)->active;
-  const auto is_reported = [&](FlowId flow) { return std::ranges::count(reported, flow) != 0; };
-  Flows playing = timeline.base;
+  const auto is_reported = [&](FlowId flow) { return uses_flow(reported, flow); };
+  Flows playing = whole_flows(timeline.base);
   PlantTime next_cut = PlantTime::max();
   for (const Take& take : timeline.takes) {
     if (take.yields) continue;
@@ -183,9 +183,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
     if (due > now && (!take.immediate || std::ranges::any_of(take.flows, is_reported)))
       next_cut = std::min(next_cut, due);
     for (std::size_t level = 0; level < playing.size(); ++level) {
-      if (take.flows[level] == kKeepFlow || (!take.immediate && take.flows[level] == playing[level]))
-        continue;
-      playing[level] = due > now ? kNoFlow : take.flows[level];
+      const FlowId flow = whole_flow(take.flows[level]);
+      if (flow == kKeepFlow || (!take.immediate && flow == playing[level])) continue;
+      playing[level] = due > now ? kNoFlow : flow;
     }
   }
   for (std::size_t level = 0; level < playing.size(); ++level) {
@@ -201,15 +201,35 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   };
   Claims claims;
   const auto claim = [&](const Flows& flows) {
-    for (FlowId flow : flows) {
+    for (const FlowId flow : whole_flows(flows)) {
       if (is_flow(flow)) claims.push_back({flow, plays(flow)});
     }
   };
   claim(timeline.base);
   for (const Take& take : timeline.takes) claim(take.flows);
+<<<<<<< HEAD
   const PossibleRoutes possible{plant_, destination, timeline, evidence_.takes(),
                                 *evidence_.observation(destination)};
   for (const Flows& flows : possible.strays()) claim(flows);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
+  Flows astray;
+  for (const Withdrawal& each : timeline.withdrawn)
+    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
+  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
+  for (const FlowId flow : astray) {
+    if (flow < plant_.flows.size() && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
+  }
+=======
+  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
+  Flows astray;
+  for (const Withdrawal& each : timeline.withdrawn)
+    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
+  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
+  for (const FlowId flow : whole_flows(astray)) {
+    if (plant_.has_flow(flow) && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
+  }
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
   replace_claims(destination, claims);

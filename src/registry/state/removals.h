@@ -11,7 +11,7 @@ struct InUse {
 };
 
 // With `force`, destinations go even while they are routed, as those of a node that is gone for good must.
-InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+InUse removals_in_use(const Catalog& before, const Catalog::Next& next, const Timelines& timelines,
                       bool force);
 
 // A destination that is replaced goes on with what it plays at `now`. That is not known while a scheduled

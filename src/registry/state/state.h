@@ -7,6 +7,7 @@
 #include "registry/state/input_flows.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
+#include "registry/state/panel_numbers.h"
 #include "registry/state/take_changes.h"
 
 namespace fabric::registry {
@@ -32,6 +33,7 @@ struct Drains {
 };
 
 using UnadoptedNodes = std::map<std::string, pb::Unadopted>;  // by name
+using UnfinishedLocks = std::map<SalvoKey, pb::UnfinishedLock>;
 
 class State {
  public:
@@ -57,6 +59,9 @@ class State {
   }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
+  void set_numbered(NumberedNames names) {
+    numbered_ = std::make_shared<const NumberedNames>(std::move(names));
+  }
   void set_settings(Settings settings, PlantTime now);
   void skip_revision() { ++revision_; }  // so that what is edited next is newer than the last entry
 
@@ -67,8 +72,8 @@ class State {
   std::uint64_t lineage() const { return lineage_; }
   const pb::Naming& naming() const { return naming_; }
   std::uint64_t catalog_digest() const { return schedule_.catalog_digest(); }  // 0 while nothing is stored
-  const pb::Catalog& catalog() const { return *schedule_.catalog(); }
-  const std::shared_ptr<const pb::Catalog>& shared_catalog() const { return schedule_.catalog(); }
+  const Catalog& catalog() const { return *schedule_.catalog(); }
+  const std::shared_ptr<const Catalog>& shared_catalog() const { return schedule_.catalog(); }
 
   std::size_t destinations() const { return schedule_.size(); }
   std::size_t flows() const { return schedule_.flows(); }
@@ -80,6 +85,8 @@ class State {
   const DestinationSet& busy() const { return schedule_.busy(); }
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
+  const UnfinishedLocks& unfinished_locks() const { return unfinished_locks_; }
+  bool has_stepped_lock() const { return lock_stepped_at_ == revision_; }  // the last entry has
   const UnadoptedNodes& unadopted() const { return unadopted_; }
   std::shared_ptr<const Record> unsent_restore() const;  // its salvo, until any node has been adopted
   bool may_be_ahead(const std::string& node) const;      // it is one of those, and entries may have been lost
@@ -88,12 +95,14 @@ class State {
   const std::shared_ptr<const Library>& library() const { return library_; }
   const std::shared_ptr<const Drains>& drains() const { return drains_; }
   const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
+  const std::shared_ptr<const NumberedNames>& numbered() const { return numbered_; }
   History::Records freeze_records() { return history_.freeze_records(); }
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
  private:
   TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_}; }
 
+  Changed apply_kind(const pb::Entry& entry);
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
 
@@ -108,6 +117,8 @@ class State {
   void note_lost_takes(const pb::Record& heading);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
+  void note_lost_takes(const pb::Record& heading);
+  LostTakes locked_out() const;
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 
   bool waits(const Record& record, PlantTime now) const;
@@ -117,22 +128,32 @@ class State {
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
 
+  // In state_locks.cpp.
+  Changed finish_locks_before(const pb::Entry& entry);
+  Changed apply_lock_step(std::size_t most_routes);
+  Changed step_lock(SalvoKey key, std::size_t most_routes);
+
   // In state_streams.cpp.
   TagsByKey input_tags() const;
   void tag_routes(const TagsByKey& inputs, Changed& changed);
 
   // Each returns any refusal.
-  std::string apply_save(const ask::Save& save, const SalvoResult& result);
+  std::string apply_save(const ask::Save& save, const SalvoResult& result, bool large_library);
   std::string apply_acknowledge(const SalvoResult& result);
   std::string apply_erase(const ask::Erase& erase);
   std::string apply_drain(const ask::Drain& drain);
   std::string apply_undrain(const ask::Undrain& undrain);
   std::string apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry, Changed& changed);
 
-  void clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now);
+  void clear_settings(const Catalog& before, const Catalog::Next* edition,
+                      PlantTime now);  // null: ids do not stay
   void note_called_off(const std::vector<SettingPtr>& before, PlantTime now, const std::string& cause);
+  using Retimed = std::vector<std::pair<DestinationId, FrameNumber>>;  // and the frame that each moves from
+  std::optional<Retimed> find_retimed(const Catalog::Next& next,
+                                      PlantTime now) const;  // nothing if it is too late
+  void keep_instants(const Retimed& retimed, Changed& changed);
   void forget_drains();  // of processes that are gone
-  void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
+  void forget_removed(const Catalog& before, const Catalog::Next& edition);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);
 
@@ -147,7 +168,10 @@ class State {
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
   UnadoptedNodes unadopted_;
+  UnfinishedLocks unfinished_locks_;
+  std::optional<Revision> lock_stepped_at_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
+  std::shared_ptr<const NumberedNames> numbered_ = std::make_shared<NumberedNames>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };
 

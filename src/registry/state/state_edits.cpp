@@ -1,6 +1,7 @@
 // Locks, saved salvos, drains and changes to the plant. Their verdicts are reached here, in the log's order,
 // so two that race cannot both win.
 #include "control/codec.h"
+#include "control/digest.h"
 #include "control/input_stream.h"
 #include "registry/state/state.h"
 
@@ -20,7 +21,7 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   Changed changed;
   std::string refusal =
-      std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result); },
+      std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result, entry.large_library()); },
                        [&](const ask::Erase& erase) { return apply_erase(erase); },
                        [&](const ask::Drain& drain) { return apply_drain(drain); },
                        [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
@@ -32,7 +33,7 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   return changed;
 }
 
-std::string State::apply_save(const ask::Save& save, const SalvoResult& result) {
+std::string State::apply_save(const ask::Save& save, const SalvoResult& result, bool large_library) {
   std::string refusal = save.revision ? library_->check(save.name, save.revision) : "";
   if (!refusal.empty()) return refusal;
   pb::Saved saved;
@@ -53,7 +54,7 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
       saved.add_streams(pairing);
   }
   Library library = *library_;
-  refusal = library.put(std::move(saved));
+  refusal = library.put(std::move(saved), large_library ? LibraryRoom() : kFormerLibraryRoom);
   if (refusal.empty()) set_library(std::move(library));
   return refusal;
 }
@@ -145,8 +146,26 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
+<<<<<<< HEAD
   return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed), locked_out())
                                    : takes().release(std::move(changed), decode_time(entry.binds_from()));
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed))
+                                   : takes().release(std::move(changed), decode_time(entry.binds_from()));
+=======
+  if (result.verb != Verb::lock) return takes().release(std::move(changed), decode_time(entry.binds_from()));
+  LockStep step = takes().stop_for(*lock, entry, result, std::move(changed), locked_out());
+  if (!step.is_last) {
+    pb::UnfinishedLock& unfinished = unfinished_locks_[digest(result.id)];
+    unfinished.set_key(digest(result.id));
+    unfinished.set_revision(revision_);
+    *unfinished.mutable_lock() = *lock;
+    *unfinished.mutable_entry() = entry;
+    unfinished.mutable_entry()->clear_result();
+    unfinished.mutable_entry()->clear_third_parties();
+  }
+  return std::move(step.changed);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

@@ -8,7 +8,7 @@ namespace {
 // Some of it goes into the log.
 bool is_well_formed(const Plant& plant, const pb::TakeReport& take) {
   const auto fits = [&](const WireFlows& wire) {
-    const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant.flows.size(); };
+    const auto exists = [&](FlowId flow) { return !is_flow(flow) || plant.has_flow(flow); };
     return wire.empty() ||
            (std::cmp_equal(wire.size(), plant.destinations[take.destination()].levels.size()) &&
             std::ranges::all_of(wire, exists, decode_flow));

@@ -3,18 +3,19 @@
 #include <fmt/core.h>
 
 #include "control/codec.h"
+#include "plant/channel_map.h"
+#include "plant/stored_offsets.h"
 
 namespace fabric::registry {
 namespace {
 
-using Items = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
-
-std::unordered_map<std::string_view, int> by_name(const Items& items) {
+std::unordered_map<std::string_view, int> by_name(const Catalog::Items& items, int from = 0) {
   std::unordered_map<std::string_view, int> positions;
-  for (int i = 0; i < items.size(); ++i) positions[items[i].name()] = i;
+  for (int i = from; i < items.size(); ++i) positions[items[i].name()] = i;
   return positions;
 }
 
+<<<<<<< HEAD
 std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
   for (int i = 0; i < shape.levels_size(); ++i) {
     if (shape.levels(i).name() == name) return i;
@@ -22,6 +23,20 @@ std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string
   return std::nullopt;
 }
 
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
+  for (int i = 0; i < shape.levels_size(); ++i) {
+    if (shape.levels(i).name() == name) return i;
+  }
+  return std::nullopt;
+}
+
+PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
+  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+}
+
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
   StreamTags moved;
   for (int i = 0; !tags.empty() && i < to.levels_size(); ++i) {
@@ -32,12 +47,15 @@ StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, con
 
 // The first frame of the new shape that is due no sooner than `frame` was.
 FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
-  return first_frame_due(due_in(from, frame), {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
+  return OutputTimes{
+      {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()}, read_offset_changes(to.offset_changes())}
+      .first_due(due_in(from, frame));
 }
 
 }  // namespace
 
 PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
+<<<<<<< HEAD
   return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }
 
@@ -53,14 +71,51 @@ bool is_consistent(const pb::Catalog& catalog) {
   return std::ranges::all_of(catalog.sources(), has_shape) &&
          std::ranges::all_of(catalog.destinations(), has_shape) &&
          std::ranges::all_of(catalog.destinations(), has_rate);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+bool is_consistent(const pb::Catalog& catalog) {
+  const auto has_shape = [&](const pb::Catalog::Item& item) {
+    return std::cmp_less(item.shape(), catalog.shapes_size()) &&
+           catalog.shapes(item.shape()).levels_size() == item.flows_size();
+  };
+  const auto has_rate = [&](const pb::Catalog::Item& item) {
+    const auto& shape = catalog.shapes(item.shape());
+    return shape.rate_num() > 0 && shape.rate_den() > 0 && shape.rate_den() < kNanosPerSecond;
+  };
+  return std::ranges::all_of(catalog.sources(), has_shape) &&
+         std::ranges::all_of(catalog.destinations(), has_shape) &&
+         std::ranges::all_of(catalog.destinations(), has_rate);
+=======
+  return OutputTimes{{shape.rate_num(), shape.rate_den()},
+                     Nanos{shape.link_offset()},
+                     read_offset_changes(shape.offset_changes())}
+      .due(frame);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
+<<<<<<< HEAD
 Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough,
                          bool keeps_frames)
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough)
+=======
+std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
+  for (int i = 0; i < shape.levels_size(); ++i) {
+    if (shape.levels(i).name() == name) return i;
+  }
+  return std::nullopt;
+}
+
+Translation::Translation(const Catalog& before, const Catalog& after)
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     : before_(before),
       after_(after),
+<<<<<<< HEAD
       thorough_(thorough),
       keeps_frames_(keeps_frames),
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+      thorough_(thorough),
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       old_destinations_(after.destinations_size(), kNoDestination),
       new_destinations_(before.destinations_size(), kNoDestination) {
   const auto positions = by_name(before.destinations());
@@ -70,26 +125,31 @@ Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bo
     old_destinations_[id] = was->second;
     new_destinations_[was->second] = id;
   }
-  match_flows();
+  const auto sources = by_name(after.sources());
+  for (const Catalog::Item& source : before.sources()) match_flows(source, sources);
 }
 
-void Translation::match_flows() {
-  const auto positions = by_name(after_.sources());
-  for (const auto& old_source : before_.sources()) {
-    const auto found = positions.find(old_source.name());
-    const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
-    const Shape& from = before_.shapes(old_source.shape());
-    for (int i = 0; i < from.levels_size(); ++i) {
-      const FlowId flow = decode_flow(old_source.flows(i));
-      const std::string& name = from.levels(i).name();
-      const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
-      if (!level) {
-        gone_[flow] = {old_source.name(), name};
-        continue;
-      }
-      const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
-      flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
+Translation::Translation(const Catalog& before, const Catalog& after, std::span<const SourceId> removed)
+    : before_(before), after_(after) {
+  const auto added = by_name(after.sources(), before.sources_size());
+  for (const SourceId id : removed) match_flows(before.sources()[id], added);
+}
+
+void Translation::match_flows(const Catalog::Item& old_source,
+                              const std::unordered_map<std::string_view, int>& positions) {
+  const auto found = positions.find(old_source.name());
+  const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
+  const Shape& from = before_.shapes(old_source.shape());
+  for (int i = 0; i < from.levels_size(); ++i) {
+    const FlowId flow = decode_flow(old_source.flows(i));
+    const std::string& name = from.levels(i).name();
+    const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
+    if (!level) {
+      gone_[flow] = {old_source.name(), name};
+      continue;
     }
+    const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
+    flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
   }
 }
 
@@ -101,11 +161,13 @@ Flows Translation::translate(const Flows& flows, const Shape& from, const Shape&
     if (!level) continue;
     out[i] = flows[*level];
     if (!is_flow(out[i])) continue;
-    const auto found = flows_.find(out[i]);
+    const auto found = flows_.find(whole_flow(out[i]));
     const Successor next = found == flows_.end() ? Successor{} : found->second;
     const std::uint64_t format = to.levels(i).format();
     const bool unchanged = next.same_format && format == from.levels(*level).format();
-    out[i] = unchanged || next.format == format ? next.flow : kNoFlow;
+    // In another format, the same channel numbers may hold other sound.
+    const std::optional<ChannelRange> channels = channels_of(out[i]);
+    out[i] = unchanged || (next.format == format && !channels) ? with_channels(next.flow, channels) : kNoFlow;
     if (out[i] == kNoFlow) out[i] = if_gone;
   }
   return out;
@@ -122,8 +184,7 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
     const auto was = find_level(from, to.levels(level).name());
     return was ? timeline.level_cuts[*was] : LevelCut{};
   });
-  if (out.last_salvo != 0)
-    out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
+  if (out.last_salvo != 0) out.before_last = translate(timeline.before_last, from, to, kNoFlow, kKeepFlow);
   for (Take& take : out.takes) {
     take.flows = translate(take.flows, from, to, kKeepFlow);
     take.tags = move_tags(take.tags, from, to);
@@ -133,6 +194,7 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   for (Withdrawal& each : out.withdrawn) {
     if (each.new_frame != FrameNumber{}) each.new_frame = convert(each.new_frame, from, to);
     if (!each.flows.empty()) each.flows = translate(each.flows, from, to, kKeepFlow);
+    if (each.new_frame != FrameNumber{}) each.new_frame = convert(each.new_frame, from, to);
   }
   return out;
 }
@@ -154,14 +216,13 @@ void Translation::translate(Record& record) const {
     } else if (route.frame != FrameNumber{}) {
       const Shape& from = before_.shapes(was.shape());
       const Shape& to = after_.shapes(after_.destinations(now).shape());
-      if (thorough_ && has_aired(route.state)) {
+      if (has_aired(route.state)) {
         if (route.aired_at == PlantTime{} && due_in(from, route.aired_from) != due_in(to, route.aired_from))
           route.aired_at = due_in(from, route.aired_from);
         continue;
       }
       if (keeps_frames_ && !is_pending(route.state) && route.state != TakeState::withdrawn) continue;
       route.frame = convert(route.frame, from, to);
-      if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
     }
   }
 }
@@ -177,12 +238,20 @@ void Translation::translate(pb::Unadopted& node) const {
   };
   renumber(*node.mutable_relocked());
   if (node.has_restore()) renumber(*node.mutable_restore()->mutable_left());
+<<<<<<< HEAD
   const auto renumber_one = [&](auto& each) {
     if (each.destination() < new_destinations_.size())
       each.set_destination(new_destinations_[each.destination()]);
   };
   std::ranges::for_each(*node.mutable_takes(), renumber_one);
   std::ranges::for_each(*node.mutable_relocks(), renumber_one);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+  for (pb::Unadopted::LostTake& take : *node.mutable_takes()) {
+    if (take.destination() < new_destinations_.size())
+      take.set_destination(new_destinations_[take.destination()]);
+  }
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 std::vector<DestinationId> Translation::removed_destinations() const {
@@ -212,12 +281,14 @@ bool Translation::alters_levels(const RouteResult& route) const {
     const auto next = flows_.find(flow);
     return next == flows_.end() ? gone_.contains(flow) : next->second.flow != flow;
   };
-  const auto alters = [&](const LevelChange& change) { return moves(change.from) || moves(change.to); };
+  const auto alters = [&](const LevelChange& change) {
+    return moves(whole_flow(change.from)) || moves(whole_flow(change.to));
+  };
   return std::ranges::any_of(route.levels, alters) || std::ranges::any_of(route.cancelled, alters);
 }
 
 void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const {
-  const Shape& from = route.destination >= new_destinations_.size()
+  const Shape& from = std::cmp_greater_equal(route.destination, before_.destinations_size())
                           ? Shape::default_instance()
                           : before_.shapes(before_.destinations(route.destination).shape());
   const Shape& to =
@@ -236,11 +307,13 @@ void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, Desti
 }
 
 FlowId Translation::translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const {
-  if (const auto next = flows_.find(flow); next != flows_.end()) return next->second.flow;
-  const auto gone = gone_.find(flow);
+  if (const auto next = flows_.find(whole_flow(flow)); next != flows_.end())
+    return with_channels(next->second.flow, channels_of(flow));
+  const auto gone = gone_.find(whole_flow(flow));
   if (gone == gone_.end()) return flow;
   const auto [source, own_level] = gone->second;
-  return former(salvo, own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level));
+  return former(salvo, (own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level)) +
+                           channels_suffix(flow));
 }
 
 }  // namespace fabric::registry

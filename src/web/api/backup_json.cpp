@@ -5,10 +5,19 @@
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
+<<<<<<< HEAD
 #include "control/timing.h"
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+#include "plant/channel_map.h"
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "plant/describe.h"
+<<<<<<< HEAD
 #include "plant/load.h"
 #include "registry/core/strangers.h"
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
@@ -39,7 +48,7 @@ std::string misfit(const Plant& plant, const RouteRequest& route) {
   const Destination& destination = plant.destinations[route.destination];
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     const FlowId flow = route.flows[level];
-    if (flow < kKeepFlow && !can_feed(plant.flows[flow].format, destination.levels[level].format)) {
+    if (flow < kKeepFlow && !can_play(plant, flow, destination.levels[level])) {
       return fmt::format("its {} has another format", destination.levels[level].name);
     }
   }
@@ -55,6 +64,7 @@ std::uint64_t read_lineage(const boost::json::value& value) {
   return lineage;
 }
 
+<<<<<<< HEAD
 // The plant that was backed up, if the backup holds it and it is not the one that runs.
 std::optional<Plant> other_plant_in(const boost::json::object& backup, const Plant& running) {
   const auto* given = backup.if_contains("plant_file");
@@ -111,6 +121,22 @@ void keep_meanings_of_then(const boost::json::object& given, const Plant& then, 
     if (route.flows[i] == kNoFlow)
       route.refusal = fmt::format("\"{}\" sends no {}", source, name.substr(colon + 1));
   }
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+=======
+void write_numbered(JsonText& json, const std::vector<std::string>& names) {
+  json.open('[');
+  for (const std::string& name : names) json.text(name);
+  json.close(']');
+}
+
+std::vector<std::string> read_numbered(const Field& list) {
+  std::vector<std::string> names;
+  list.each([&](const Field& name) { names.emplace_back(name.name()); });
+  list.require(
+      names.size() <= kMaxPanelNumbers && std::set(names.begin(), names.end()).size() == names.size(),
+      fmt::format("at most {} different names", kMaxPanelNumbers));
+  return names;
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
@@ -140,6 +166,12 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
     write_route(json, names, id, status.destination(id).wanted);
   write_locks(json.close(']').key("locks"), names, status);
   write_settings(json.key("settings"), plant, status, settings);
+  if (const registry::NumberedNames& numbered = *status.contents().numbered;
+      !numbered.sources.empty() || !numbered.destinations.empty()) {
+    write_numbered(json.key("panel_numbers").open('{').key("sources"), numbered.sources);
+    write_numbered(json.key("destinations"), numbered.destinations);
+    json.close('}');
+  }
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -181,6 +213,10 @@ Backup read_backup(std::string_view body, const Names& names) {
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
+  if (const auto* given = object->if_contains("panel_numbers")) {
+    const Field numbers(*given, "panel_numbers");
+    backup.rest.numbered = {read_numbered(numbers["sources"]), read_numbered(numbers["destinations"])};
+  }
   return backup;
 }
 
@@ -192,8 +228,8 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     const Destination& destination = names.plant().destinations[id];
     const DestinationStatus seen = status.destination(id);
     // A take that its node has yet to report is undone like any other.
-    const bool unreported =
-        seen.status == Liveness::pending && seen.reason != registry::kEstranged && before[id] != routes[id];
+    const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
+    const bool unreported = follows_log && before[id] != routes[id];
     const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
     const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;

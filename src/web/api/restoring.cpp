@@ -98,7 +98,7 @@ class Restoring {
     do {
       for (const DestinationId id : std::exchange(left, {})) leave(id);
       for (const auto& [id, route] : restored_) {
-        const std::optional<FlowId> spare = first_of(pinned_, route);
+        const std::optional<FlowId> spare = first_of(pinned_, whole_flows(route));
         if (!spare) continue;
         left.push_back(id);
         backup_.skipped.push_back(
@@ -166,7 +166,7 @@ class Restoring {
     for (const Level& level : destination.levels)
       kept_.emplace(plant_.processes[destination.node].name,
                     setting_key::receiver(destination.name, level.name));
-    for (const FlowId flow : held_.routes[id]) keep_stream(flow);
+    for (const FlowId flow : held_.routes[id]) keep_stream(whole_flow(flow));
   }
 
   const Plant& plant_;
@@ -251,7 +251,7 @@ std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapsho
     for (std::size_t level = 0; level < after[id].size(); ++level) {
       const FlowId flow = after[id][level];
       if (!is_flow(flow) || flow == before[id][level]) continue;
-      if (std::string trouble = trouble_with(plant, status, flow); !trouble.empty())
+      if (std::string trouble = trouble_with(plant, status, whole_flow(flow)); !trouble.empty())
         destinations[std::move(trouble)].insert(plant.destinations[id].name);
     }
   }

@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/input_stream.h"
+#include "routing/requests.h"
 #include "web/api/backup_json.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
@@ -106,9 +107,15 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
 void read_and_save(const Front& front, SaveOrder::Place place, SalvoRequest request,
                    std::vector<DestinationId> destinations, const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
+<<<<<<< HEAD
   std::vector<ProcessId> nodes;
   nodes.reserve(destinations.size());
   for (const DestinationId id : destinations) nodes.push_back(front.names->plant().destinations[id].node);
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  const SaveOrder::Task release = front.saves->hold(std::get<ask::Save>(request.intent).name);
+=======
+  const auto release = front.service.hold_save(std::get<ask::Save>(request.intent).name);
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   auto save = [front, request = std::move(request), destinations = std::move(destinations), reply,
                place](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     JsonText json;
@@ -180,7 +187,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
 
 void erase(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string name = name_in(call);
-  SalvoRequest request{.id = checked_id(call.find("id").value_or("")),
+  SalvoRequest request{.id = checked_id(call.find("id").value_or(routing::fresh_id("api"))),
                        .intent = ask::Erase{name},
                        .fingerprint = digest("delete " + name)};
   read_sender(call.request, request);

@@ -3,13 +3,10 @@
 #include "control/timing.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_registry/third_parties.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
-
-constexpr Nanos kLook = 20ms;
-constexpr Nanos kLastAnswer = 1s;        // after its instant
-constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
 constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
@@ -20,10 +17,6 @@ constexpr Nanos kLastRefusal = 500ms;
 constexpr Nanos kLastWord =
     400ms;  // before its frame: until then, a take is kept in case its successor is stopped
 constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
-
-// Together they are shorter than an election and a successor's delivery of a newer take.
-constexpr Nanos kHeardQuorum = 200ms;
-constexpr Nanos kAllowed = 100ms;
 
 // Devices that hang may use up the shared calls, but never another's own.
 constexpr std::size_t kOwnCalls = 8;
@@ -63,18 +56,34 @@ SteadyTime Dispatcher::poll() {
   if (std::exchange(term_, context_.log->applied_term()) != context_.log->applied_term())
     note_change_of_leader();
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
+<<<<<<< HEAD
   const bool has_work = !awaiting.empty() || !strays_.empty();
   if (context_.steady() < next_look_ && has_work) return next_look_;
   next_look_ = context_.steady() + kLook;
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
+  next_look_ = context_.steady() + kLook;
+=======
+  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
+  next_look_ = context_.steady() + timing::kDispatchLook;
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const bool leads = context_.log->leading() && context_.in_service();
   std::erase_if(attempts_, [&](const auto& each) {
     return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
   });
+<<<<<<< HEAD
   if (!has_work || !leads) return SteadyTime::max();
   if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (awaiting.empty() || !leads) return SteadyTime::max();
+  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
+=======
+  if (awaiting.empty() || !leads) return SteadyTime::max();
+  if (!context_.log->has_quorum(context_.now, timing::kHeardQuorum + context_.transit.longest_round_trip()))
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
-  caller_->allow_for(kAllowed);
+  caller_->allow_for(timing::kCallsAllowed);
   stops_.reset();
   for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
   std::erase_if(strays_, [&](const auto& each) {
@@ -173,7 +182,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   const PlantTime now = context_.time();
   const PlantTime held = time_of(routing.delivered());
   const bool overtaken = time_of(order) < held;
-  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + kLook)) return;
+  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + timing::kDispatchLook)) return;
   Attempt& attempt = attempts_[receiver.id()];
   if (attempt.busy && attempt.halt && order.withdrawn() && order.salvo() == attempt.salvo)
     *attempt.halt = true;
@@ -194,12 +203,18 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
   if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
+<<<<<<< HEAD
   // An end that is away counts as a refusal, unless the device may have the take and cut alone.
   const bool is_away = !ledger_.find(receiver.id()) || (!order.own_sender() && !order.sender().empty());
   const bool is_final = is_away && !attempt.may_have_it &&
                         !left_by_leaders_.contains({receiver.id(), order.sender()}) &&
                         is_too_late_to_repeat(order, 0ns) && stops_all(order, {});
   if (is_final || now > time_of(order) + kLastAnswer)
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (now > time_of(order) + kLastAnswer)
+=======
+  if (now > time_of(order) + timing::kLastAnswer)
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
@@ -262,7 +277,8 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   ++calls_to_[servers];
   attempt.busy = true;
   attempt.called = context_.steady();
-  const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
+  const Nanos patience =
+      std::max(time_of(order) + timing::kLastAnswer - context_.time(), timing::kLeastPatience);
   const stored::Order& last = receiver.routing().delivered();
   const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
   const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
@@ -290,7 +306,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   const bool is_final = called.refused && is_too_late_to_repeat(order, context_.steady() - attempt.called) &&
                         stops_all(order, {});
   if (!context_.log->leading() ||
-      (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
+      (called.worth_repeating && !is_final && context_.time() < time_of(order) + timing::kLastAnswer))
     return;
   conclude(order, attempt, called.failure + (attempt.may_have_it ? kMayHaveCut : ""));
 }
@@ -321,7 +337,7 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
 bool Dispatcher::is_too_late_to_repeat(const stored::Order& order, Nanos took) const {
   const auto salvo = context_.state.history().record(order.salvo());
   const Nanos notice = salvo ? time_of(order) - salvo->result.asked : 0ns;
-  const Nanos next_answer = kLook + took + took / 4;  // no device is equally quick each time
+  const Nanos next_answer = timing::kDispatchLook + took + took / 4;  // no device is equally quick each time
   return time_of(order) - context_.time() <=
          std::max(std::min(kLastRefusal, notice / 2), next_answer + time_to_stop());
 }

@@ -46,6 +46,9 @@ set_tests_properties(cli.StalledReader PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FI
 add_test(NAME cli.Measuring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/measuring.py)
 set_tests_properties(cli.Measuring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Restarting COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/restarting.py)
+set_tests_properties(cli.Restarting PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.Status COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
 set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

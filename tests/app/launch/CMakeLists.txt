@@ -18,8 +18,11 @@ add_dependencies(launch_test small_buffers)
 add_test(NAME launch.two_networks
          COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/two_networks.py $<TARGET_FILE:fabric> $<TARGET_FILE:small_buffers>)
 set_tests_properties(launch.two_networks PROPERTIES SKIP_RETURN_CODE 77)
+add_test(NAME launch.kernel_forwarding COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/kernel_forwarding.py)
+set_tests_properties(launch.kernel_forwarding PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 2
+                     ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/bench;FABRIC_BUILD=${PROJECT_BINARY_DIR}")
 
-foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes PowerCut Users Names InputPorts Supervising Commands)
+foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes PowerCut Users Names InputPorts KeptPorts Supervising Commands)
   add_test(NAME launch.SeveralHosts.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/several_hosts.py ${suite})
   set_tests_properties(launch.SeveralHosts.${suite} PROPERTIES TIMEOUT 600
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")

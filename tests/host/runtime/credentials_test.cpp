@@ -51,6 +51,21 @@ TEST_F(WithCredentials, ForgeriesFromANeighboursAddressAreDroppedEvenInsideABatc
   EXPECT_FALSE(b.recorder.next(20ms));
 }
 
+TEST_F(WithCredentials, ForgeriesAreDroppedFromAPipeToo) {
+  options.shared_memory = true;
+  Station b(plant, "b", secured("ours"));
+  Station impostor(plant, "a", options);
+  ASSERT_TRUE(impostor.reaches("pipes", 2));
+  impostor.run([&] {
+    impostor.loop.send_trunk(0, Lane::urgent, {bytes_of(join)});
+    impostor.loop.send_clock(0, bytes_of(std::string(60, '.')), 0);
+    impostor.loop.send_trunk(0, Lane::live, {bytes_of(media)});
+  });
+  EXPECT_EQ(b.next().bytes, media);
+  EXPECT_EQ(b.counter("datagrams_forged"), 2);
+  EXPECT_EQ(b.counter("socket_receives"), 0);
+}
+
 TEST_F(WithCredentials, ControlNeedsTheSamePlantsCertificate) {
   Station replica(plant, "reg1", secured("ours"));
   for (const LoopOptions& wrong : {options, secured("theirs")}) {

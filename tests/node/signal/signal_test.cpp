@@ -34,6 +34,33 @@ void expect_every_byte_checked(Buffer bytes, std::size_t from, const Decode& dec
   }
 }
 
+TEST(TestSignal, ACompressedPictureNamesItselfAndEveryByteCounts) {
+  for (const int kind : {0, 1, 2}) {
+    const Format format{.rate = {50, 1},
+                        .width = 64,
+                        .height = 36,
+                        .interlaced = kind == 2,
+                        .codec = kind == 0 ? Codec::h264 : Codec::jpeg_xs,
+                        .max_bit_rate = 400'000};
+    const auto decode = [&](Bytes bytes) { return lab::decode_coded(bytes, format); };
+    std::set<std::size_t> sizes;
+    for (FrameNumber frame = kFrame; frame < kFrame + 10; ++frame) {
+      Buffer picture(format.max_frame_bytes());
+      picture.resize(generator(format, Signal::test)->picture(frame, kCaptured, picture));
+      sizes.insert(picture.size());
+      const auto reading = decode(picture).value_or(lab::Reading{});
+      EXPECT_EQ(reading.identity, 1U << 8);
+      EXPECT_EQ(reading.position, frame.value);
+      EXPECT_EQ(reading.captured, kCaptured);
+      expect_every_byte_checked(picture, 0, decode);
+      for (std::size_t size = 0; size < picture.size(); ++size)
+        EXPECT_FALSE(decode(Bytes(picture).first(size)));
+    }
+    EXPECT_EQ(sizes.size() > 1, format.codec == Codec::h264);
+    EXPECT_LE(*sizes.rbegin(), format.rated_frame_bytes());
+  }
+}
+
 TEST(TestSignal, APictureNamesItselfAndEveryByteCounts) {
   for (const std::size_t size : {1152, 1445}) {
     Buffer picture(size);

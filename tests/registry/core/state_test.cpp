@@ -71,7 +71,9 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
   edit("ada", ask::Lock{});
   edit("bob", ask::Lock{});
   edit("bob", ask::Save{.name = "wall", .routes = "[]"});
-  edit("bob", ask::Drain{"hub"});
+  ask::Drain drain{"hub"};
+  drain.judged.revision = state.revision();
+  edit("bob", drain);
 
   State copy;
   copy.restore(pieces(state.snapshot()));
@@ -81,6 +83,33 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
   EXPECT_TRUE(copy.drains()->names.contains("hub"));
   EXPECT_EQ(copy.timeline(0).last_salvo, digest("a"));
   EXPECT_TRUE(std::ranges::equal(copy.timeline(0).before_last, plant.destinations[0].first_route));
+}
+
+TEST_F(Stored, ACutAfterAnUnconfirmedTakeIsFromWhatItsNodeStates) {
+  for (const bool stated : {true, false}) {
+    const std::string id = stated ? "stated" : "silent";
+    fired_salvo("before " + id, 0);
+    pb::Entry entry;
+    pb::SettleEntry& settle = *entry.mutable_settle();
+    for (const SourceId source : {1, 2}) {
+      salvo(source == 1 ? "overtaken by " + id : id, 0, source);
+      settle.add_destinations(0);
+      settle.add_entries(state.revision());
+    }
+    settle.add_reported(0);
+    settle.add_reports()->set_state(static_cast<std::uint32_t>(TakeState::unknown));
+    if (stated) {
+      settle.add_reported(1);
+      pb::TakeReport& cut = *settle.add_reports();
+      cut.set_state(static_cast<std::uint32_t>(TakeState::cut));
+      cut.set_frame(100);
+      append_flows(*cut.mutable_from(), plant.sources[0].flows);
+      append_flows(*cut.mutable_to(), plant.sources[2].flows);
+    }
+    apply(entry);
+    EXPECT_EQ(state.history().record(digest(id))->result.routes.at(0).levels.at(0).from,
+              stated ? plant.sources[0].flows[0] : kKeepFlow);
+  }
 }
 
 TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
@@ -376,8 +405,9 @@ TEST_F(Stored, TheRecordKeepsTheNamesOfWhatIsRemovedAndNeverSaysThatItsWaitingTa
     if (running) {
       encode({.id = "apply", .outcome = Outcome::accepted, .verb = Verb::new_edition},
              *entry.mutable_salvo()->mutable_result());
-      encode(Intent(ask::NewEdition{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()}),
-             *entry.mutable_salvo()->mutable_intent());
+      ask::NewEdition edition{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()};
+      edition.judged.revision = copy.revision();
+      encode(Intent(edition), *entry.mutable_salvo()->mutable_intent());
       entry.mutable_salvo()->set_force(true);
       entry.mutable_salvo()->set_binds_from(epoch_ns(PlantTime{1h}));
     } else {

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <regex>
 
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -71,6 +72,28 @@ TEST_F(Life, ButItDoesOnOneThatItHadCutWhileTheDisksAreTooSlowToRecordThat) {
   sim.start(process("out1"));
   for (int look = 0; look < 250; ++look, run(20ms)) ASSERT_NE(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_F(Life, KnownIssueALockStopsATakeForADeadNodeThoughTheLeaderHasRestartedSince) {
+  const KnownIssue issue("it aired through the lock");
+  const ProcessId node = process("out1");
+  sim.kill(node, false);
+  take("cam3");
+  run(1s);
+  for (const ProcessId replica : plant.replicas) {  // in turn, so that there is always a quorum
+    sim.kill(replica, false);
+    run(1s);
+    sim.start(replica);
+    run(1s);
+  }
+  const SalvoRequest request = lock("bob", "mon1");
+  post(request);
+  run(3s);
+  sim.start(node);
+  run(3s);
+  ASSERT_EQ(lookup(request.id)->outcome, Outcome::accepted);
+  EXPECT_NE(playing("mon1"), "cam3 cam3") << "it aired through the lock";
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
 TEST_F(Life, AStoppedTakeOutlastsTheLeader) {
@@ -177,7 +200,7 @@ TEST_F(Life, ALockOrCancelNeverSplitsAnAllOrNothingSalvo) {
 }
 
 TEST_F(Life, ALockStopsOnlyItsOwnTakeOfAnAllOrNothingSalvoThatIsOnAir) {
-  cut_off("out2");
+  cut_off_but_for_arming("out2");
   SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("far1", "cam2"), route("far2", "cam2")});
   salvo.require_all = true;
   submit(salvo);

@@ -96,6 +96,13 @@ TEST(ReadSalvo, ReadsEveryOption) {
   EXPECT_EQ(request.routes[1].refusal, "");
 }
 
+TEST(ReadSalvo, GivesAFreshIdToEachRequestThatHasNone) {
+  const std::string body = R"({"routes": [{"destination": "mon1", "source": "cam1"}]})";
+  const std::string id = read_salvo(body, names()).id;
+  EXPECT_EQ(checked_id(id), id);
+  EXPECT_NE(read_salvo(body, names()).id, id);
+}
+
 TEST(ReadSalvo, RefusesAWholeRequestOfTheWrongShape) {
   const std::string good = R"({"destination": "mon1", "source": "cam1"})";
   const std::pair<std::string, std::string> cases[] = {
@@ -105,7 +112,7 @@ TEST(ReadSalvo, RefusesAWholeRequestOfTheWrongShape) {
       {"{\"id\": \"\xFF\"}", "malformed JSON"},
       {std::string(100'000, '['), "nested more than 16"},
       {"[]", "must be an object, not an array"},
-      {R"({"routes": [)" + good + "]}", R"("id" is missing)"},
+      {R"({"id": "", "routes": [)" + good + "]}", "1 to 128 bytes"},
       {R"({"id": "a"})", R"("routes" is missing)"},
       {R"({"id": 7})", R"("id" must be a string, not a number)"},
       {R"({"id": "a\nb"})", "control characters"},
@@ -168,7 +175,7 @@ TEST(Names, SuggestsAsNearANameAsAFullSearchOfALargePlant) {
 }
 
 TEST(NameIndex, FindsANameHoweverEitherSideStoresItsAccents) {
-  const NameIndex::Ids ids{{"r\u00E9gie", 0}, {"Bu\u0308hne", 1}};
+  const NameIds ids{{"r\u00E9gie", 0}, {"Bu\u0308hne", 1}};
   const NameIndex index("destination", ids);
   EXPECT_EQ(index.find("re\u0301gie"), 0U);
   EXPECT_EQ(index.find("B\u00DCHNE"), 1U);

@@ -7,6 +7,10 @@ foreach(suite Changes Credentials)
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
 
+add_test(NAME editions.EndToEnd.Offsets COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/offsets.py)
+set_tests_properties(editions.EndToEnd.Offsets PROPERTIES TIMEOUT 300
+  ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+
 foreach(suite Replicas Secrets)
   add_test(NAME editions.EndToEnd.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/replacing.py ${suite})
   set_tests_properties(editions.EndToEnd.${suite} PROPERTIES TIMEOUT 300

@@ -1,4 +1,4 @@
-// A destination with another link offset or format is removed and added. It is still the same output to its
+// A destination with other planes or formats is removed and added. It is still the same output to its
 // users.
 #include "tests/web/editions/apply.h"
 
@@ -31,7 +31,7 @@ TEST_F(ReplacedDestination, OneThatWasTakenOffAirStaysOffAndKeepsItsRecord) {
   await(send(leader(), "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
   run(2s);
   const json::value before = get("/api/v1/as-run?destination=pgm");
-  ASSERT_EQ(apply({{"60ms", "130ms"}}), "\"accepted\"");
+  ASSERT_EQ(apply({{"route =", "plane = 'red', route ="}}), "\"accepted\"");
   run(3s);
   EXPECT_EQ(shown("pgm"), "idle null");
   EXPECT_EQ(get("/api/v1/as-run?destination=pgm"), before);
@@ -40,7 +40,7 @@ TEST_F(ReplacedDestination, OneThatWasTakenOffAirStaysOffAndKeepsItsRecord) {
 TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
   await(take(leader(), "pgm", "cam2"));
   run(1s);
-  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  ASSERT_EQ(apply({{"route =", "plane = 'red', route ="}}, {{"force", true}}), "\"accepted\"");
   run(3s);
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
   EXPECT_THAT(logged(),

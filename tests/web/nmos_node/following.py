@@ -127,6 +127,7 @@ class Restoring(WithBox, Keeping):
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
+        registration = request("GET", f"{self.plant.url}/x-nmos/query/v1.3/senders/{first}")[1]
         with tone(0x11, leg):
             self.take("speaker", "guest1")
             backup = self.backup()
@@ -140,12 +141,25 @@ class Restoring(WithBox, Keeping):
             self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
+<<<<<<< HEAD
 
 
 class RestoredDevice(Restoring):
     def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
         self.restore_under_a_later_device()
         with tone(0x11, self.legs["/A"]):
+||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+        with tone(0x11, leg):
+=======
+        with tone(0x22, leg):  # from a new port
+            heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
+        self.assertNotIn({0x22}, map(set, heard))
+        self.node, self.owner = self.add_device(self.box)
+        again = {"type": "sender", "data": registration | {"device_id": self.owner}}
+        status, _ = request("POST", f"{self.plant.url}/x-nmos/registration/v1.3/resource", again)
+        self.assertEqual(status, 201)
+        with tone(0x11, leg):
+>>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
             self.hear(0x11)
 
 
@@ -169,6 +183,12 @@ class RestoredAndRestarted(RestoredDevice):
         self.replace_node()
 
     def replace_node(self) -> None:
+        self.restart("out")
+
+
+class RestoredAndForgotten(RestoredAndRestarted):
+    def replace_node(self) -> None:
+        (self.plant.dir / "senders/out").unlink()
         self.restart("out")
 
 

@@ -1,0 +1,25 @@
+// Makes the entries that name no frame: locks, saved salvos, drains and changes to the plant.
+#pragma once
+
+#include "registry/core/proposals.h"
+#include "registry/core/request_queue.h"
+#include "registry/planning/under_way.h"
+
+namespace fabric::registry {
+
+class EditProposer {
+ public:
+  EditProposer(Context& context, UnderWay& under_way, CutScheduler& frames, Proposals& proposals)
+      : context_(context), under_way_(under_way), frames_(frames), proposals_(proposals) {}
+
+  // Proposes it, and calls `settled` as Proposals does. Or says what it must wait for, if it has routes.
+  std::optional<Wait> consider(const ForwardedRequest& forwarded, std::function<void()> settled);
+
+ private:
+  Context& context_;
+  UnderWay& under_way_;
+  CutScheduler& frames_;
+  Proposals& proposals_;
+};
+
+}  // namespace fabric::registry
