@@ -16,13 +16,7 @@ function(failing_drills folder kind)
     cmake_path(GET drill STEM name)
     file(STRINGS ${drill} expected REGEX "^# Expected: ")
     string(REPLACE "# Expected: " "" expected ${expected})
-<<<<<<< HEAD
-    add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
-=======
     add_test(NAME drills.${kind}.${name} COMMAND ${here}/must_show.sh "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   endforeach()
 endfunction()
 failing_drills(known KnownIssue)  # bugs that are still open
@@ -56,12 +50,9 @@ add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000000 --s
 add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)
 add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000000000 --seeds 12 --jobs 1 --theme kept-editions)
-<<<<<<< HEAD
 add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
 add_test(NAME drills.search-disks COMMAND fabric-lab search --first 900000000000 --seeds 24 --jobs 1 --theme bad-disks power-cuts full-restore)
 add_test(NAME drills.search-long-history COMMAND fabric-lab search --first 900000000000 --seeds 2 --jobs 1 --theme long-history)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 add_test(NAME drills.search-weather COMMAND fabric-lab search --first 10000000000 --seeds 30 --jobs 1 --theme host-stalls burst-loss narrow-link)
 add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 20000000000 --seeds 30 --jobs 1 --theme offset-changes)
 add_test(NAME drills.search-channels COMMAND fabric-lab search --first 70000000000 --seeds 60 --jobs 1)
@@ -77,7 +68,6 @@ foreach(name lossy-long-link lossy-planes slow-room stalling-nodes)
 endforeach()
 add_test(NAME drills.KnownIssue.slow-venues
          COMMAND ${must_fail} "limit[^\n]*take_ms.salvo" $<TARGET_FILE:fabric-lab> drill slow-venues --simulate --seconds 24)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
