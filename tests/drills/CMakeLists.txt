@@ -16,7 +16,7 @@ function(failing_drills folder kind)
     cmake_path(GET drill STEM name)
     file(STRINGS ${drill} expected REGEX "^# Expected: ")
     string(REPLACE "# Expected: " "" expected ${expected})
-    add_test(NAME drills.${kind}.${name} COMMAND ${here}/must_show.sh "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
+    add_test(NAME drills.${kind}.${name} COMMAND ${must_fail} "${expected}" $<TARGET_FILE:fabric-lab> drill ${drill} --simulate)
   endforeach()
 endfunction()
 failing_drills(known KnownIssue)  # bugs that are still open
