@@ -192,42 +192,10 @@ FlowId Admission::add_fetches(PlaneSet late, Fetch& all) const {
 }
 
 bool Admission::is_in_time(const Destination& destination, Nanos leeway) const {
-<<<<<<< HEAD
   std::vector<Transits> route;
   route.reserve(transits_.size());
   for (const Transits& measured : transits_) route.push_back(eased(paths_, destination, measured, leeway));
   return !readiness(plant_, destination, route).unmet;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::vector<Transits> eased;
-  for (const Transits& measured : transits_) {
-    Transits& transits = eased.emplace_back(Transits{.flow = measured.flow});
-    for (const Plane plane : kPlanes) {
-      if (!measured.in_plane[static_cast<int>(plane)]) continue;
-      const Lean lean{paths_.lean(paths_.origin(measured.flow)).captures_late,
-                      paths_.lean(destination.node).outputs_early};
-      Nanos saved = std::min(lean.captures_late, leeway) + std::min(lean.outputs_early, leeway);
-      for (const Port& port : paths_.path(destination.node, measured.flow, plane))
-        saved += std::clamp(port.deviation - paths_.measurements().spared[paths_.way_in(port)], 0ns, leeway);
-      transits.in_plane[static_cast<int>(plane)] = *measured.in_plane[static_cast<int>(plane)] - saved;
-    }
-  }
-  return !readiness(plant_, destination, eased).unmet;
-=======
-  std::vector<Transits> eased;
-  for (const Transits& measured : transits_) {
-    Transits& transits = eased.emplace_back(Transits{.flow = measured.flow});
-    for (const Plane plane : kPlanes) {
-      if (!measured.in_plane[static_cast<int>(plane)]) continue;
-      const Lean lean{paths_.lean(paths_.origin(measured.flow)).captures_late,
-                      paths_.lean(destination.node).outputs_early};
-      Nanos saved = std::min(lean.captures_late, leeway) + std::min(lean.outputs_early, leeway);
-      for (const Port& port : paths_.path(destination.node, measured.flow, plane))
-        saved += std::min(abs(paths_.figures_in(port).excess), leeway);
-      transits.in_plane[static_cast<int>(plane)] = *measured.in_plane[static_cast<int>(plane)] - saved;
-    }
-  }
-  return !readiness(plant_, destination, eased).unmet;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 Admitted Admission::check(DestinationId id, const Route& route) {

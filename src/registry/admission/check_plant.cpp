@@ -36,12 +36,8 @@ class Checker {
     });
     check_all_paths();
     check_reaches();
-<<<<<<< HEAD
     check_lip_sync();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     std::ranges::move(first_routes.get(), std::back_inserter(findings_));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     std::ranges::stable_sort(findings_, {}, &Finding::kind);
     return std::move(findings_);
   }

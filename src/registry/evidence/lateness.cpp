@@ -55,12 +55,8 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
       length > timing::kShortestHoldUp && length < timing::kLongestHoldUp)
     node.hold_ups.push_back({now, length});
   node.write_ahead = std::max(believable(report.write_ahead()), 0ns);
-<<<<<<< HEAD
   node.loses_packets = report.loses_packets();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   if (now < node.outdated_until) return;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   for (const pb::Arrival& arrival : report.arrivals()) {
     const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);
     note(now, from, Step::entry, routes, decode_time(arrival.entry_at()), believable(arrival.entry_late()));

@@ -83,12 +83,8 @@ class Lateness {
     SteadyTime outdated_until;        // its reports may be of salvos that were planned for a shorter one
     std::array<Nanos, 3> delays{};    // beyond that, in its last reports
     Nanos write_ahead = kWriteAhead;
-<<<<<<< HEAD
     bool loses_packets = false;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     boost::circular_buffer<HoldUp> hold_ups{16};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
 

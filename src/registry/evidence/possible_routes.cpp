@@ -17,9 +17,7 @@ std::vector<Flows> PossibleRoutes::strays(PlantTime by) const {
     flows.resize(timeline.base.size(), kKeepFlow);
     std::ranges::replace_if(
         flows,
-        [&](FlowId flow) {
-          return is_flow(flow) && (flow >= plant.flows.size() || plant.flows[flow].removed);
-        },
+        [&](FlowId flow) { return is_flow(flow) && (!plant.has_flow(flow) || plant.flows[flow].removed); },
         kNoFlow);
   }
   return routes;

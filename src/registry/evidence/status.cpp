@@ -53,37 +53,20 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
   std::ranges::sort(unprotected_);
 }
 
-<<<<<<< HEAD
 Nanos StatusSnapshot::bound_by(ProcessId node, Plane plane) const {
   return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)] : 0ns;
 }
 
-bool StatusSnapshot::would_mute_alone(std::span<const FlowId> route, Plane plane) const {
-  return has_clocks_too_wide(plant_, route, [&](ProcessId node) { return bound_by(node, plane); });
+bool StatusSnapshot::would_mute_alone(const Destination& spec, std::span<const FlowId> route,
+                                      Plane plane) const {
+  return has_clocks_too_wide(plant_, route, spec.tolerance,
+                             [&](ProcessId node) { return bound_by(node, plane); });
 }
 
-Protection StatusSnapshot::protection_of(const Observation& seen) const {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Protection StatusSnapshot::protection_of(const Observation& seen) const {
-=======
 Protection StatusSnapshot::protection_of(const Destination& spec, const Observation& seen) const {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
-<<<<<<< HEAD
-    return would_mute_alone({seen.active.data(), seen.active.size()}, plane);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    return has_clocks_too_wide(plant_, {seen.active.data(), seen.active.size()}, [&](ProcessId node) {
-      return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
-                                            : 0ns;
-    });
-=======
-    return has_clocks_too_wide(
-        plant_, {seen.active.data(), seen.active.size()}, spec.tolerance, [&](ProcessId node) {
-          return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)]
-                                                : 0ns;
-        });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    return would_mute_alone(spec, {seen.active.data(), seen.active.size()}, plane);
   };
   if (seen.protection != Protection::both) return seen.protection;
   return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)

@@ -9,12 +9,8 @@
 #include "base/media/mark.h"
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
-<<<<<<< HEAD
-#include "registry/evidence/possible_routes.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "registry/evidence/lamps.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+#include "registry/evidence/possible_routes.h"
 #include "registry/state/state.h"
 
 namespace fabric {
@@ -130,19 +126,13 @@ class StatusSnapshot {
     Measurements measured;
     std::vector<Nanos> stalls;  // by process, or none: the longest that each keeps having
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
-<<<<<<< HEAD
     std::vector<ProcessId> unadopted;  // the nodes of that standing
-    bool overtaken = false;            // by a later edition of the plant
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    bool overtaken = false;  // by a later edition of the plant
-=======
     std::shared_ptr<const registry::NumberedNames> numbered = std::make_shared<registry::NumberedNames>();
     std::shared_ptr<const registry::PanelNumbers> numbers;  // null in a plant with neither panels nor tally
     std::shared_ptr<const SourceLamps> lamps = std::make_shared<SourceLamps>();
     bool has_stored_lamps = false;  // those include what the log holds
     std::uint64_t news = 0;         // for Registry::await_news
     bool overtaken = false;         // by a later edition of the plant
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   };
 
   StatusSnapshot(const Plant& plant, Contents contents);
@@ -161,15 +151,9 @@ class StatusSnapshot {
     return {plant_, id, later, contents_.takes, *contents_.observations[id]};
   }
   Presence flow(FlowId flow) const;
-<<<<<<< HEAD
-  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
-  Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one
-  bool would_mute_alone(std::span<const FlowId> route, Plane plane) const;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
-=======
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, whole_flow(flow)); }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one
+  bool would_mute_alone(const Destination& spec, std::span<const FlowId> route, Plane plane) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   bool can_store(ProcessId replica) const { return contents_.latest[replica].stored.has_value(); }

@@ -95,20 +95,9 @@ bool is_resting(const Context& context, FlowId flow) {
 }
 
 // Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.
-<<<<<<< HEAD
 Nanos time_to_wake(const Context& context, FlowId flow, Rate rate) {
-  constexpr Nanos kToJoin = 100ms;
-  return timing::kReportPeriod + kToJoin + 3 * frame_period(rate) + time_to_fill(context, flow);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination) {
-  constexpr Nanos kToJoin = 100ms;
-  return timing::kReportPeriod + kToJoin + 3 * frame_period(destination.rate) + time_to_fill(context, flow) +
-         destination.link_offset;
-=======
-Nanos time_to_wake(const Context& context, FlowId flow, const Destination& destination) {
-  return timing::kReportPeriod + timing::kTimeToJoinGroup + 3 * frame_period(destination.rate) +
-         time_to_fill(context, flow) + destination.times().longest_from(context.time());
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  return timing::kReportPeriod + timing::kTimeToJoinGroup + 3 * frame_period(rate) +
+         time_to_fill(context, flow);
 }
 
 Nanos time_to_fill(const Context& context, FlowId spare) {

@@ -105,19 +105,10 @@ Hinted Publisher::send_hints(SalvoKey key, const SalvoRequest& request, const Pl
     for (std::uint32_t i : group) add_route(hint, request.routes[i]);
     context_.channel.send(node, message);
   });
-<<<<<<< HEAD
   // From its election on: it hints what it holds a round trip before it can plan, and then counts on those.
   if (several && context_.log->leader() == context_.self && !plan.seconding)
     tell_followers(message, request, plan);
-  return sure ? std::optional(hinted) : std::nullopt;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (several && context_.log->leading() && !plan.seconding) tell_followers(message, request, plan);
-  return sure ? std::optional(hinted) : std::nullopt;
-=======
-  if (several && context_.log->leader() == context_.self && !plan.seconding)
-    tell_followers(message, request, plan);
   return hinted;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // A leader cannot tell how long it was held up before its hints left, so its followers time this word. Each

@@ -207,29 +207,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   };
   claim(timeline.base);
   for (const Take& take : timeline.takes) claim(take.flows);
-<<<<<<< HEAD
   const PossibleRoutes possible{plant_, destination, timeline, evidence_.takes(),
                                 *evidence_.observation(destination)};
   for (const Flows& flows : possible.strays()) claim(flows);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
-  Flows astray;
-  for (const Withdrawal& each : timeline.withdrawn)
-    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
-  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
-  for (const FlowId flow : astray) {
-    if (flow < plant_.flows.size() && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
-  }
-=======
-  // Its node may yet fire a withdrawn take, and then plays that until it is put back.
-  Flows astray;
-  for (const Withdrawal& each : timeline.withdrawn)
-    astray.insert(astray.end(), each.flows.begin(), each.flows.end());
-  if (is_astray(destination)) astray.insert(astray.end(), reported.begin(), reported.end());
-  for (const FlowId flow : whole_flows(astray)) {
-    if (plant_.has_flow(flow) && !plant_.flows[flow].removed) claims.push_back({flow, plays(flow)});
-  }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
   replace_claims(destination, claims);

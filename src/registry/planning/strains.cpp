@@ -34,6 +34,7 @@ std::optional<ProcessId> saturated_on_way(Context& context, DestinationId id, Fl
 std::string check_strain(Context& context, const RouteRequest& route, PlantTime instant, bool armed) {
   const Paths& paths = context.transit.paths();
   if (paths.crowded().empty() || instant > context.time() + timing::kStrainLasts) return {};
+  if (std::ranges::none_of(route.flows, is_flow)) return {};  // one that only disconnects relieves the node
   // A take away from an absent source brings programme back.
   const Observation& seen = *context.evidence.observation(route.destination);
   if (std::ranges::any_of(seen.active,
