@@ -23,11 +23,13 @@ bool is_from_a_browser(std::string_view opening) {
 }
 
 SalvoRequest request_for(const Order& order, const Matrix& matrix) {
-  SalvoRequest request{.id = routing::fresh_id("panel"),
-                       .who = order.who,
-                       .intent = order.intent,
-                       .override_locks = order.override_locks,
-                       .edition = matrix.plant().edition.number()};
+  SalvoRequest request{
+      .id = routing::fresh_id("panel"),
+      .who = order.who,
+      .intent = order.intent,
+      .override_locks = order.override_locks,
+      .edition = matrix.plant().edition.number(),
+      .patience = {.age = [came = order.came.value()] { return Time::clock::now() - came; }}};
   if (verb_of(order.intent) == Verb::take) {
     request.routes = matrix.routes_for(order.connects);
     return request;
@@ -41,17 +43,29 @@ SalvoRequest request_for(const Order& order, const Matrix& matrix) {
 
 }  // namespace
 
-Connection::Connection(Surroundings with, asio::ip::tcp::socket socket, std::unique_ptr<Session> session)
-    : with_(with), socket_(std::move(socket)), quiet_(socket_.get_executor()), session_(std::move(session)) {
+Connection::Connection(Surroundings with, asio::ip::tcp::socket socket, std::unique_ptr<Session> session,
+                       Time absent_at)
+    : with_(with),
+      socket_(std::move(socket)),
+      quiet_(socket_.get_executor()),
+      session_(std::move(session)),
+      arrivals_(absent_at) {
   error_code gone;  // the first read will say so
   socket_.set_option(asio::ip::tcp::no_delay(true), gone);
   socket_.set_option(asio::socket_base::keep_alive(true), gone);
+  look_at_socket();
+}
+
+void Connection::look_at_socket() {
+  const Time before = Time::clock::now();  // since the process may be frozen between the two
+  error_code gone;
+  const std::size_t waiting = socket_.available(gone);
+  if (!gone) arrivals_.look(before, unread_.size() + waiting);
 }
 
 void Connection::tell(Bulletin& bulletin) {
   session_->tell(bulletin);
-  if (bulletin.changes.names && for_next_edition_ && Time::clock::now() < given_up_at_)
-    submit(*std::move(for_next_edition_));
+  if (bulletin.changes.names && for_next_edition_) submit(*std::move(for_next_edition_));
   empty_outbox();
 }
 
@@ -76,9 +90,25 @@ void Connection::proceed() {
 
 void Connection::read_messages() {
   if (unread_.empty()) return;
-  for (int turn = 0; turn < kMessagesInATurn && !unread_.empty() && !is_ahead(); ++turn)
-    unread_.remove_prefix(session_->read(last_heard_, unread_));
+  for (int turn = 0; turn < kMessagesInATurn && !unread_.empty() && !is_ahead(); ++turn) {
+    const bool was_gathering = session_->is_gathering();
+    const std::size_t taken = session_->read(last_heard_, unread_);
+    unread_.remove_prefix(taken);
+    const Time came = arrivals_.read(taken);
+    if (!was_gathering) order_began_ = came;
+    if (date_orders()) order_began_ = came;  // the message that ends one press may begin the next
+  }
   wait_for_quiet();
+}
+
+// Returns whether any was new.
+bool Connection::date_orders() {
+  bool any = false;
+  for (Order& order : session_->outbox.orders) {
+    any = any || !order.came;
+    order.came = order.came.value_or(order_began_);
+  }
+  return any;
 }
 
 // A press is not over while more of it waits to be read, however long this thread was held up.
@@ -116,6 +146,7 @@ void Connection::receive() {
 
 void Connection::empty_outbox() {
   Outbox& outbox = session_->outbox;
+  date_orders();
   for (Order& order : std::exchange(outbox.orders, {})) submit(std::move(order));
   if (!is_open()) return;
   if (outbox.hang_up) return drop("its message has no end");
@@ -143,7 +174,9 @@ void Connection::submit(Order order) {
       if (const auto self = weak.lock()) self->on_answer(std::move(order), edition, turn, *result);
     });
   };
-  if (request.routes.empty()) return done(std::make_shared<const SalvoResult>());
+  // An operator whose press was held up for so long has moved on, and may have taken something else.
+  if (request.routes.empty() || request.patience.left() <= 0ns)
+    return done(std::make_shared<const SalvoResult>());
   with_.service.submit(std::move(request), std::move(done));
 }
 
@@ -154,7 +187,6 @@ void Connection::on_answer(Order order, std::uint32_t edition, std::uint64_t tur
   if (result.stale && turn == orders_) {
     if (edition == with_.matrix.plant().edition.number()) {
       for_next_edition_ = std::move(order);
-      given_up_at_ = Time::clock::now() + timing::kRequestLife;
     } else {
       submit(std::move(order));
     }

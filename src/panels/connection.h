@@ -4,6 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "panels/arrivals.h"
 #include "panels/session.h"
 #include "routing/service.h"
 
@@ -18,9 +19,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Counts& counts;
   };
 
-  Connection(Surroundings with, boost::asio::ip::tcp::socket socket, std::unique_ptr<Session> session);
+  // The client had not called by `absent_at`.
+  Connection(Surroundings with, boost::asio::ip::tcp::socket socket, std::unique_ptr<Session> session,
+             Time absent_at);
 
   void start() { proceed(); }
+  void look_at_socket();  // every kBetweenLooks
   void tell(Bulletin& bulletin);
   void drop(std::string_view cause);
 
@@ -30,6 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void proceed();
   void read_messages();
+  bool date_orders();
   void receive();
   void wait_for_quiet();
   void empty_outbox();
@@ -49,11 +54,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool receiving_ = false;  // or waiting for its next turn
   bool has_spoken_ = false;
   Time last_heard_ = Time::clock::now();
+  Arrivals arrivals_;
+  Time order_began_;  // the earliest that the session's next order can have begun to come
 
   std::uint64_t orders_ = 0;
   std::size_t unanswered_ = 0;
   std::optional<Order> for_next_edition_;
-  Time given_up_at_;  // when that would come too late to be what the operator meant
 };
 
 }  // namespace fabric::panels

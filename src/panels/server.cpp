@@ -1,6 +1,7 @@
 #include "panels/server.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/udp.hpp>
@@ -51,6 +52,7 @@ class Server::Sockets {
       runtime::run_in_turn();  // a client that floods it must not take the CPU from the registry
       runtime::run_promptly();
     });
+    asio::post(worker_.context(), [this] { look_at_sockets(); });
     await_news(0);
   }
   ~Sockets() { worker_.stop(); }
@@ -62,6 +64,7 @@ class Server::Sockets {
     Protocol protocol;
     tcp::acceptor acceptor;
     asio::steady_timer pause{acceptor.get_executor()};
+    Time empty_at = Time::clock::now();  // when its queue was last seen to be
   };
   struct Client {
     Protocol protocol;
@@ -77,6 +80,17 @@ class Server::Sockets {
   } catch (const boost::system::system_error& error) {
     throw std::system_error(
         error.code(), fmt::format("cannot listen for panels or tally on {}:{}", address, port.value_or(0)));
+  }
+
+  void look_at_sockets() {
+    for (Listener& listener : listeners_) {
+      const Time before = Time::clock::now();
+      pollfd queue{.fd = listener.acceptor.native_handle(), .events = POLLIN};
+      if (::poll(&queue, 1, 0) == 0) listener.empty_at = before;
+    }
+    for (const Client& client : clients_) client.connection->look_at_socket();
+    next_look_.expires_after(kBetweenLooks);
+    next_look_.async_wait([this](error_code) { look_at_sockets(); });
   }
 
   void await_news(std::uint64_t seen) {
@@ -136,13 +150,13 @@ class Server::Sockets {
 
   void accept(Listener& listener) {
     listener.acceptor.async_accept([this, &listener](error_code error, tcp::socket socket) {
-      if (!error) greet(listener.protocol, std::move(socket));
+      if (!error) greet(listener.protocol, std::move(socket), listener.empty_at);
       listener.pause.expires_after(error ? kAcceptPause : 0ns);
       listener.pause.async_wait([this, &listener](error_code) { accept(listener); });
     });
   }
 
-  void greet(Protocol protocol, tcp::socket socket) {
+  void greet(Protocol protocol, tcp::socket socket, Time absent_at) {
     error_code gone;
     const asio::ip::address peer = socket.remote_endpoint(gone).address();
     if (gone || !admits(protocol, peer.to_v4().to_uint())) return;
@@ -155,8 +169,9 @@ class Server::Sockets {
       session = std::make_unique<VideohubSession>(*matrix_, counts_, peer.to_string());
     if (protocol == Protocol::tsl)
       session = std::make_unique<TallySession>(std::bind_front(&Sockets::on_tally, this));
-    const auto connection = std::make_shared<Connection>(
-        Connection::Surroundings{service_, *matrix_, counts_}, std::move(socket), std::move(session));
+    const auto connection =
+        std::make_shared<Connection>(Connection::Surroundings{service_, *matrix_, counts_}, std::move(socket),
+                                     std::move(session), absent_at);
     clients_.push_back({protocol, peer.to_v4().to_uint(), connection});
     connection->start();
   }
@@ -216,6 +231,7 @@ class Server::Sockets {
   std::unique_ptr<Matrix> matrix_;
   runtime::Worker worker_{"panels"};
   asio::steady_timer rest_{worker_.context()};
+  asio::steady_timer next_look_{worker_.context()};
   std::list<Listener> listeners_;
   std::vector<Client> clients_;
 

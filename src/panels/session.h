@@ -29,6 +29,7 @@ struct Order {
   std::vector<Connect> connects;  // only a take reads more than their destinations
   std::string who;
   bool override_locks = false;
+  std::optional<Time> came;                        // at the earliest; its connection fills this in
   std::function<void(const Accepted&)> on_answer;  // not called once the session has ended
 };
 
@@ -52,6 +53,9 @@ class Session {
   // Reads up to the end of one message, since each may have a long answer. Returns how many bytes it took.
   virtual std::size_t read(Time now, std::string_view bytes) = 0;
   virtual void tell(Bulletin& /*bulletin*/) {}
+
+  // Whether it has read the beginning of an order that is not yet in the outbox.
+  virtual bool is_gathering() const { return false; }
 
   // Call it when the client has been read to its end. Returns when to call it again.
   virtual Time on_quiet(Time /*now*/) { return Time::max(); }

@@ -14,6 +14,7 @@ class Swp08Session final : public Session {
 
   std::size_t read(Time now, std::string_view bytes) override;
   void tell(Bulletin& bulletin) override;
+  bool is_gathering() const override { return press_.due() != Time::max(); }
   Time on_quiet(Time now) override;
 
  private:

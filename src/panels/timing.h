@@ -28,6 +28,10 @@ inline constexpr Nanos kBetweenBulletins = 2ms;
 inline constexpr Nanos kTallyRepeat = 1s;
 inline constexpr Nanos kBetweenRepeats = 1ms;
 
+// Each socket is looked at this often, so a press seems older than it is by this at most. That is a small
+// part of a request's life.
+inline constexpr Nanos kBetweenLooks = 100ms;
+
 // After a failure to accept, such as for want of descriptors, trying again at once would only spin.
 inline constexpr Nanos kAcceptPause = 100ms;
 

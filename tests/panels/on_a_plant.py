@@ -1,8 +1,12 @@
 """Panels and tally through real sockets, on a plant of real processes."""
 import json
+import os
+import re
 import select
+import signal
 import socket
 import tempfile
+import time
 import unittest
 from contextlib import closing, suppress
 from pathlib import Path
@@ -13,6 +17,11 @@ from running_plant import PLANT_FILE, RunningPlant, wait_until
 
 ROUTING, LOCKS = "VIDEO OUTPUT ROUTING:", "VIDEO OUTPUT LOCKS:"
 LEFT_RED, RIGHT_GREEN = 0x10, 0x02
+REQUEST_LIFE_S = 2.5
+
+
+def is_stopped(pid: int) -> bool:
+    return all("T (stopped)" in thread.read_text() for thread in Path(f"/proc/{pid}/task").glob("*/status"))
 
 
 class WithPanels(unittest.TestCase):
@@ -64,6 +73,31 @@ class Protocols(WithPanels):
         self.plant.wait_for("mon1", video="cam1", audio="cam2")
         self.swp08().send(connect(0, 0, 2))
         self.plant.wait_for("mon1", video="cam3", audio="cam2")
+
+    def test_a_press_that_waited_out_a_frozen_replica_is_dropped_though_pings_follow_it(self) -> None:
+        panel, hub = self.swp08(), self.videohub()
+        hub.until("END PRELUDE:")
+        before = self.plant.wanted()
+        frozen = self.plant.processes["reg1"]["pid"]
+        os.kill(frozen, signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_stopped(frozen), "the replica is frozen")
+            panel.send(*(connect(level, 1, 2) for level in range(3)))
+            hub.send(ROUTING, "0 3")
+            newcomer = self.videohub()
+            newcomer.send(ROUTING, "2 3")
+            time.sleep(REQUEST_LIFE_S)
+            hub.send("PING:")
+        finally:
+            os.kill(frozen, signal.SIGCONT)
+        wait_until(
+            lambda: re.search(r"fabric_panel_requests_refused\S* 3\n", self.plant.get("/metrics")),
+            "all three presses are refused",
+        )
+        self.assertEqual(self.plant.wanted(), before)
+        hub.send(ROUTING, "0 2")
+        self.plant.wait_for("mon1", video="cam3")
+        self.assertEqual(len(self.plant.get("/api/v1/history")), 1)
 
     def test_a_lock_from_one_panel_stops_another_until_it_is_forced(self) -> None:
         panel, hub = self.swp08(), self.videohub("reg3", "127.0.0.2")
