@@ -133,7 +133,7 @@ pb::AsRunLedger Archive::write(const Batches& batches, const Vouching& vouching,
     Items items;
     const auto take_blocks = [&] { return pack_new(std::exchange(items, {}), ledger.expired_before()); };
     for (const auto& batch : batches) {
-      std::ranges::move(batch->events.items(), std::back_inserter(items));
+      std::ranges::copy(batch->events, std::back_inserter(items));
       if (batch->salvos.empty()) continue;
       const TakeNames names(batch->catalog);
       for (const auto& salvo : batch->salvos) {

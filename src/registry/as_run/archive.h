@@ -34,15 +34,7 @@ Spans written_off(const pb::AsRunLedger& ledger);
 struct Batch {
   std::shared_ptr<const registry::Catalog> catalog;  // of the records' ids
   std::vector<std::shared_ptr<const registry::Record>> salvos;
-<<<<<<< HEAD
   Items events;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Items events;
-  std::int64_t earliest = kForever;  // of the salvos that have just ended
-=======
-  WaitingItems events;
-  std::int64_t earliest = kForever;  // of the salvos that have just ended
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 using Batches = std::vector<std::shared_ptr<const Batch>>;
 

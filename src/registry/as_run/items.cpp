@@ -3,7 +3,6 @@
 #include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
-#include <cassert>
 
 #include "control/source_name.h"
 #include "plant/text.h"
@@ -110,26 +109,6 @@ Term user_term(std::string_view user) { return term_of(1, user); }
 Term node_term(std::string_view node) { return term_of(2, node); }
 
 std::vector<Term> terms_of(const Items& items) { return terms_in(items); }
-
-void WaitingItems::add(Items items) {
-  if (items.empty()) return;
-  pb::AsRunItems part;
-  for (Item& item : items) part.mutable_items()->Add(std::move(item));
-  parts_.push_back(part.SerializeAsString());
-  size_ += items.size();
-}
-
-Items WaitingItems::items() const {
-  Items all;
-  all.reserve(size_);
-  for (const std::string& bytes : parts_) {
-    pb::AsRunItems part;
-    part.ParseFromString(bytes);
-    std::ranges::move(*part.mutable_items(), std::back_inserter(all));
-  }
-  assert(all.size() == size_);
-  return all;
-}
 
 Block pack(Second second, const pb::AsRunItems& items) {
   Block block{second, terms_in(items.items())};

@@ -31,19 +31,6 @@ Term node_term(std::string_view node);
 
 std::vector<Term> terms_of(const Items& items);  // by which a block of them is found
 
-// Items that wait in memory. Each is a score of allocations, and freeing a whole plant's at once would hold
-// up takes for half a frame, so they are kept serialised.
-class WaitingItems {
- public:
-  void add(Items items);
-  Items items() const;
-  std::size_t size() const { return size_; }
-
- private:
-  std::vector<std::string> parts_;
-  std::size_t size_ = 0;
-};
-
 Block pack(Second second, const pb::AsRunItems& items);
 bool unpack(const std::string& data, Items& into);  // false if the block is damaged
 

@@ -3,13 +3,8 @@
 #include <fmt/format.h>
 
 #include "control/codec.h"
-<<<<<<< HEAD
 #include "control/digest.h"
 #include "control/source_name.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-#include "plant/channel_map.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
@@ -91,46 +86,11 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& 
   return item;
 }
 
-<<<<<<< HEAD
 void Outages::on_report(ProcessId from, const pb::Report& report) {
   const std::string& node = plant_.processes[from].name;
   note_unplayed(node, report);
   if (is_dated(report)) note_account(from, report);
   note_outputs(from, node, report);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// An output that starts had no source before, and one that is removed has none after.
-void Outages::add_line(Item& item, DestinationId destination, std::size_t level, const Flows& active) const {
-  Item::Line& line = *item.add_lines();
-  line.set_level(plant_.destinations[destination].levels[level].name);
-  if (!is_flow(active[level])) return;
-  const SourceId source = plant_.flow_sources[active[level]];
-  const auto flows = plant_.source_levels.flows(source);
-  const auto flow = std::ranges::find(flows, active[level]);
-  // A node may tell of a flow that a change to the plant has since removed.
-  const std::string name = flow == flows.end()
-                               ? kNotKnown
-                               : source_name(plant_.sources[source].name, plant_.source_levels.names(source),
-                                             flow - flows.begin(), line.level());
-  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kNotKnown : name);
-  if (item.kind() != Item::REMOVED) line.set_to(name);
-=======
-// An output that starts had no source before, and one that is removed has none after.
-void Outages::add_line(Item& item, DestinationId destination, std::size_t level, const Flows& active) const {
-  Item::Line& line = *item.add_lines();
-  line.set_level(plant_.destinations[destination].levels[level].name);
-  if (!is_flow(active[level])) return;
-  const SourceId source = plant_.flow_sources[active[level]];
-  const auto flows = plant_.source_levels.flows(source);
-  const auto flow = std::ranges::find(flows, whole_flow(active[level]));
-  // A node may tell of a flow that a change to the plant has since removed.
-  const std::string name = flow == flows.end()
-                               ? kNotKnown
-                               : source_name(plant_.sources[source].name, plant_.source_levels.names(source),
-                                             flow - flows.begin(), line.level()) +
-                                     channels_suffix(active[level]);
-  if (item.kind() != Item::STARTED) line.set_from(item.kind() == Item::HEARD ? kNotKnown : name);
-  if (item.kind() != Item::REMOVED) line.set_to(name);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
@@ -319,7 +279,6 @@ void Outages::note_run(const std::string& node, const Destination& output, const
                    run.frames() == 1 ? "" : "s"));
 }
 
-<<<<<<< HEAD
 // This replica's clocks say only when to store the items. Whether they are shown is up to the accounts.
 bool Outages::has_ended(PlantTime now, const std::string& node, const Stretch& stretch) const {
   if (const auto heard = hearing_.find(node); heard != hearing_.end()) {
@@ -340,23 +299,6 @@ void Outages::note_never_heard(PlantTime now, PlantTime watching_from) {
     if (now - since > kLongestSilence)
       extend(node.name, {Stretch::kNeverHeard, epoch_ns(since), epoch_ns(since)});
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void Outages::end_run(const Run& ended) {
-  const pb::Blemish& run = ended.frames;
-  if (run.open()) return;
-  *add(Item::CLEAR, run.destination(), FrameNumber{run.last_frame() + 1},
-       fmt::format("after {} {} frame{}", run.frames(), run.mark() == 0 ? "skipped" : "marked",
-                   run.frames() == 1 ? "" : "s"))
-       .add_lines() = ended.line;
-=======
-void Outages::end_run(const Outage& ended) {
-  const pb::Blemish& run = ended.frames;
-  if (run.open()) return;
-  *add(Item::CLEAR, run.destination(), FrameNumber{run.last_frame() + 1},
-       fmt::format("after {} {} frame{}", run.frames(), run.mark() == 0 ? "skipped" : "marked",
-                   run.frames() == 1 ? "" : "s"))
-       .add_lines() = ended.line;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Outages::poll(PlantTime now, PlantTime watching_from) {

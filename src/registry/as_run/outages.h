@@ -39,26 +39,8 @@ class Outages {
  private:
   struct Latest {
     std::uint64_t run = 0;
-<<<<<<< HEAD
     std::int64_t told = 0;
     SteadyTime came;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    PlantTime through;
-    bool unheard = false;
-  };
-  struct Run {
-    pb::Blemish frames;
-    PlantTime reported;
-    Item::Line line;  // named when it began, since a change to the plant may remove its source
-=======
-    PlantTime through;
-    bool unheard = false;
-  };
-  struct Outage {
-    pb::Blemish frames;
-    PlantTime reported;
-    Item::Line line;  // named when it began, since a change to the plant may remove its source
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   };
 
   // A node's first report to this process.
@@ -68,7 +50,6 @@ class Outages {
     std::int64_t kept_from = 0;
   };
 
-<<<<<<< HEAD
   struct Moved {
     Moves moves;
     SteadyTime at;
@@ -91,25 +72,11 @@ class Outages {
   void note_outputs(ProcessId from, const std::string& node, const pb::Report& report);
   void note_run(const std::string& node, const Destination& output, const pb::Blemish& run);
   void note_never_heard(PlantTime now, PlantTime watching_from);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool is_sound(ProcessId from, const pb::Blemish& run) const;
-  void note_account(PlantTime now, ProcessId node, const pb::Report& report);
-  void note_silence(ProcessId node, PlantTime from, const char* reason);
-  void note_run(PlantTime now, const pb::Blemish& run);
-  void end_run(const Run& run);
-=======
-  bool is_sound(ProcessId from, const pb::Blemish& run) const;
-  void note_account(PlantTime now, ProcessId node, const pb::Report& report);
-  void note_silence(ProcessId node, PlantTime from, const char* reason);
-  void note_run(PlantTime now, const pb::Blemish& run);
-  void end_run(const Outage& run);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   const Plant& plant_;
   const registry::Evidence& evidence_;
   const registry::State& state_;
   Items& out_;
-<<<<<<< HEAD
   Accounts& heard_;
   Accounts accounts_;
   std::map<std::string, FirstWord> first_words_;
@@ -120,13 +87,6 @@ class Outages {
   std::vector<Moved> moved_;  // lately, so that their nodes may prove to have been silent already
   std::optional<SteadyTime> copies_due_;
   bool changed_ = false;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::vector<Account> nodes_;
-  std::map<DestinationId, Run> runs_;  // the latest of each, until it is sure to have ended
-=======
-  std::vector<Account> nodes_;
-  std::map<DestinationId, Outage> runs_;  // the latest of each, until it is sure to have ended
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 }  // namespace fabric::as_run

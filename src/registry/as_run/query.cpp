@@ -206,7 +206,7 @@ class Inquiry {
     const registry::Catalog* catalog = nullptr;
     std::optional<TakeNames> names;
     for (const auto& batch : view_.waiting) {
-      add_ended(batch->events.items());
+      add_ended(batch->events);
       if (batch->salvos.empty()) continue;
       if (std::exchange(catalog, batch->catalog.get()) != batch->catalog.get()) names.emplace(batch->catalog);
       for (const auto& salvo : batch->salvos) {

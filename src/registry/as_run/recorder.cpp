@@ -27,7 +27,6 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
     : state_(state),
       evidence_(evidence),
       options_(std::move(options)),
-<<<<<<< HEAD
       filler_(plant, self, channel, scribe_, std::bind_front(&Recorder::on_stored, this)),
       outages_(plant, evidence, state, gathered_.events, next_.accounts) {}
 
@@ -35,13 +34,6 @@ void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
   if (entry.has_catalog()) expected_moves_.reset();  // that epoch was given up
   if (Removals::may_come_of(entry) && before.destinations() > 0) removals_.emplace(entry, before);
 }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      filler_(plant, self, channel, scribe_, [this](const pb::AsRunLedger& ledger) { stored_ = ledger; }),
-      outages_(plant, evidence, state, gathered_.events) {}
-=======
-      filler_(plant, self, channel, scribe_, [this](const pb::AsRunLedger& ledger) { stored_ = ledger; }),
-      outages_(plant, evidence, state, events_) {}
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.
 void Recorder::on_entry() {
@@ -96,9 +88,8 @@ void Recorder::import_history() {
 }
 
 void Recorder::seal() {
-  gathered_.events.add(std::exchange(events_, {}));
   weight_ += gathered_.events.size();
-  if (!gathered_.salvos.empty() || gathered_.events.size() > 0)
+  if (!gathered_.salvos.empty() || !gathered_.events.empty())
     waiting_.push_back(std::make_shared<const Batch>(std::move(gathered_)));
   gathered_ = {state_.shared_catalog()};
 }
@@ -112,7 +103,6 @@ void Recorder::on_message(ProcessId from, const std::string& bytes) {
 
 void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   scribe_.poll();
-<<<<<<< HEAD
   filler_.set_lineage(era.lineage);
   if (informed && std::exchange(may_lack_moves_, false) && !expected_moves_) outages_.await_copies();
   if (informed && expected_moves_) outages_.on_moves(*std::exchange(expected_moves_, std::nullopt));
@@ -125,10 +115,6 @@ void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
     }
     applied_ = now;
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  gathered_.events.add(std::exchange(events_, {}));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (steady() < next_survey_) return;
   next_survey_ = steady() + kSurveyPeriod;
   if (informed) {
@@ -278,19 +264,10 @@ void Recorder::renew_accounts() {
   outages_.set_accounts(std::move(accounts));
 }
 
-// Returns whether the scribe's job succeeded.
-bool Recorder::end_job(const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-  busy_ = false;
-  note_error(error);
-  if (ledger) stored_ = ledger;
-  return ledger.has_value();
-}
-
 void Recorder::load() {
   busy_ = true;
   scribe_.run([](const Archive& archive) { return archive.load(); },
               [this](const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-<<<<<<< HEAD
                 busy_ = false;
                 note_error(error);
                 if (!ledger) return;
@@ -301,18 +278,6 @@ void Recorder::load() {
                 // A file that noted no stop may be an old copy, from a replica that served on.
                 filler_.set_watched_until(was_stopped_ ? ledger->stopped() : 0);
                 reopen(*ledger);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-                busy_ = false;
-                note_error(error);
-                if (!ledger) return;
-                stored_ = ledger;
-                open_.insert(ledger->open().begin(), ledger->open().end());
-                may_have_lost_salvos_ = true;
-=======
-                if (!end_job(ledger, error)) return;
-                open_.insert(ledger->open().begin(), ledger->open().end());
-                may_have_lost_salvos_ = true;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
               });
 }
 
@@ -339,19 +304,10 @@ void Recorder::write(PlantTime now) {
 }
 
 void Recorder::on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error) {
-<<<<<<< HEAD
   busy_ = false;
   note_error(error);
   if (!ledger) return;
   on_stored(*ledger);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  busy_ = false;
-  note_error(error);
-  if (!ledger) return;
-  stored_ = ledger;
-=======
-  if (!end_job(ledger, error)) return;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   writing_ = {};
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(in_hand_.batches));
   weight_ -= in_hand_.weight;

@@ -67,7 +67,6 @@ class Recorder {
   void load();
   void write(PlantTime now);
   void on_written(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
-  bool end_job(const std::optional<pb::AsRunLedger>& ledger, const std::string& error);
   void note_error(const std::string& error);
   void give_up_claims();
   void drop_waiting();
@@ -81,15 +80,8 @@ class Recorder {
   Scribe scribe_{options_};
   GapFiller filler_;
   Batch gathered_;
-<<<<<<< HEAD
   std::optional<Removals> removals_;  // while an entry that may have any is applied
   std::optional<Moves> expected_moves_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Outages outages_;
-=======
-  Items events_;  // of this turn
-  Outages outages_;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   std::map<SalvoKey, std::int64_t> open_;  // salvos with a take that has yet to end, and their times
   std::set<SalvoKey> partly_ended_;        // those of them that have changed since the last write

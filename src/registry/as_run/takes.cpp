@@ -1,12 +1,8 @@
 #include "registry/as_run/takes.h"
 
 #include "control/codec.h"
-<<<<<<< HEAD
 #include "control/source_name.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "plant/channel_map.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "registry/state/as_run.h"
 #include "registry/state/heading.h"
 #include "registry/state/translation.h"
@@ -60,29 +56,17 @@ PlantTime TakeNames::due(const SalvoResult& salvo, const RouteResult& route, Fra
   return registry::due_in(*shape, frame);
 }
 
-std::string TakeNames::source(FlowId flow, std::string_view on_level) const {
+std::string TakeNames::source(FlowId routed, std::string_view on_level) const {
+  const FlowId flow = whole_flow(routed);
   if (flow >= origins_.size() || origins_[flow].source < 0) return kUnknownSource;
   const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, on_level);
+  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, on_level) +
+         channels_suffix(routed);
 }
 
 std::string TakeNames::played(const SalvoResult& salvo, FlowId flow, std::string_view level) const {
-  const std::string channels = channels_suffix(flow);
-  flow = whole_flow(flow);
   if (flow == kNoFlow) return {};
-<<<<<<< HEAD
   return is_former(flow) ? std::string(former_name(salvo, flow)) : source(flow, level);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (is_former(flow)) return std::string(former_name(salvo, flow));
-  if (flow >= origins_.size() || origins_[flow].source < 0) return kNotKnown;
-  const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, level);
-=======
-  if (is_former(flow)) return std::string(former_name(salvo, flow));
-  if (flow >= origins_.size() || origins_[flow].source < 0) return kNotKnown;
-  const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, level) + channels;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void TakeNames::name(const SalvoResult& salvo, const RouteResult& route, const LevelChange& change,

@@ -7,7 +7,6 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/state/heading.h"
-#include "registry/state/translation.h"
 
 namespace fabric::registry {
 namespace {
@@ -80,15 +79,15 @@ InUse removals_in_use(const Catalog& before, const Catalog::Next& next, const Ti
   return first;
 }
 
-InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+InUse replaced_in_doubt(const Catalog& before, const Catalog& after, const Timelines& timelines,
                         PlantTime now, PlantTime gone_by) {
   std::set<std::string_view> added;
   for (int id = before.destinations_size(); id < after.destinations_size(); ++id)
     added.insert(after.destinations(id).name());
-  for (int id = 0; id < before.destinations_size(); ++id) {
-    const pb::Catalog::Item& destination = before.destinations(id);
+  for (int id = 0; !added.empty() && id < before.destinations_size(); ++id) {
+    const Catalog::Item& destination = before.destinations(id);
     const auto is_undecided = [&](const Take& take) {
-      const PlantTime due = due_in(before.shapes(static_cast<int>(destination.shape())), take.place);
+      const PlantTime due = before.times_of(id).due(take.place);
       return !take.yields && (take.closing ? !take.aired : !take.immediate && due >= now && due <= gone_by);
     };
     if (added.contains(destination.name()) && std::ranges::any_of(timelines[id]->takes, is_undecided))
@@ -97,7 +96,7 @@ InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, con
   return {};
 }
 
-InUse cue_would_split(const pb::Catalog& before, const pb::Catalog& after, const History::Records& records,
+InUse cue_would_split(const Catalog& before, const Catalog& after, const History::Records& records,
                       PlantTime now) {
   const auto goes = [&](const RouteResult& route) {
     return is_pending(route.state) && std::cmp_less(route.destination, before.destinations_size()) &&

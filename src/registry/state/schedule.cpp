@@ -13,14 +13,7 @@ const std::string& Schedule::name_of(const RouteResult& route) const {
 }
 
 PlantTime Schedule::due(DestinationId destination, FrameNumber frame) const {
-<<<<<<< HEAD
-  return due_in(shape_of(destination), frame);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const pb::Catalog::Shape& shape = shape_of(destination);
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
-=======
   return catalog_->times_of(destination).due(frame);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 FrameNumber Schedule::first_due(DestinationId destination, PlantTime time) const {

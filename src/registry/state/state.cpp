@@ -15,16 +15,6 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (entry.has_annex() || entry.has_lamps()) return {};
   ++revision_;
   if (entry.has_naming()) naming_ = entry.naming();
-  const Changed stopped = finish_locks_before(entry);
-  Changed changed = apply_kind(entry);
-  if (stopped.empty() || entry.has_catalog()) return changed;  // a catalog changes all, and their ids
-  changed.insert(changed.end(), stopped.begin(), stopped.end());
-  std::ranges::sort(changed);
-  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
-  return changed;
-}
-
-Changed State::apply_kind(const pb::Entry& entry) {
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
       return apply_catalog(entry.catalog(), decode_time(entry.made()));
@@ -39,8 +29,6 @@ Changed State::apply_kind(const pb::Entry& entry) {
       return takes().settle(entry.settle());
     case pb::Entry::kAdopt:
       return apply_adoption(entry.adopt(), decode_time(entry.made()));
-    case pb::Entry::kLockStep:
-      return apply_lock_step(entry.lock_step());
     case pb::Entry::kNumberNames:
       set_numbered(with_new_names(*numbered_, catalog()));
       return {};
@@ -57,25 +45,17 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   Schedule next;
   next.set_catalog(entry.catalog());
   const auto before = schedule_.catalog();
-<<<<<<< HEAD
   const Translation translation(*before, *next.catalog(), entry.thorough(), entry.keeps_frames());
   const std::vector<DestinationId> removed = translation.removed_destinations();
   if (entry.splits_no_cue()) takes().stop_rest_of_cues(removed, made);
   takes().abandon_removed(removed, made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
   if (entry.stops_cues()) takes().stop_sourceless(translation, made);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const Translation translation(*before, *next.catalog(), entry.thorough());
-  takes().abandon_removed(translation.removed_destinations(),
-                          made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
-=======
-  const Translation translation(*before, *next.catalog());
-  takes().abandon_removed(translation.removed_destinations(),
-                          made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   const Schedule old = std::exchange(schedule_, std::move(next));
-  clear_settings(*before, nullptr, made == PlantTime{} ? PlantTime::max() : made);
-  forget_drains();
+  if (entry.thorough()) {
+    clear_settings(*before, nullptr, made == PlantTime{} ? PlantTime::max() : made);
+    forget_drains();
+  }
   Changed changed;
   for (int id = 0; id < catalog().destinations_size(); ++id) {
     const DestinationId was = translation.old_destination(id);
@@ -113,7 +93,6 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
 // Whether it may yet be changed, or cancelled.
 bool State::waits(const Record& record, PlantTime now) const {
   const SalvoResult& salvo = record.result;
-  if (unfinished_locks_.contains(record.key)) return true;
   if (salvo.routes.empty()) return salvo.time > now;  // it has only settings
   return std::any_of(salvo.routes.rbegin(), salvo.routes.rend(), [&](const RouteResult& route) {
     if (route.state == TakeState::relayed) return salvo.time > now;

@@ -15,7 +15,7 @@ namespace fabric::registry {
 // Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
 // so raise it in any release that changes either. A replica stops at a later one, since it would otherwise
 // come to differ from the others unseen.
-inline constexpr std::uint32_t kStoredFormat = 4;
+inline constexpr std::uint32_t kStoredFormat = 5;
 
 // Formats since this one have only added fields, and an entry without them applies as it always did. So a new
 // rule must hang on a new field. Earlier formats are for registry/migration.
@@ -33,7 +33,6 @@ struct Drains {
 };
 
 using UnadoptedNodes = std::map<std::string, pb::Unadopted>;  // by name
-using UnfinishedLocks = std::map<SalvoKey, pb::UnfinishedLock>;
 
 class State {
  public:
@@ -85,8 +84,6 @@ class State {
   const DestinationSet& busy() const { return schedule_.busy(); }
   const std::set<DestinationId>& in_doubt() const { return schedule_.in_doubt(); }
   const std::set<SalvoKey>& closing() const { return closing_; }  // salvos with a take in that state
-  const UnfinishedLocks& unfinished_locks() const { return unfinished_locks_; }
-  bool has_stepped_lock() const { return lock_stepped_at_ == revision_; }  // the last entry has
   const UnadoptedNodes& unadopted() const { return unadopted_; }
   std::shared_ptr<const Record> unsent_restore() const;  // its salvo, until any node has been adopted
   bool may_be_ahead(const std::string& node) const;      // it is one of those, and entries may have been lost
@@ -102,7 +99,6 @@ class State {
  private:
   TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_}; }
 
-  Changed apply_kind(const pb::Entry& entry);
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
 
@@ -117,8 +113,6 @@ class State {
   void note_lost_takes(const pb::Record& heading);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
-  void note_lost_takes(const pb::Record& heading);
-  LostTakes locked_out() const;
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 
   bool waits(const Record& record, PlantTime now) const;
@@ -127,11 +121,6 @@ class State {
   Changed add_takes(const pb::SalvoEntry& entry, Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
-
-  // In state_locks.cpp.
-  Changed finish_locks_before(const pb::Entry& entry);
-  Changed apply_lock_step(std::size_t most_routes);
-  Changed step_lock(SalvoKey key, std::size_t most_routes);
 
   // In state_streams.cpp.
   TagsByKey input_tags() const;
@@ -168,8 +157,6 @@ class State {
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
   UnadoptedNodes unadopted_;
-  UnfinishedLocks unfinished_locks_;
-  std::optional<Revision> lock_stepped_at_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
   std::shared_ptr<const NumberedNames> numbered_ = std::make_shared<NumberedNames>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();

@@ -12,18 +12,9 @@ namespace {
 
 // A destination that replaces another of its name keeps that one's route, on each level that is as it was and
 // whose source stays. The file's `route` is only for one that is new.
-<<<<<<< HEAD
-std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catalog& after,
-                                      std::span<const DestinationId> removed, const Schedule& schedule,
-                                      std::optional<PlantTime> now) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catalog& after,
-                                      std::span<const DestinationId> removed, const Schedule& schedule) {
-=======
 std::vector<Timeline> first_timelines(const Catalog& before, const Catalog::Next& next,
-                                      const Schedule& schedule) {
+                                      const Schedule& schedule, std::optional<PlantTime> now) {
   const Catalog& after = next.catalog;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::map<std::string_view, DestinationId> replaced;
   for (const DestinationId id : next.destinations.removed)
     replaced[before.destinations(static_cast<int>(id)).name()] = id;
@@ -137,42 +128,29 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
   const std::optional<Retimed> retimed = find_retimed(*next, decode_time(entry.binds_from()));
   if (!retimed) return "the change was held up past the frame that it named for a link offset; ask again";
 
-<<<<<<< HEAD
   const PlantTime gone_by = decode_time(entry.binds_from()) + timing::kContact;
   std::optional<PlantTime> now;
   if (entry.keeps_cues()) {
     now = decode_time(entry.result().asked());
-    if (InUse use = replaced_in_doubt(*before, after, schedule_.timelines(), *now, gone_by);
+    if (InUse use = replaced_in_doubt(*before, next->catalog, schedule_.timelines(), *now, gone_by);
         !use.cause.empty())
       return use.cause;
   }
   if (entry.splits_no_cue() && now) {
-    if (InUse use = cue_would_split(*before, after, history_.records(), *now); !use.cause.empty())
+    if (InUse use = cue_would_split(*before, next->catalog, history_.records(), *now); !use.cause.empty())
       return use.cause;
   }
 
-  const auto removed = newly_removed(before->destinations(), after.destinations());
+  const std::vector<DestinationId>& removed = next->destinations.removed;
   for (const pb::TakeReport& each : entry.heard()) {
     if (std::ranges::binary_search(removed, each.destination()))
       takes().withdraw_unheard(each.destination(), gone_by);
   }
   takes().abandon_removed(removed, gone_by);
-  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_, now);
-  schedule_.set_catalog(edition.catalog);
-  forget_removed(*before, removed);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const auto removed = newly_removed(before->destinations(), after.destinations());
-  takes().abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
-  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_);
-  schedule_.set_catalog(edition.catalog);
-  forget_removed(*before, removed);
-=======
-  takes().abandon_removed(next->destinations.removed, decode_time(entry.binds_from()) + timing::kContact);
-  std::vector<Timeline> added = first_timelines(*before, *next, schedule_);
+  std::vector<Timeline> added = first_timelines(*before, *next, schedule_, now);
   schedule_.set_catalog(next->catalog);
   forget_removed(*before, *next);
   keep_instants(*retimed, changed);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   for (Timeline& timeline : added) {
     timeline.revision = revision_;
     changed.push_back(schedule_.size());

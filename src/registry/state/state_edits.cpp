@@ -1,7 +1,6 @@
 // Locks, saved salvos, drains and changes to the plant. Their verdicts are reached here, in the log's order,
 // so two that race cannot both win.
 #include "control/codec.h"
-#include "control/digest.h"
 #include "control/input_stream.h"
 #include "registry/state/state.h"
 
@@ -146,26 +145,8 @@ Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-<<<<<<< HEAD
   return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed), locked_out())
                                    : takes().release(std::move(changed), decode_time(entry.binds_from()));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result, std::move(changed))
-                                   : takes().release(std::move(changed), decode_time(entry.binds_from()));
-=======
-  if (result.verb != Verb::lock) return takes().release(std::move(changed), decode_time(entry.binds_from()));
-  LockStep step = takes().stop_for(*lock, entry, result, std::move(changed), locked_out());
-  if (!step.is_last) {
-    pb::UnfinishedLock& unfinished = unfinished_locks_[digest(result.id)];
-    unfinished.set_key(digest(result.id));
-    unfinished.set_revision(revision_);
-    *unfinished.mutable_lock() = *lock;
-    *unfinished.mutable_entry() = entry;
-    unfinished.mutable_entry()->clear_result();
-    unfinished.mutable_entry()->clear_third_parties();
-  }
-  return std::move(step.changed);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {

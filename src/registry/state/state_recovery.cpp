@@ -58,49 +58,7 @@ Record& State::put_heading(const pb::Record& heading) {
     record.lost_entry = heading.entry();
     history_.put(std::move(record), false);
   }
-  // A leader that was lost may have logged its own version of a salvo, which was never committed. The resend
-  // was, and that is the one that nodes hold.
-  Record& record = *history_.edit(key);
-  SalvoResult& salvo = record.result;
-  if (epoch_ns(salvo.time) == heading.result().time()) return record;
-  salvo.frame = decode_frame(heading.result().frame());
-  salvo.time = decode_time(heading.result().time());
-  salvo.asked = decode_time(heading.result().asked());
-  for (RouteResult& route : salvo.routes) {
-    if (route.destination == kNoDestination || route.state == TakeState::rejected || is_pending(route.state))
-      continue;
-    const FrameNumber first = schedule_.first_due(route.destination, salvo.time);
-    if (!route.rescheduled) route.frame = first;
-    route.rescheduled = route.frame != first;
-  }
-  return record;
-}
-
-void State::note_lost_takes(const pb::Record& heading) {
-  const SalvoKey key = digest(heading.result().id());
-  if (history_.record(key)) return;
-  for (int place = 0; place < heading.needed_size(); ++place) {
-    const DestinationId id = heading.needed(place) - 1;
-    pb::Unadopted* node = id < destinations() ? unadopted_of(id) : nullptr;
-    if (node == nullptr) continue;
-    pb::Unadopted::LostTake& take = *node->add_takes();
-    take.set_key(key);
-    take.set_destination(id);
-    take.set_route(place);
-  }
-}
-
-// The lost takes whose destinations have been locked since the recovery.
-LostTakes State::locked_out() const {
-  LostTakes found;
-  for (const auto& [name, node] : unadopted_) {
-    for (const pb::Unadopted::LostTake& take : node.takes()) {
-      if (std::ranges::binary_search(node.relocked(), take.destination()) &&
-          timeline(take.destination()).lock)
-        found.push_back(take);
-    }
-  }
-  return found;
+  return *history_.edit(key);
 }
 
 void State::note_lost_takes(const pb::Record& heading) {
@@ -199,17 +157,8 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     node = std::move(found.mapped());
   }
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
-<<<<<<< HEAD
   for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
   for (const pb::Record& heading : entry.salvos()) put_heading(heading);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  for (const pb::Record& heading : entry.salvos()) put_heading(heading);
-=======
-  for (const pb::Record& heading : entry.salvos()) {
-    note_lost_takes(heading);
-    put_heading(heading);
-  }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (node.has_restore() && !entry.timelines().empty()) put_heading(node.restore().salvo());
   if (!entry.settings().empty()) {
     Settings settings = settings_;
@@ -220,14 +169,9 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     }
     set_settings(std::move(settings), made);
   }
-<<<<<<< HEAD
   for (const pb::Timeline& held : entry.timelines()) {
     if (held.has_lock()) judge_relocks(node, held);
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Changed changed = takes().adopt(entry, node, made);
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   Changed changed = takes().adopt(entry, node, locked_out(), made);
   if (node.restore().overrides()) note_unseen_overrides(node, changed);
   for (pb::CancelEntry& cancel : *node.mutable_cancels()) {

@@ -184,7 +184,6 @@ log::SnapshotPieces State::snapshot() {
     writer.head.set_last_drain(drains_->last_drain);
   for (const std::string& name : drains_->names) writer.head.add_drained(name);
   for (const auto& [name, node] : unadopted_) *writer.head.add_unadopted() = node;
-  for (const auto& [key, lock] : unfinished_locks_) *writer.head.add_unfinished_locks() = lock;
   return writer;
 }
 
@@ -203,8 +202,6 @@ void State::restore(std::span<const std::string> pieces) {
       state.lineage_ = piece.lineage();
       state.naming_ = piece.naming();
       for (const pb::Unadopted& node : piece.unadopted()) state.unadopted_[node.node()] = node;
-      for (const pb::UnfinishedLock& lock : piece.unfinished_locks())
-        state.unfinished_locks_[lock.key()] = lock;
       state.drains_ = std::make_shared<const Drains>(
           Drains{piece.drains_revision(),
                  {piece.drained().begin(), piece.drained().end()},
@@ -231,9 +228,6 @@ void State::restore(std::span<const std::string> pieces) {
   for (int id = 0; id < state.catalog().destinations_size(); ++id) {
     if (!fits(state.timeline(id), state.catalog().destinations(id).flows_size(), state.flows()))
       throw FormatError();
-  }
-  for (const auto& [key, lock] : state.unfinished_locks_) {
-    if (!state.history_.record(key)) throw FormatError();
   }
   *this = std::move(state);
 }

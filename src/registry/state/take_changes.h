@@ -12,22 +12,6 @@ class Translation;
 
 using Changed = std::vector<DestinationId>;  // those whose timelines did
 using LostTakes = std::vector<pb::Unadopted::LostTake>;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-
-// A lock's own entry meets every salvo that is due this soon after it. See state_locks.cpp.
-inline constexpr Nanos kMetAtOnce = 60s;
-
-// The most for one step, or for one entry that confirms withdrawals. Either is about 5 ms of work.
-inline constexpr std::uint32_t kRoutesInALockStep = 4096;
-inline constexpr std::size_t kSalvosInALockStep = 1024;
-
-struct LockStep {
-  Changed changed;
-  bool is_last = false;
-};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
@@ -44,36 +28,18 @@ class TakeChanges {
   // In take_adoption.cpp. The salvos are on record already.
   Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, const LostTakes& locked_out,
                 PlantTime now);
-<<<<<<< HEAD
   void restore(SalvoKey key, std::span<const RouteRequest> routes, const std::set<SalvoKey>& spared);
   Changed put_off(SalvoKey restore, FrameNumber frame, PlantTime time);  // of which no node has heard
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Changed adopt(const pb::AdoptEntry& entry, const pb::Unadopted& node, PlantTime now);
-  void restore(SalvoKey key, std::span<const RouteRequest> routes);
-=======
-  void restore(SalvoKey key, std::span<const RouteRequest> routes);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
   void stop_rest_of_cues(std::span<const DestinationId> removed, PlantTime now);  // `removed` is sorted
   void stop_sourceless(const Translation& translation, PlantTime now);
 
-<<<<<<< HEAD
   // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,
                    const LostTakes& locked_out);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // In take_locks.cpp. Each is given the destinations whose locks the entry has just changed.
-  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked);
-=======
-  // In take_locks.cpp. The first two are given the destinations whose locks the entry has just changed.
-  LockStep stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result, Changed locked,
-                    const LostTakes& locked_out);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   Changed release(Changed unlocked, PlantTime since);
-  LockStep stop_more_for(const pb::UnfinishedLock& lock, SalvoResult& result,
-                         std::size_t most_routes);  // 0: all
 
  private:
   // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
@@ -98,14 +64,8 @@ class TakeChanges {
   Changed commit();
 
   bool stand_in_for(const pb::Unadopted::LostTake& lost);
-<<<<<<< HEAD
   void cancel_for(const Record& restore, DestinationId destination, bool is_left,
                   const std::set<SalvoKey>& spared = {});
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void cancel_for(const Record& restore, DestinationId destination, bool is_left);
-=======
-  void cancel_for(const Record& restore, DestinationId destination, bool is_left);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   void add_take_of(SalvoKey restore, DestinationId destination, const Flows& flows, const StreamTags& tags);
   void stop_if_rejected(DestinationId destination, SalvoKey key);
   void stop_take(DestinationId destination, SalvoKey key, const std::string& cause, bool near);
@@ -143,13 +103,6 @@ class TakeChanges {
   Drafts drafts_{history_};
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;  // made when it is first needed
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  PlantTime leader_started_;                            // from a cancel or lock
-=======
-  PlantTime leader_started_;                            // from a cancel or lock
-  std::optional<SalvoKey> up_to_date_lock_;             // whose step this is
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   bool has_gaps_ = false;
 };
 

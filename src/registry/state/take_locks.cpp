@@ -2,13 +2,7 @@
 // and names what plays. Such a take `yields` instead: it stays, and its node skips it. That verdict is made
 // once, here or as the salvo is checked, so the salvo needs no quorum afterwards and nothing is forecast
 // again.
-<<<<<<< HEAD
 #include "base/io/sabotage.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-#include <boost/unordered/unordered_flat_set.hpp>
-
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
@@ -80,31 +74,20 @@ class Following {
   boost::unordered_flat_map<SalvoKey, Salvo> salvos_;
 };
 
-// Both are in the order of the lock's routes.
-void merge_into(std::vector<Stoppage>& all, std::span<Stoppage> more) {
-  if (more.empty()) return;
-  const auto middle = all.insert(all.end(), std::move_iterator(more.begin()), std::move_iterator(more.end()));
-  const auto first = std::ranges::upper_bound(all.begin(), middle, middle->route, {}, &Stoppage::route);
-  std::ranges::inplace_merge(first, middle, all.end(), {}, &Stoppage::route);
-}
-
 }  // namespace
 
-// One step of a lock, as it meets the salvos that wait.
+// One lock's entry, as it meets the salvos that wait.
 class TakeChanges::Locking {
  public:
-  Locking(TakeChanges& changes, const pb::Lock& lock, const pb::SalvoEntry& entry, Revision revision,
-          SalvoResult& result)
+  Locking(TakeChanges& changes, const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result)
       : changes_(changes),
         schedule_(changes.schedule_),
         entry_(entry),
-        revision_(revision),
         result_(result),
         cause_(describe(lock)),
         key_(digest(result.id)),
         from_(decode_time(entry.binds_from())),
         relays_from_(std::max(result.asked + 2 * timing::kRelayLead, from_ + timing::kRelayLead)) {
-<<<<<<< HEAD
     for (const pb::TakeReport& report : entry.heard()) {
       const TakeState said = decode_enum(report.state(), kLastTakeState);
       if (said == TakeState::closing) {
@@ -112,50 +95,15 @@ class TakeChanges::Locking {
       } else {
         heard_[{report.destination(), report.key()}] = said;
       }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    for (const pb::TakeReport& report : entry.heard())
-      heard_[{report.destination(), report.key()}] = decode_enum(report.state(), kLastTakeState);
-=======
-    for (const pb::TakeReport& report : entry.heard())
-      heard_[{report.destination(), report.key()}] = decode_enum(report.state(), kLastTakeState);
-    for (std::uint32_t i = 0; i < result.routes.size(); ++i) {
-      const RouteResult& route = result.routes[i];
-      if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
-      const auto& held = schedule_[route.destination].lock;  // a restore may have lifted it since
-      if (!held || held->since() != lock.since()) continue;
-      locked_.push_back(route.destination);
-      lock_routes_[route.destination] = i;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     }
   }
 
-<<<<<<< HEAD
   void apply(const LostTakes& locked_out) {
     for (const pb::Unadopted::LostTake& lost : locked_out) {
       const bool is_ours = std::ranges::count(changes_.changed_, lost.destination()) != 0;
       if (is_ours && changes_.stand_in_for(lost)) stand_ins_.emplace(lost.destination(), lost.key());
     }
     const std::vector<Waiting> waiting = find_waiting();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void apply() {
-    const std::vector<Waiting> waiting = find_waiting();
-=======
-  // Each returns whether every salvo has now been met.
-  bool begin(const LostTakes& locked_out) {
-    for (const pb::Unadopted::LostTake& lost : locked_out) {
-      const bool is_ours = decode_time(schedule_[lost.destination()].lock->since()) == result_.asked;
-      if (is_ours && changes_.stand_in_for(lost)) stand_ins_.emplace(lost.destination(), lost.key());
-    }
-    pick_near();
-    return go_on(entry_.most_routes_met());
-  }
-
-  bool go_on(std::size_t most_routes) {
-    const bool is_last = pick_far(most_routes);
-    std::ranges::stable_sort(waiting_, {}, &Waiting::which);
-    const Takes waiting = waiting_;
-    std::vector<Stoppage> stopped = std::exchange(result_.stopped, {});  // by earlier steps
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     Following following(waiting.size());
     result_.stopped.reserve(waiting.size());
     const auto meet = [&](Record& record, Takes takes) {
@@ -179,9 +127,6 @@ class TakeChanges::Locking {
     for (const auto& [record, takes] : cues) meet(*record, takes);
     following.update(result_);
     std::ranges::stable_sort(result_.stopped, {}, &Stoppage::route);
-    merge_into(stopped, result_.stopped);
-    result_.stopped = std::move(stopped);
-    return is_last;
   }
 
  private:
@@ -193,64 +138,30 @@ class TakeChanges::Locking {
     std::uint32_t lock_route = 0;
     std::uint32_t likely_place = 0;  // among its salvo's routes
 
-    std::tuple<SalvoKey, DestinationId, std::string_view> which() const { return {key, destination, name}; }
+    auto which() const { return std::tuple(key, destination, name); }
   };
-  using Takes = std::span<const Waiting>;
+  using Takes = std::span<const Waiting>;  // of one salvo
 
-  // One that yields to the lock which this replaces has had its verdict, and a later one was checked against
-  // this.
-  bool is_waiting(const Take& take) const { return !take.repair && !take.yields && take.entry <= revision_; }
-
-  // A salvo is met whole, in one step. Returns how many routes it has, or 0 if none of them is news.
-  std::size_t pick(const Record* salvo) {
-    if (salvo == nullptr || !picked_.insert(salvo->key).second) return 0;
-    const std::size_t before = waiting_.size();
-    for (const RouteResult& route : salvo->result.routes) {
-      const auto locked = lock_routes_.find(route.destination);
-      if (locked == lock_routes_.end() || !stands(route.state)) continue;
-      if (const Take* take = schedule_.find(route, salvo->entry); take != nullptr && is_waiting(*take))
-        waiting_.push_back({salvo->key, route.destination, "", locked->second, take->route});
-    }
-    return waiting_.size() == before ? 0 : salvo->result.routes.size();
-  }
-
-  void pick_near() {
-    const History& history = changes_.history_;
-    for (const DestinationId destination : locked_) {
-      const FrameNumber far = schedule_.first_due(destination, from_ + kMetAtOnce);
-      for (const Take& take : schedule_[destination].takes) {
-        if (is_waiting(take) && (take.place <= far || take.immediate || take.closing))
-          pick(history.record(take.key).get());
+  // Sorted. One that yields to the lock which this replaces has had its verdict.
+  std::vector<Waiting> find_waiting() const {
+    std::vector<Waiting> waiting;
+    for (std::uint32_t i = 0; i < result_.routes.size(); ++i) {
+      const RouteResult& route = result_.routes[i];
+      if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
+      for (const Take& take : schedule_[route.destination].takes) {
+        if (!take.repair && !take.yields) waiting.push_back({take.key, route.destination, "", i, take.route});
       }
     }
-    for (const auto& [destination, salvo] : stand_ins_) pick(history.record(salvo).get());
     for (const pb::ThirdPartyTarget& target : entry_.third_parties()) {
       if (result_.routes[target.route()].state != TakeState::accepted) continue;
       for (int i = 0; i < target.salvos_size(); ++i) {
-        const auto record = history.record(target.salvos(i));
-        if (!record || record->result.time < result_.asked) continue;
-        waiting_.push_back({record->key, kNoDestination, target.names(i), target.route()});
-        pick(record.get());
+        const auto record = changes_.history_.record(target.salvos(i));
+        if (record && record->result.time >= result_.asked)
+          waiting.push_back({record->key, kNoDestination, target.names(i), target.route()});
       }
     }
-  }
-
-  // Returns whether it has picked them all. An earlier step may have left a take of a near salvo to cut.
-  bool pick_far(std::size_t most_routes) {
-    const bool is_first_step = revision_ == changes_.revision_;
-    std::size_t routes = 0;
-    for (const DestinationId destination : locked_) {
-      for (const Take& take : schedule_[destination].takes) {
-        if (!is_waiting(take) || take.immediate || take.closing || picked_.contains(take.key)) continue;
-        const auto salvo = changes_.history_.record(take.key);
-        if (!salvo || (!is_first_step && salvo->result.time <= from_ + kMetAtOnce)) continue;
-        const bool is_full =
-            routes + salvo->result.routes.size() > most_routes || picked_.size() >= kSalvosInALockStep;
-        if (most_routes > 0 && routes > 0 && is_full) return false;
-        routes += pick(salvo.get());
-      }
-    }
-    return true;
+    std::ranges::stable_sort(waiting, {}, &Waiting::which);
+    return waiting;
   }
 
   // The records of the first few will soon be edited. Returns how many.
@@ -300,14 +211,8 @@ class TakeChanges::Locking {
     const bool under_way = is_under_way(record);
     // The log cannot say what a third party plays.
     const auto passes = [&](const Waiting& take) {
-<<<<<<< HEAD
       return salvo.verb == Verb::fire && take.destination != kNoDestination &&
              !stand_ins_.contains({take.destination, take.key}) &&
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      return salvo.verb == Verb::fire && names_what_plays(record, take.destination, under_way);
-=======
-      return salvo.verb == Verb::fire && !stand_ins_.contains({take.destination, take.key}) &&
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
              names_what_plays(record, take.destination, under_way);
     };
     const bool aired = under_way ? has_partly_aired(salvo) : has_known_route_aired(salvo);
@@ -353,58 +258,22 @@ class TakeChanges::Locking {
   TakeChanges& changes_;
   const Schedule& schedule_;
   const pb::SalvoEntry& entry_;
-  const Revision revision_;  // of that entry
   SalvoResult& result_;
   const std::string cause_;
   const SalvoKey key_;
   const PlantTime from_;         // it can stop the takes that are named for then or later
   const PlantTime relays_from_;  // a device may hold a nearer one already, and the lock may have had to wait
   std::map<std::pair<DestinationId, SalvoKey>, TakeState> heard_;
-<<<<<<< HEAD
   std::set<std::pair<DestinationId, SalvoKey>> may_have_aired_;  // before the time went back
   std::set<std::pair<DestinationId, SalvoKey>> stand_ins_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  std::set<std::pair<DestinationId, SalvoKey>> stand_ins_;
-  std::vector<DestinationId> locked_;
-  boost::unordered_flat_map<DestinationId, std::uint32_t> lock_routes_;
-  boost::unordered_flat_set<SalvoKey> picked_;  // for this step
-  std::vector<Waiting> waiting_;                // their takes
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-<<<<<<< HEAD
 Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
                               Changed locked, const LostTakes& locked_out) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
-                              Changed locked) {
-=======
-LockStep TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result,
-                               Changed locked, const LostTakes& locked_out) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   changed_ = std::move(locked);
-<<<<<<< HEAD
   Locking(*this, lock, entry, result).apply(locked_out);
   return commit();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  leader_started_ = decode_time(entry.leader_started());
-  Locking(*this, lock, entry, result).apply();
-  return commit();
-=======
-  leader_started_ = decode_time(entry.leader_started());
-  const bool is_last = Locking(*this, lock, entry, revision_, result).begin(locked_out);
-  return {commit(), is_last};
-}
-
-LockStep TakeChanges::stop_more_for(const pb::UnfinishedLock& lock, SalvoResult& result,
-                                    std::size_t most_routes) {
-  leader_started_ = decode_time(lock.entry().leader_started());
-  const bool is_last = Locking(*this, lock.lock(), lock.entry(), lock.revision(), result).go_on(most_routes);
-  up_to_date_lock_ = lock.key();
-  return {commit(), is_last};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // A take whose frame came under the lock yields for good, however late its node hears of any of this. So does
@@ -450,7 +319,6 @@ void TakeChanges::update_locks(std::span<Record* const> salvos) {
   std::set<SalvoKey> locks;
   for (const Record* salvo : salvos) locks.insert(salvo->locks.begin(), salvo->locks.end());
   std::erase_if(locks, [&](SalvoKey key) { return !history_.record(key); });  // as the entry in hand is not
-  if (up_to_date_lock_) locks.erase(*up_to_date_lock_);
   if (locks.empty()) return;
   Following following(salvos.size());
   for (const Record* salvo : salvos) {

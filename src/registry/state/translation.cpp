@@ -15,28 +15,6 @@ std::unordered_map<std::string_view, int> by_name(const Catalog::Items& items, i
   return positions;
 }
 
-<<<<<<< HEAD
-std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
-  for (int i = 0; i < shape.levels_size(); ++i) {
-    if (shape.levels(i).name() == name) return i;
-  }
-  return std::nullopt;
-}
-
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
-  for (int i = 0; i < shape.levels_size(); ++i) {
-    if (shape.levels(i).name() == name) return i;
-  }
-  return std::nullopt;
-}
-
-PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
-}
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
   StreamTags moved;
   for (int i = 0; !tags.empty() && i < to.levels_size(); ++i) {
@@ -55,49 +33,12 @@ FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb:
 }  // namespace
 
 PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
-<<<<<<< HEAD
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
-}
-
-bool is_consistent(const pb::Catalog& catalog) {
-  const auto has_shape = [&](const pb::Catalog::Item& item) {
-    return std::cmp_less(item.shape(), catalog.shapes_size()) &&
-           catalog.shapes(item.shape()).levels_size() == item.flows_size();
-  };
-  const auto has_rate = [&](const pb::Catalog::Item& item) {
-    const auto& shape = catalog.shapes(item.shape());
-    return shape.rate_num() > 0 && shape.rate_den() > 0 && shape.rate_den() < kNanosPerSecond;
-  };
-  return std::ranges::all_of(catalog.sources(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_rate);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-bool is_consistent(const pb::Catalog& catalog) {
-  const auto has_shape = [&](const pb::Catalog::Item& item) {
-    return std::cmp_less(item.shape(), catalog.shapes_size()) &&
-           catalog.shapes(item.shape()).levels_size() == item.flows_size();
-  };
-  const auto has_rate = [&](const pb::Catalog::Item& item) {
-    const auto& shape = catalog.shapes(item.shape());
-    return shape.rate_num() > 0 && shape.rate_den() > 0 && shape.rate_den() < kNanosPerSecond;
-  };
-  return std::ranges::all_of(catalog.sources(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_rate);
-=======
   return OutputTimes{{shape.rate_num(), shape.rate_den()},
                      Nanos{shape.link_offset()},
                      read_offset_changes(shape.offset_changes())}
       .due(frame);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
-<<<<<<< HEAD
-Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough,
-                         bool keeps_frames)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough)
-=======
 std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
   for (int i = 0; i < shape.levels_size(); ++i) {
     if (shape.levels(i).name() == name) return i;
@@ -105,17 +46,11 @@ std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string
   return std::nullopt;
 }
 
-Translation::Translation(const Catalog& before, const Catalog& after)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+Translation::Translation(const Catalog& before, const Catalog& after, bool thorough, bool keeps_frames)
     : before_(before),
       after_(after),
-<<<<<<< HEAD
       thorough_(thorough),
       keeps_frames_(keeps_frames),
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      thorough_(thorough),
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       old_destinations_(after.destinations_size(), kNoDestination),
       new_destinations_(before.destinations_size(), kNoDestination) {
   const auto positions = by_name(before.destinations());
@@ -184,7 +119,8 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
     const auto was = find_level(from, to.levels(level).name());
     return was ? timeline.level_cuts[*was] : LevelCut{};
   });
-  if (out.last_salvo != 0) out.before_last = translate(timeline.before_last, from, to, kNoFlow, kKeepFlow);
+  if (out.last_salvo != 0)
+    out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
   for (Take& take : out.takes) {
     take.flows = translate(take.flows, from, to, kKeepFlow);
     take.tags = move_tags(take.tags, from, to);
@@ -194,7 +130,6 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   for (Withdrawal& each : out.withdrawn) {
     if (each.new_frame != FrameNumber{}) each.new_frame = convert(each.new_frame, from, to);
     if (!each.flows.empty()) each.flows = translate(each.flows, from, to, kKeepFlow);
-    if (each.new_frame != FrameNumber{}) each.new_frame = convert(each.new_frame, from, to);
   }
   return out;
 }
@@ -216,13 +151,14 @@ void Translation::translate(Record& record) const {
     } else if (route.frame != FrameNumber{}) {
       const Shape& from = before_.shapes(was.shape());
       const Shape& to = after_.shapes(after_.destinations(now).shape());
-      if (has_aired(route.state)) {
+      if (thorough_ && has_aired(route.state)) {
         if (route.aired_at == PlantTime{} && due_in(from, route.aired_from) != due_in(to, route.aired_from))
           route.aired_at = due_in(from, route.aired_from);
         continue;
       }
       if (keeps_frames_ && !is_pending(route.state) && route.state != TakeState::withdrawn) continue;
       route.frame = convert(route.frame, from, to);
+      if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
     }
   }
 }
@@ -238,20 +174,12 @@ void Translation::translate(pb::Unadopted& node) const {
   };
   renumber(*node.mutable_relocked());
   if (node.has_restore()) renumber(*node.mutable_restore()->mutable_left());
-<<<<<<< HEAD
   const auto renumber_one = [&](auto& each) {
     if (each.destination() < new_destinations_.size())
       each.set_destination(new_destinations_[each.destination()]);
   };
   std::ranges::for_each(*node.mutable_takes(), renumber_one);
   std::ranges::for_each(*node.mutable_relocks(), renumber_one);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  for (pb::Unadopted::LostTake& take : *node.mutable_takes()) {
-    if (take.destination() < new_destinations_.size())
-      take.set_destination(new_destinations_[take.destination()]);
-  }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 std::vector<DestinationId> Translation::removed_destinations() const {

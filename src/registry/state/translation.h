@@ -11,27 +11,15 @@ PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame);
 
 std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name);
 
-PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame);
-
 // A level whose flow is gone, or no longer fits it, becomes unrouted. Both catalogs must outlive this.
 class Translation {
  public:
-<<<<<<< HEAD
   // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
   // The entries of earlier releases are not.
-  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false,
-              bool keeps_frames = false);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
-  // The entries of earlier releases are not.
-  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false);
-=======
-  // What has played keeps its frames and times, and an undo knows that a flow is gone.
-  Translation(const Catalog& before, const Catalog& after);
+  Translation(const Catalog& before, const Catalog& after, bool thorough = false, bool keeps_frames = false);
 
   // To the next edition, in which ids stay. It can do only what the as-run record needs, as below.
   Translation(const Catalog& before, const Catalog& after, std::span<const SourceId> removed);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   // kNoDestination for one that is new.
   DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
@@ -64,19 +52,10 @@ class Translation {
   Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
                   FlowId if_gone = kNoFlow) const;
 
-<<<<<<< HEAD
-  const pb::Catalog& before_;
-  const pb::Catalog& after_;
-  bool thorough_;
-  bool keeps_frames_;  // of takes that ended without playing, too
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const pb::Catalog& before_;
-  const pb::Catalog& after_;
-  bool thorough_;
-=======
   const Catalog& before_;
   const Catalog& after_;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  bool thorough_ = false;
+  bool keeps_frames_ = false;  // of takes that ended without playing, too
   std::vector<DestinationId> old_destinations_;
   std::vector<DestinationId> new_destinations_;
   std::unordered_map<FlowId, Successor> flows_;
