@@ -180,13 +180,7 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
         std::ranges::count(state.timeline(each.destination()).takes, each.key(), &Take::key) != 0)
       *entry.add_new_frames() = each;
   }
-<<<<<<< HEAD
   add_settings(plant, state, lead, held, since.restore(), entry);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  add_settings(plant, state, lead, held, entry);
-=======
-  add_settings(plant, state, lead, held, entry);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   add_headings(state, held, entry);
   return entry;
 }

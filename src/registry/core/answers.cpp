@@ -3,27 +3,34 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
-#include "registry/core/recovery.h"
+#include "registry/planning/lost_salvos.h"
 #include "registry/state/as_run.h"
 #include "registry/state/content.h"
 #include "registry/state/heading.h"
 
 namespace fabric::registry {
+namespace {
+
+// `not_found` says that it will never cut.
+SharedResult not_on_record(const Context& context, const std::string& id) {
+  std::string doubt;
+  if (nodes_are_estranged(context)) {
+    doubt = ", but part of the record is lost; see `fabric recover`";
+  } else if (const std::vector<ProcessId> away = context.unadopted(); !away.empty()) {
+    doubt = ", but " + describe_unadopted(context.plant.processes[away.front()],
+                                          "may hold one, which a cancel stops when it returns");
+  }
+  return bare_result(id, doubt.empty() ? Outcome::not_found : Outcome::unknown, Refusal::none,
+                     "no salvo with this id is on record" + doubt);
+}
+
+}  // namespace
 
 SharedResult on_record(const Context& context, const std::string& id) {
   const SalvoKey key = digest(id);
-  if (context.state.unfinished_locks().contains(key)) {
-    return bare_result(id, Outcome::unknown, Refusal::none,
-                       "the lock is on record, but has yet to stop some salvos: look the id up");
-  }
   if (const auto record = context.state.history().record(key)) return {record, &record->result};
   const Stub* stub = context.state.history().stub(key);
-  if (stub == nullptr) {
-    const char* doubt =
-        nodes_are_estranged(context) ? ", but part of the record is lost; see `fabric recover`" : "";
-    return bare_result(id, Outcome::not_found, Refusal::none,
-                       std::string("no salvo with this id is on record") + doubt);
-  }
+  if (stub == nullptr) return not_on_record(context, id);
   return std::make_shared<const SalvoResult>(
       SalvoResult{.id = id,
                   .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,

@@ -24,6 +24,21 @@ void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
 
 }  // namespace
 
+// Whether it may have cut before the time went back. A cancel that is near would leave a third party's take,
+// or one that a forced recovery has lost, to cut.
+bool CancelProposer::is_for_nodes_to_stop(const Record& salvo) const {
+  const auto is_beyond_nodes = [](const RouteResult& route) {
+    return route.destination == kNoDestination && stands(route.state);
+  };
+  const auto is_in_doubt = [&](const RouteResult& route) {
+    if (!is_pending(route.state) || route.destination == kNoDestination) return false;
+    const Take* take = context_.state.timeline(route.destination).find(salvo.entry, route.frame);
+    return take != nullptr && set_back_.may_have_aired(route.destination, *take);
+  };
+  return std::ranges::none_of(salvo.result.routes, is_beyond_nodes) &&
+         std::ranges::any_of(salvo.result.routes, is_in_doubt);
+}
+
 // Even a refusal is an entry: a deposed leader could otherwise refuse what its successor has done.
 std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, const Claims& ahead) {
   if (proposed_cancels_.contains(forwarded.call) || std::ranges::count(recent_cancels_, forwarded.call) != 0)
@@ -49,10 +64,13 @@ std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, 
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(forwarded.call);
   entry.mutable_cancel()->set_who(forwarded.request->who);
-  entry.mutable_cancel()->set_leader_started(epoch_ns(context_.started()));
+  if (salvo == nullptr && !context_.unadopted().empty())
+    entry.mutable_cancel()->set_kept_since(epoch_ns(context_.time()));
   name_part(*forwarded.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
       handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
+  if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record))
+    entry.mutable_cancel()->set_near(true);
   if (salvo != nullptr && salvo->routes.empty())
     entry.mutable_cancel()->set_near(frames_.earliest_setting() + behind > salvo->time);
   if (proposals_.propose(entry, [this, call = forwarded.call] { proposed_cancels_.erase(call); })) {

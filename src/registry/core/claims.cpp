@@ -37,7 +37,7 @@ void Claims::add(const SalvoRequest& request, ProcessId via, Awaits awaits) {
     users_.insert(digest(user_of(request.who)));
   }
   const bool is_fire = verb_of(request.intent) == Verb::fire;
-  const bool is_reread = awaits == Awaits::save || awaits == Awaits::reading ||
+  const bool is_reread = awaits == Awaits::routes || awaits == Awaits::reading ||
                          (is_fire && edited_.contains(concern_of(subject_of(request.intent))));
   if (is_reread) rereading_.insert(via);
   if (is_undo(request) || is_reread || (is_fire && awaits == Awaits::entry))

@@ -14,7 +14,7 @@ enum class Awaits : std::uint8_t {
   turn,         // those ahead of it, or the end of an election or of a change to the plant
   entry,        // an entry that is on its way to the log, or a request that it must not overtake
   node,         // a node's report
-  save,         // it fires a saved salvo, and a save of that is on its way to the log
+  routes,       // it fires or undoes, and the entry that decides its routes is on its way to the log
   reading,      // it is out of date, and holds its place while its replica reads it again
 };
 

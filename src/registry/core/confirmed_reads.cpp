@@ -36,7 +36,7 @@ void ConfirmedReads::ask_quorum(Read read) {
   const bool held_elsewhere = thorough && is_unknown() && !sendings_.have_ended(read.began);
   auto on_read = [=, this, read = std::move(read)](LocalTime, bool current) mutable {
     --confirming_;
-    if (current && held_elsewhere)
+    if (current && held_elsewhere && context_.steady() - read.began < timing::kRequestLife)
       read.deadline = std::max(read.deadline, context_.steady() + timing::kLease);
     if (held_here || held_elsewhere) current = current && !is_unknown();
     if (current && context_.in_service() && context_.clock.leap(read.dated) == 0ns) return read.done(true);

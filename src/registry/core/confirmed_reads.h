@@ -26,6 +26,7 @@ class ConfirmedReads {
   void begin(Read read);
   void poll();
   bool needs_polling() const { return !unconfirmed_.empty(); }
+  Nanos open_at_nodes() const { return sendings_.open_at_nodes(); }
 
  private:
   void ask_quorum(Read read);

@@ -3,14 +3,8 @@
 #include "control/codec.h"
 #include "control/switching.h"
 #include "control/timing.h"
-<<<<<<< HEAD:src/registry/core/leader_edits.cpp
-#include "registry/core/leader.h"
 #include "registry/planning/lost_salvos.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_edits.cpp
-#include "registry/core/leader.h"
-=======
 #include "registry/state/content.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/edit_proposer.cpp
 
 namespace fabric::registry {
 namespace {
@@ -139,16 +133,9 @@ std::optional<Wait> EditProposer::consider(const ForwardedRequest& forwarded, st
   entry.set_reach_by(salvo.binds_from());
   if (verb_of(request.intent) == Verb::lock) {
     note_heard(context_, destinations, salvo);
-<<<<<<< HEAD:src/registry/core/leader_edits.cpp
     note_what_may_have_aired(destinations, salvo);
   } else if (verb_of(request.intent) == Verb::new_edition) {
     note_unheard(context_, salvo);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_edits.cpp
-    salvo.set_leader_started(epoch_ns(context_.started()));
-=======
-    salvo.set_most_routes_met(kRoutesInALockStep);
-    salvo.set_leader_started(epoch_ns(context_.started()));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/edit_proposer.cpp
   } else if (verb_of(request.intent) == Verb::unlock) {
     std::vector<DestinationId> own = destinations;  // it concerns no other node
     std::erase(own, kNoDestination);
@@ -160,68 +147,23 @@ std::optional<Wait> EditProposer::consider(const ForwardedRequest& forwarded, st
     under_way_.note_locking(destinations, -1);
     settled();
   };
-<<<<<<< HEAD:src/registry/core/leader_edits.cpp
-  if (!propose(entry, finish)) finish();
+  proposals_.propose(entry, std::make_shared<const Plan>(std::move(plan)), std::move(finish));
+  return std::nullopt;
 }
 
 // A cue that cut before the time went back looks as if it could still be withdrawn.
-void Leader::note_what_may_have_aired(std::span<const DestinationId> locked, pb::SalvoEntry& lock) const {
+void EditProposer::note_what_may_have_aired(std::span<const DestinationId> locked,
+                                            pb::SalvoEntry& lock) const {
   for (const DestinationId id : locked) {
     if (id == kNoDestination) continue;
     for (const Take& take : context_.state.timeline(id).takes) {
-      if (take.immediate || !may_have_aired(id, take)) continue;
+      if (take.immediate || !set_back_.may_have_aired(id, take)) continue;
       pb::TakeReport& heard = *lock.add_heard();
       heard.set_destination(id);
       heard.set_key(take.key);
       heard.set_state(static_cast<std::uint32_t>(TakeState::closing));
     }
   }
-}
-
-// A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
-bool Leader::awaits_earlier(const SalvoRequest& request) const {
-  const Verb verb = verb_of(request.intent);
-  // A scheduled take is checked against the undos on its timelines, so it waits for any that is on its way.
-  const auto is_named = [&](const RouteResult& route) {
-    return std::ranges::count(request.routes, route.destination, &RouteRequest::destination) != 0;
-  };
-  const auto undoes_there = [&](const auto& each) {
-    return each.second->result.verb == Verb::undo &&
-           std::ranges::any_of(each.second->result.routes, is_named);
-  };
-  if (request.frame && std::ranges::any_of(proposed_, undoes_there)) return true;
-  if (verb != Verb::fire && verb != Verb::undo) return false;
-  return std::ranges::any_of(proposed_, [&](const auto& each) {
-    const SalvoResult& earlier = each.second->result;
-    return verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
-                              : is_edit(earlier.verb) && earlier.subject == subject_of(request.intent);
-  });
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_edits.cpp
-  if (!propose(entry, finish)) finish();
-}
-
-// A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
-bool Leader::awaits_earlier(const SalvoRequest& request) const {
-  const Verb verb = verb_of(request.intent);
-  // A scheduled take is checked against the undos on its timelines, so it waits for any that is on its way.
-  const auto is_named = [&](const RouteResult& route) {
-    return std::ranges::count(request.routes, route.destination, &RouteRequest::destination) != 0;
-  };
-  const auto undoes_there = [&](const auto& each) {
-    return each.second->result.verb == Verb::undo &&
-           std::ranges::any_of(each.second->result.routes, is_named);
-  };
-  if (request.frame && std::ranges::any_of(proposed_, undoes_there)) return true;
-  if (verb != Verb::fire && verb != Verb::undo) return false;
-  return std::ranges::any_of(proposed_, [&](const auto& each) {
-    const SalvoResult& earlier = each.second->result;
-    return verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
-                              : is_edit(earlier.verb) && earlier.subject == subject_of(request.intent);
-  });
-=======
-  proposals_.propose(entry, std::make_shared<const Plan>(std::move(plan)), std::move(finish));
-  return std::nullopt;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/edit_proposer.cpp
 }
 
 }  // namespace fabric::registry

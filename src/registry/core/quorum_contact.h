@@ -13,12 +13,11 @@ class QuorumContact {
   void set_closed(bool closed) { closed_ = closed; }  // while this replica is being removed
 
   bool is_closed() const { return closed_; }
+  bool lacks_quorum() const;
   bool is_cut_off() const;
   std::optional<log::Replica> known_leader() const;
 
  private:
-  bool lacks_quorum() const;
-
   const Context& context_;
   SteadyTime waking_until_;
   int catching_up_ = 0;  // reads of the log that began when it woke

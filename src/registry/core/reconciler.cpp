@@ -31,7 +31,6 @@ SteadyTime Reconciler::poll() {
     repair();
     adopter_.adopt();
   }
-  withdrawer_.step_locks();
   stranded_.look_for_stranded();
   const SteadyTime next = settler_.poll();
   return is_waiting() ? std::min(next, context_.steady() + NodeReports::kProbeRepeat) : next;

@@ -43,12 +43,8 @@ bool lacks_nothing(const Context& context) {
 struct Salvage {
   State state;
   Sittings sittings;
-<<<<<<< HEAD
   std::optional<as_run::Moves> moves;  // if the plant file is another
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   StoredLamps lamps;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
@@ -70,15 +66,10 @@ Salvage salvage(Context& context, const Restored* restored) {
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry(context);
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
-<<<<<<< HEAD
     entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_stops_cues(true);
     entry.mutable_catalog()->set_keeps_frames(true);
     entry.mutable_catalog()->set_splits_no_cue(true);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    entry.mutable_catalog()->set_thorough(true);
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
     std::optional<as_run::Removals> removals;
     if (state.destinations() > 0) removals.emplace(entry, state);
@@ -234,7 +225,6 @@ void replace_settings(const Context& context, State& state, const Restored& rest
   state.set_settings(std::move(settings), now);
 }
 
-<<<<<<< HEAD
 void note_lock(const Plant& plant, const State& state, DestinationId id, FrameNumber frame, Salvaged& held) {
   const Timeline& timeline = state.timeline(id);
   held.locks[id] = timeline.lock;
@@ -250,8 +240,8 @@ void note_lock(const Plant& plant, const State& state, DestinationId id, FrameNu
   } else if (is_switched || state.may_be_ahead(plant.processes[plant.destinations[id].node].name)) {
     held.unconfirmed.insert(id);
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 // What is lost or undone may have given an input's port to a later device, which nothing here would show.
 void doubt_inputs(State& state, PlantTime now) {
   Settings settings = state.settings();
@@ -262,7 +252,6 @@ void doubt_inputs(State& state, PlantTime now) {
     settings.put(std::move(input));
   }
   state.set_settings(std::move(settings), now);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // A restore cancels a take that has missed, where a recovery gives it a new frame.
@@ -291,14 +280,8 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   if (needs_no_node && (preview || context.log->unapplied().empty()))
     return wanted_routes(context, context.state, restored != nullptr);
-<<<<<<< HEAD
-  auto [state, sittings, moves] = salvage(context, restored);
+  auto [state, sittings, moves, lamps] = salvage(context, restored);
   if (needs_no_node) return wanted_routes(context, state, restored != nullptr);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  auto [state, sittings] = salvage(context, restored);
-=======
-  auto [state, sittings, lamps] = salvage(context, restored);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const Timelines own = state.freeze_timelines();
   const Revision last = state.revision();
   for (const auto& [node, of] : context.gleanings.all()) {
@@ -321,33 +304,17 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
   return held;
 }
 
-<<<<<<< HEAD
 log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Restored* restored,
                        log::Beginning beginning) {
-  auto [state, sittings, moves] = salvage(context, restored);
+  auto [state, sittings, moves, lamps] = salvage(context, restored);
   if (moves) recorder.expect_moves(std::move(*moves));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void start_epoch(Context& context, const Restored* restored) {
-  auto [state, sittings] = salvage(context, restored);
-=======
-void start_epoch(Context& context, const Restored* restored) {
-  auto [state, sittings, lamps] = salvage(context, restored);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (restored != nullptr) {
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
-<<<<<<< HEAD
+    state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    if (restored->settings) replace_settings(context, state, *restored);
-    restore_routes(context, state, *restored);
-=======
-    state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
-    if (restored->settings) replace_settings(context, state, *restored);
-    restore_routes(context, state, *restored);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     if (restored->locks) restore_locks(state, *restored);
   }
   doubt_inputs(state, context.time());

@@ -9,14 +9,10 @@
 #include "plant/timing.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/founding.h"
-<<<<<<< HEAD
 #include "registry/core/lineage_reader.h"
 #include "registry/core/names_reader.h"
 #include "registry/core/recovery.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "registry/core/timing.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 namespace fabric::registry {
 namespace {
@@ -28,41 +24,6 @@ constexpr Nanos kLongestSleep = 3 * timing::kSettlePeriod / 2;  // after more, o
 constexpr Nanos kSnapshotPause = 10s;
 constexpr Nanos kTimeToPart = 1s;  // takes wait meanwhile
 
-<<<<<<< HEAD
-// Few enough rows to stay in the cache.
-Plant with_shared_flows(Plant plant) {
-  share_flows(plant);
-  return plant;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// Few enough rows to stay in the cache.
-Plant with_shared_flows(Plant plant) {
-  share_flows(plant);
-  return plant;
-}
-
-// What cannot be read is reported when it is applied.
-std::uint64_t lineage_in_snapshot(std::span<const std::string> pieces) {
-  pb::Piece head;
-  return !pieces.empty() && head.ParseFromString(pieces.front()) ? head.lineage() : 0;
-}
-
-std::uint64_t lineage_in_entry(std::string_view data) {
-  Pooled<pb::Entry> entry;
-  return entry.parse(data) ? entry->catalog().lineage() : 0;
-}
-
-=======
-// What cannot be read is reported when it is applied.
-std::uint64_t lineage_in_snapshot(std::span<const std::string> pieces) {
-  pb::Piece head;
-  return !pieces.empty() && head.ParseFromString(pieces.front()) ? head.lineage() : 0;
-}
-
-std::uint64_t lineage_in_entry(std::string_view data) {
-  Pooled<pb::Entry> entry;
-  return entry.parse(data) ? entry->catalog().lineage() : 0;
-}
-
 std::vector<Nanos> longest_stalls(const Context& context) {
   std::vector<Nanos> longest(context.plant.processes.size());
   for (ProcessId id = 0; id < longest.size(); ++id) {
@@ -70,7 +31,6 @@ std::vector<Nanos> longest_stalls(const Context& context) {
       longest[id] = std::max(longest[id], stall);
   }
   return longest;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
@@ -136,18 +96,11 @@ Nanos Replica::round_trip() const {
 // With timeouts that are shorter than the real round trip, no election ever ends.
 void Replica::follow_links() {
   if (std::exchange(paths_version_, paths_.control_version()) == paths_.control_version()) return;
-<<<<<<< HEAD
-  if (deviations_ == paths_.measurements().deviations) return;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
-  if (deviations_ == paths_.measurements().deviations) return;
-=======
   if (ways_ == paths_.measurements().ways) return;
   for (const ProcessId id : present(own_plant.processes)) {
     if (const auto way = context.transit.between(context.self, id))
       context.lateness.set_round_trip(context.steady(), id, 2 * *way);
   }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const Nanos before = round_trip();
   ways_ = paths_.measurements().ways;
   if (const Nanos now = round_trip(); now != before) context.log->set_round_trip(now);
@@ -291,20 +244,14 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
-<<<<<<< HEAD
-          .overbooked = overbooking_.links(),
-          .unadopted = context.unadopted()});
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-          .overbooked = overbooking_.links()});
-=======
           .stalls = longest_stalls(context),
           .overbooked = overbooking_.links(),
+          .unadopted = context.unadopted(),
           .numbered = context.state.numbered(),
           .numbers = numbering_.numbers(),
           .lamps = lamps.lit(),
           .has_stored_lamps = lamps.has_caught_up(),
           .news = listeners.news()});
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   return status_;
 }
 

@@ -174,10 +174,29 @@ std::vector<OpenRequest> RequestForwarder::survey() {
 }
 
 Nanos RequestForwarder::open_for() const {
-  Nanos longest = contacts_.open_for({});
+  Nanos longest = contacts_.open_for(context_.io, {});
   for (const auto& [key, waiting] : waiting_) longest = std::max(longest, context_.steady() - waiting.came);
   for (const auto& [key, came] : expected_) longest = std::max(longest, context_.steady() - came);
   return longest;
+}
+
+// Only the leader knows which destinations an undo or a cancel concerns.
+bool RequestForwarder::is_switching(std::span<const DestinationId> destinations) const {
+  if (waiting_.empty()) return false;
+  std::vector<DestinationId> sorted(destinations.begin(), destinations.end());
+  std::ranges::sort(sorted);
+  return std::ranges::any_of(waiting_, [&](const auto& each) {
+    const ForwardedRequest& forwarded = each.second.forwarded;
+    return forwarded.cancel || verb_of(forwarded.request->intent) == Verb::undo ||
+           std::ranges::any_of(forwarded.request->routes, [&](const RouteRequest& route) {
+             return std::ranges::binary_search(sorted, route.destination);
+           });
+  });
+}
+
+std::optional<SteadyTime> RequestForwarder::expected_since(SalvoKey key) const {
+  const auto found = expected_.find(key);
+  return found == expected_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void RequestForwarder::stop_expecting(SalvoKey key) {

@@ -47,7 +47,10 @@ class RequestForwarder {
   std::size_t size() const { return waiting_.size(); }
   bool holds(SalvoKey key) const { return waiting_.contains(key); }
   bool expects(SalvoKey key) const { return expected_.contains(key); }
+  bool is_expecting() const { return !expected_.empty(); }
+  std::optional<SteadyTime> expected_since(SalvoKey key) const;
   Nanos open_for() const;  // see Report
+  bool is_switching(std::span<const DestinationId> destinations) const;
 
  private:
   struct Waiting : OpenRequest {

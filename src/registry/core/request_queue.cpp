@@ -89,7 +89,7 @@ void RequestQueue::hold(Place place, Queued& queued, const Wait& wait, SteadyTim
   if (!cue_may_pass(request, wait.reason)) claims_on_cues_.add(request, queued.forwarded.via, wait.reason);
   if (wait.reason == Awaits::reading) held_for_reading_[digest(request.id)] = place;
   const bool for_commit =
-      (wait.reason == Awaits::entry || wait.reason == Awaits::save) && !claims_.await_node();
+      (wait.reason == Awaits::entry || wait.reason == Awaits::routes) && !claims_.await_node();
   if (!queued.since || for_commit) queued.since = now;
 }
 

@@ -20,7 +20,7 @@ bool Rescheduler::is_present(FlowId flow) const {
 Nanos Rescheduler::patience(FlowId flow, const Destination& destination) const {
   const Nanos usual =
       is_present(flow) ? timing::starvation_if_present(destination.link_offset) : timing::kStarvation;
-  if (flow >= context_.plant.flows.size() || !context_.plant.is_open_spare(flow)) return usual;
+  if (!context_.plant.has_flow(flow) || !context_.plant.is_open_spare(flow)) return usual;
   const Nanos to_wake = time_to_wake(context_, flow, destination.rate) + destination.link_offset;
   return std::max(usual, to_wake + timing::kStarvation / 4);
 }

@@ -82,9 +82,10 @@ bool SharedLamps::keep(SourceId source, LampSaying saying) {
 // may not have known the time then, or the time may have gone back.
 void SharedLamps::catch_up() {
   caught_up_ = true;
+  const PlantTime started = context_.time() - context_.evidence.clock().uptime();
   for (const SourceId source : std::exchange(heard_early_, {})) {
     const PlantTime stored = context_.stored_lamps.of(context_.plant.sources[source].name).said;
-    if (stored < context_.started() || stored > context_.time())
+    if (stored < started || stored > context_.time())
       heard_[source].said = std::max(heard_[source].said, stored + 1ns);
   }
   next_repeat_ = context_.steady();

@@ -4,32 +4,24 @@
 
 namespace fabric::registry {
 
-<<<<<<< HEAD:src/registry/core/leader_sittings.cpp
-bool Leader::in_sitting() const {
+bool SittingOpener::in_sitting() const {
   if (!unbroken_since_ || greatest_heard_ > context_.sittings.last()) return false;
   const PlantTime active = context_.sittings.last_active();
   return opened_ || (active > *unbroken_since_ && active <= context_.time() + timing::kLeastJump);
 }
 
 // A lost history shows only beside a greater id.
-void Leader::hear_of_sitting(SittingId sitting) {
+void SittingOpener::hear_of(SittingId sitting) {
   if (std::in_range<std::int64_t>(sitting)) greatest_heard_ = std::max(greatest_heard_, sitting);
 }
 
 // Where the date cannot tell this sitting from that of a lost history, chance does.
-void Leader::open_sitting_with(pb::Entry& entry) {
+void SittingOpener::open_with(pb::Entry& entry) {
   constexpr SittingId kStep = 1U << 27U;  // outweighs lost revisions, and is little as a time
   entry.set_opens_sitting(true);
   const SittingId used = std::max(context_.sittings.last(), greatest_heard_);
   if (std::cmp_greater_equal(used, epoch_ns(context_.time())))
     entry.set_least_sitting(used + kStep + context_.io.random() % kStep);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_sittings.cpp
-bool Leader::in_sitting() const {
-  return unbroken_since_ && (opened_ || context_.sittings.last_active() > *unbroken_since_);
-=======
-bool SittingOpener::in_sitting() const {
-  return unbroken_since_ && (opened_ || context_.sittings.last_active() > *unbroken_since_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/sitting_opener.cpp
 }
 
 void SittingOpener::poll() {
@@ -40,26 +32,12 @@ void SittingOpener::poll() {
     unbroken_since_ = context_.time();
   }
   if (in_sitting()) opened_ = true;
-<<<<<<< HEAD:src/registry/core/leader_sittings.cpp
   if (context_.log->leading() && greatest_heard_ > context_.sittings.last()) opened_ = false;
-  if (opened_ && !holding_ && !deferred_.empty()) end_hold();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_sittings.cpp
-  if (opened_ && !holding_ && !deferred_.empty()) end_hold();
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/sitting_opener.cpp
   if (opened_ || opening_ || !unbroken_since_ || !context_.log->leading() || !context_.in_service()) return;
   pb::Entry entry;
   entry.mutable_settle();  // of nothing
-<<<<<<< HEAD:src/registry/core/leader_sittings.cpp
-  open_sitting_with(entry);
-  opening_ = propose(entry, [this, before = context_.sittings.of(context_.state.revision())] {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/leader_sittings.cpp
-  entry.set_opens_sitting(true);
-  opening_ = propose(entry, [this, before = context_.sittings.of(context_.state.revision())] {
-=======
-  entry.set_opens_sitting(true);
+  open_with(entry);
   opening_ = proposals_.propose(entry, [this, before = context_.sittings.of(context_.state.revision())] {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/sitting_opener.cpp
     opening_ = false;
     opened_ = context_.sittings.of(context_.state.revision()) != before;
   });

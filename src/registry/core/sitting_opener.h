@@ -11,7 +11,9 @@ class SittingOpener {
   SittingOpener(Context& context, Proposals& proposals) : context_(context), proposals_(proposals) {}
 
   bool in_sitting() const;
-  void poll();  // on every replica, since any may lead next
+  void poll();                      // on every replica, since any may lead next
+  void hear_of(SittingId sitting);  // from a node of this era
+  void open_with(pb::Entry& entry);
 
  private:
   Context& context_;
@@ -19,6 +21,7 @@ class SittingOpener {
   std::optional<PlantTime> unbroken_since_;  // since when this replica has had a quorum
   bool opening_ = false;
   bool opened_ = false;  // a sitting is known to have been open since then
+  SittingId greatest_heard_ = 0;
 };
 
 }  // namespace fabric::registry

@@ -7,73 +7,26 @@
 #include "registry/state/heading.h"
 
 namespace fabric::registry {
-namespace {
 
-// `not_found` says that it will never cut.
-std::shared_ptr<const SalvoResult> not_on_record(const Context& context, const std::string& id) {
-  std::string doubt;
-  if (nodes_are_estranged(context)) {
-    doubt = ", but part of the record is lost; see `fabric recover`";
-  } else if (const std::vector<ProcessId> away = context.unadopted(); !away.empty()) {
-    doubt = ", but " + describe_unadopted(context.plant.processes[away.front()],
-                                          "may hold one, which a cancel stops when it returns");
-  }
-  return bare_result(id, doubt.empty() ? Outcome::not_found : Outcome::unknown, Refusal::none,
-                     "no salvo with this id is on record" + doubt);
-}
-
-}  // namespace
-
-<<<<<<< HEAD:src/registry/core/request_tracker_answers.cpp
-std::shared_ptr<const SalvoResult> RequestTracker::on_record(const std::string& id) const {
-  const SalvoKey key = digest(id);
-  if (const auto record = context_.state.history().record(key)) return {record, &record->result};
-  const Stub* stub = context_.state.history().stub(key);
-  if (stub == nullptr) return not_on_record(context_, id);
-  return std::make_shared<const SalvoResult>(
-      SalvoResult{.id = id,
-                  .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,
-                  .refusal = stub->accepted ? Refusal::none : Refusal::invalid,
-                  .reason = fmt::format("the salvo {}, and its routes are no longer on record",
-                                        stub->cancelled ? "was cancelled" : "is old"),
-                  .frame = stub->frame,
-                  .time = frame_start(stub->frame, context_.plant.house_rate)});
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/request_tracker_answers.cpp
-std::shared_ptr<const SalvoResult> RequestTracker::on_record(const std::string& id) const {
-  const SalvoKey key = digest(id);
-  if (const auto record = context_.state.history().record(key)) return {record, &record->result};
-  const Stub* stub = context_.state.history().stub(key);
-  if (stub == nullptr) {
-    const char* doubt =
-        nodes_are_estranged(context_) ? ", but part of the record is lost; see `fabric recover`" : "";
-    return bare_result(id, Outcome::not_found, Refusal::none,
-                       std::string("no salvo with this id is on record") + doubt);
-  }
-  return std::make_shared<const SalvoResult>(
-      SalvoResult{.id = id,
-                  .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,
-                  .refusal = stub->accepted ? Refusal::none : Refusal::invalid,
-                  .reason = fmt::format("the salvo {}, and its routes are no longer on record",
-                                        stub->cancelled ? "was cancelled" : "is old"),
-                  .frame = stub->frame,
-                  .time = frame_start(stub->frame, context_.plant.house_rate)});
-=======
 void StopAnswers::add_cancel(std::shared_ptr<const SalvoRequest> request, bool near, SteadyTime deadline,
                              SalvoCallback done) {
   const bool unsure = !near && is_past_stopping(*request);
   stopping_.push_back({.request = std::move(request),
                        .done = std::move(done),
                        .deadline = deadline,
+                       .began = context_.steady(),
                        .cancel = true,
                        .near = near,
                        .unsure = unsure});
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/stop_answers.cpp
 }
 
 void StopAnswers::add_lock(std::shared_ptr<const SalvoRequest> request, bool resent, SteadyTime deadline,
                            SalvoCallback done) {
-  stopping_.push_back(
-      {.request = std::move(request), .done = std::move(done), .deadline = deadline, .resent = resent});
+  stopping_.push_back({.request = std::move(request),
+                       .done = std::move(done),
+                       .deadline = deadline,
+                       .began = context_.steady(),
+                       .resent = resent});
 }
 
 void StopAnswers::answer_those_due() {
@@ -120,39 +73,19 @@ bool StopAnswers::awaits_nodes(const Stopping& stopping) const {
   if (!context_.same_plant()) return true;
   const auto record = context_.state.history().record(digest(stopping.request->id));
   if (!record) return false;
-<<<<<<< HEAD:src/registry/core/request_tracker_answers.cpp
   // By then the leader has asked around, and left a take whose frame has passed to its silent node. The
   // command line tries another replica after a second, so it would never hear a later answer.
   constexpr Nanos kTimeToAskAround = 3 * timing::kHearsayWait;
-  const bool is_cancel = stopping.waiting.forwarded.cancel;
   const auto awaits = [&](const RouteResult& route) {
     // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
-    if (!(is_cancel ? is_unheard(route) : awaits_node(route))) return false;
+    if (!(stopping.cancel ? is_unheard(route) : awaits_node(route))) return false;
     if (stopping.began > context_.steady() - kTimeToAskAround || route.destination == kNoDestination)
       return true;
     const Destination& destination = context_.plant.destinations[route.destination];
     return due_at(destination, route.frame) > context_.time() - kTimeToAskAround ||
            !context_.evidence.silent_for(destination.node, timing::kContact + kTimeToAskAround);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/request_tracker_answers.cpp
-  const auto awaits_any = [&](const SalvoResult& salvo) {
-    return std::ranges::any_of(salvo.routes, std::bind_front(&RequestTracker::awaits_node, this));
-=======
-  if (context_.state.unfinished_locks().contains(record->key)) return true;
-  const auto awaits_any = [&](const SalvoResult& salvo) {
-    return std::ranges::any_of(salvo.routes, std::bind_front(&StopAnswers::awaits_node, this));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/stop_answers.cpp
   };
-<<<<<<< HEAD:src/registry/core/request_tracker_answers.cpp
-  if (is_cancel) return std::ranges::any_of(record->result.routes, awaits);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/request_tracker_answers.cpp
-  // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
-  if (stopping.waiting.forwarded.cancel)
-    return std::ranges::any_of(record->result.routes, std::bind_front(&RequestTracker::is_unheard, this));
-=======
-  // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
-  if (stopping.cancel)
-    return std::ranges::any_of(record->result.routes, std::bind_front(&StopAnswers::is_unheard, this));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming):src/registry/core/stop_answers.cpp
+  if (stopping.cancel) return std::ranges::any_of(record->result.routes, awaits);
   std::set<SalvoKey> wholes;
   return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
     if (each.state == TakeState::cancelled) return false;

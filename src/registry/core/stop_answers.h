@@ -27,6 +27,7 @@ class StopAnswers {
     std::shared_ptr<const SalvoRequest> request;
     SalvoCallback done;
     SteadyTime deadline;
+    SteadyTime began;  // to wait for nodes
     bool cancel = false;
     bool near = false;
     bool unsure = false;  // it was applied too late for something that no node confirms

@@ -7,12 +7,35 @@
 #include "registry/core/timing.h"
 #include "registry/planning/earlier_backfill.h"
 #include "registry/planning/intents.h"
+#include "registry/planning/lost_salvos.h"
 #include "registry/planning/spare_streams.h"
 #include "registry/planning/trust.h"
 #include "registry/planning/undo.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
+namespace {
+
+// A spare's colour is stated once, however many of the routes take that spare.
+void add_setting(const Plant& plant, const SalvoRequest& request, const SalvoResult& result,
+                 const SettingChange& change, pb::SalvoEntry& entry) {
+  const auto is_coloured = [&](FlowId flow) {
+    return is_flow(flow) && plant.flows[flow].spare &&
+           change.key == setting_key::colour(plant.source_of(flow).name, plant.flows[flow].level);
+  };
+  pb::SettingChange added;
+  encode(change, added);
+  for (std::size_t i = 0; is_colour(change.key) && i < result.routes.size(); ++i) {
+    if (result.routes[i].state == TakeState::accepted &&
+        std::ranges::any_of(request.routes[i].flows, is_coloured))
+      added.add_needed_by(i);
+  }
+  if (!change.route || result.routes[*change.route].state == TakeState::accepted ||
+      !added.needed_by().empty())
+    *entry.add_settings() = std::move(added);
+}
+
+}  // namespace
 
 std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos waited, const Claims& ahead) {
   using enum Awaits;
@@ -21,6 +44,7 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   forwarded.request = resolve(context_, under_way_, forwarded.request);
   if (ahead.block(*forwarded.request, forwarded.via)) return wait(entry);
   if (awaits_reports(forwarded)) return wait(node);
+  if (waited < timing::kOrderPatience && is_out_of_order(*forwarded.request)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
@@ -53,6 +77,11 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     return wait(node);
   }
   arming_.end_early(digest(forwarded.request->id));
+  if (plan.result.outcome == Outcome::rejected && may_hold(context_, *forwarded.request)) {
+    leave_unjudged(forwarded.call);
+    publisher_.revoke_hints(plan.result);
+    return std::nullopt;
+  }
   if (forwarded.asked) plan.result.asked = *forwarded.asked;
   if (plan.needs_hint && !(seconded && plan.seconding))
     publisher_.hint(digest(forwarded.request->id), *forwarded.request, plan);
@@ -60,6 +89,18 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   frames_.note_proposed(*forwarded.request, plan);
   propose(forwarded, std::move(plan), false);
   return std::nullopt;
+}
+
+bool TakeProposer::is_out_of_order(const SalvoRequest& request) const {
+  return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
+    return route.destination < context_.state.destinations() && set_back_.is_out_of_order(route.destination);
+  });
+}
+
+void TakeProposer::leave_unjudged(std::uint64_t call) {
+  const SteadyTime now = context_.steady();
+  std::erase_if(unjudged_, [&](const auto& each) { return each.second + timing::kRequestLife < now; });
+  unjudged_[call] = now;
 }
 
 // The frame counts on a follower's hints being seconded as its request comes, and a big salvo's checks take
@@ -131,17 +172,16 @@ bool TakeProposer::propose(const ForwardedRequest& forwarded, Plan plan, bool re
   }
   for (const SettingChange& change : request.settings) {
     if (plan.result.outcome != Outcome::accepted) break;
-    if (!change.route || plan.result.routes[*change.route].state == TakeState::accepted)
-      encode(change, *salvo.add_settings());
+    add_setting(context_.plant, request, plan.result, change, salvo);
   }
 
   const auto held = std::make_shared<const Plan>(std::move(plan));
   auto finish = [this, held, repair, request = forwarded.request, settled = std::move(settled)] {
-    under_way_.note_inputs(*request, -1);
+    under_way_.note_settings(*request, -1);
     if (!repair) under_way_.release(*request, *held);
     if (settled) settled();
   };
-  under_way_.note_inputs(request, 1);
+  under_way_.note_settings(request, 1);
   return proposals_.propose(*entry, held, std::move(finish));
 }
 

@@ -13,6 +13,8 @@ inline constexpr Nanos kPlaceHeld = 3 * kForwardRepeat;
 // For a spare input that has just been left. Its take is settled in a third of this, unless a node is silent.
 // It also ends the wait for a path that keeps going down.
 inline constexpr Nanos kSparePatience = 1s;
+// After the time has gone back: for the nodes' word on the takes that were under way, and their new places.
+inline constexpr Nanos kOrderPatience = 1800ms;
 // Between two looks at the requests that wait, so that those take a tenth of the leader's time at most.
 inline constexpr Nanos kQueueRest = 5ms;
 inline constexpr Nanos kQueueRestPerRoute = 20us;

@@ -53,7 +53,6 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
       const bool is_due = due <= context_.time();
       const bool inquired = !is_due || reports_.hearsay().inquire(destination.node, awaited_since);
-<<<<<<< HEAD
       // What a node says counts only once it has taken up this epoch, a moment after its adoption.
       const Era era = context_.evidence.of(destination.node).era;
       const bool is_rejoining = context_.awaits_adoption(destination.node) ||
@@ -63,21 +62,6 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       left_to_node = is_due && inquired && can_wait &&
                      (is_rejoining || !reports_.hearsay().is_complete(destination.node,
                                                                       context_.time() - (due - kWriteAhead)));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
-      left_to_node = is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
-                     (context_.awaits_adoption(destination.node) ||
-                      !reports_.hearsay().is_complete(destination.node, context_.time() - due));
-=======
-      // What a node says counts only once it has taken up the recovery's epoch, a moment after its adoption.
-      const Era era = context_.evidence.all()[destination.node].era;
-      const bool is_rejoining =
-          context_.awaits_adoption(destination.node) || (era != Era{} && era != context_.era());
-      // A replica that has since ended may have shown it as cut. But the rest of a whole salvo cannot wait.
-      left_to_node =
-          is_due && inquired && !(whole && salvo.result.routes.size() > 1) &&
-          (is_rejoining || !reports_.hearsay().is_complete(destination.node, context_.time() - due));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
@@ -146,13 +130,6 @@ bool Withdrawer::is_still_stoppable(const Record& salvo, std::vector<Destination
          std::ranges::none_of(salvo.result.routes, goes_on);
 }
 
-void Withdrawer::step_locks() {
-  if (stepping_ || context_.state.unfinished_locks().empty()) return;
-  pb::Entry entry;
-  entry.set_lock_step(kRoutesInALockStep);
-  stepping_ = leader_.propose(entry, [this] { stepping_ = false; });
-}
-
 // Each destination's withdrawals are confirmed in their order, and one entry serves many salvos.
 void Withdrawer::confirm_cancels(const std::function<void()>& look_again) {
   if (confirmations_ >= kConfirmationsAtOnce) return;
@@ -171,16 +148,13 @@ void Withdrawer::confirm_cancels(const std::function<void()>& look_again) {
   pb::AmendEntry& amend = *entry.mutable_amend();
   const std::size_t share = std::max<std::size_t>(kConfirmationsAtOnce / heard.size(), 1);
   int reports = 0;
-  std::set<SalvoKey> salvos;
   for (const DestinationId id : heard) {
     const std::span withdrawn(context_.state.timeline(id).withdrawn);
     for (const Withdrawal& withdrawal : withdrawn.first(std::min(share, withdrawn.size()))) {
       const ReportedTake reported = reported_of(id, withdrawal);
       if (reported.state == TakeState::withdrawn ||
-          (reported.report != nullptr && ++reports > kMaxReportsAtOnce) ||
-          (salvos.size() == kSalvosInALockStep && !salvos.contains(withdrawal.key)))
+          (reported.report != nullptr && ++reports > kMaxReportsAtOnce))
         break;
-      salvos.insert(withdrawal.key);
       pb::TakeReport& report = *amend.add_confirmed();
       if (reported.report != nullptr) report = *reported.report;
       report.set_destination(id);

@@ -21,7 +21,6 @@ class Withdrawer {
         stranded_(stranded) {}
 
   void close_takes();
-  void step_locks();  // one step at a time, so that requests get their turn between
   void confirm_cancels(const std::function<void()>& look_again);
   bool is_waiting() const { return !closings_.empty(); }
   void forget() {
@@ -51,7 +50,6 @@ class Withdrawer {
   std::set<std::pair<SalvoKey, DestinationId>> left_stranded_;  // they must not cut when their frames return
   SteadyTime next_probe_;
   std::set<DestinationId> confirming_;
-  bool stepping_ = false;
   std::size_t confirmations_ = 0;  // for those
 };
 
