@@ -18,11 +18,6 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
   set_destinations();
 }
 
-<<<<<<< HEAD
-void Agent::take_edition(LocalTime now, const Plant& plant) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void Agent::take_edition(const Plant& plant) {
-=======
 void Agent::follow_offsets() {
   for (Crosspoint& crosspoint : crosspoints_) {
     const Destination& spec = plant_->destinations[crosspoint.id()];
@@ -30,8 +25,7 @@ void Agent::follow_offsets() {
   }
 }
 
-void Agent::take_edition(const Plant& plant) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+void Agent::take_edition(LocalTime now, const Plant& plant) {
   refresh_put_off();
   for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
     if (!plant.destinations[crosspoints_[slot].id()].removed) continue;

@@ -7,12 +7,8 @@
 #include "control/observation.h"
 #include "control/setting.h"
 #include "node/agent/activations.h"
-<<<<<<< HEAD
 #include "node/agent/aired_note.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "node/agent/armed_salvos.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
@@ -40,14 +36,8 @@ class Agent final : public Switcher {
   Agent(const Agent&) = delete;
 
   // Call it while the node's media still knows the destinations that are removed.
-<<<<<<< HEAD
   void take_edition(LocalTime now, const Plant& plant);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void take_edition(const Plant& plant);
-=======
-  void take_edition(const Plant& plant);
   void follow_offsets();                                      // once the rest of the node has the edition too
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
   // That edition removes this node, whose outputs must write no more.

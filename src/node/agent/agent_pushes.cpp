@@ -65,11 +65,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
     new_frames_.note(message);
-<<<<<<< HEAD
     if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     timeline->term = waiting.push.term();
     crosspoint.update(std::move(*timeline), now);
     if (const auto aside = set_aside_.find(destination);

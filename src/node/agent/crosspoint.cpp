@@ -137,20 +137,11 @@ const Take* Crosspoint::find_same(const Take& take) const {
                          ? timeline_.find(take.entry, take.place)
                          : std::to_address(std::ranges::find(takes, take.key, &Take::key));
   const bool found = same != nullptr && same != takes.data() + takes.size();
-<<<<<<< HEAD
-  // One that has been brought forward begins afresh, unless it has fired.
-  return found && same->key == take.key && (same->place == take.place || has_fired(same - takes.data()))
-             ? same
-             : nullptr;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  return found && same->key == take.key && same->place == take.place ? same : nullptr;
-=======
   if (!found || same->key != take.key) return nullptr;
-  // One that is brought forward starts afresh. One that a change of link offset has moved may have cut
-  // already.
+  // One that is brought forward starts afresh, unless it has fired. One that a change of link offset has
+  // moved may have cut already.
   const bool is_retimed = timeline_.revision != 0 && same->reschedules == take.reschedules;
-  return same->place == take.place || is_retimed ? same : nullptr;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  return same->place == take.place || is_retimed || has_fired(same - takes.data()) ? same : nullptr;
 }
 
 Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {

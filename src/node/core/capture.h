@@ -122,14 +122,8 @@ class Capture {
   std::deque<Packing> packings_;
   SendBuffers buffers_;
   std::vector<Shot> big_shots_;  // their senders wait for them
-<<<<<<< HEAD
-  bool any_big_ = false;
-  bool sound_withheld_ = false;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool any_big_ = false;
-=======
   bool full_batches_ = false;    // in this poll, big flows keep back what would not fill one
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  bool sound_withheld_ = false;
   PlantTime polled_;
   std::array<ClockStamp::Gate, 2> gates_;    // by plane, as of then
   PlantTime timed_from_ = PlantTime::max();  // nothing from before the clock had the time is sent

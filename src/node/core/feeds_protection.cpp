@@ -46,16 +46,9 @@ void Feeds::settle_gaps(PlantTime now) {
     bool settled = true;
     for (const Plane plane : kPlanes) {
       PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
-<<<<<<< HEAD
       const PacketNumber joined_by = held.cadence.next_after(watch.joined_at + held.round_trip);
       trust_.charge(now, plant_->flows[flow].node, plane, watch,
-                    watch.leg.settle(feed, useful_from, joined_by));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      trust_.charge(now, plant_->flows[flow].node, plane, watch, watch.leg.settle(feed, useful_from));
-=======
-      trust_.charge(now, plant_->flows[flow].node, plane, watch,
-                    watch.leg.settle(feed, useful_from, &watch.drops));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+                    watch.leg.settle(feed, useful_from, joined_by, &watch.drops));
       settled &= !watch.leg.unsettled();
     }
     return settled;
@@ -157,6 +150,8 @@ Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now, const De
       watch.leg.lacks(lines_[index].feed, PacketNumber{frame_at(needed_to, packing.packet_rate()).value});
   if (!is_losing && !lacks && !watch.links.empty() && trust_.is_proven(now, watch, packing, latest))
     return Carriage::proven;
+  // Repair makes up for stray losses, but nothing can be fetched in an outage.
+  if (is_losing && trust_.is_flapping(now, plant_->flows[held.flow].node, plane)) return Carriage::fails;
   const Carriage unrepaired = is_losing ? Carriage::fails : Carriage::unproven;
   // A link loses clock messages too. They cannot be fetched again, and a gap in them mutes a second clock.
   // Light, single losses make no such gap. But short bursts can be measured as those, so they prove nothing.

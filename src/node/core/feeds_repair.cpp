@@ -49,17 +49,11 @@ void Feeds::start_on_clock(PlantTime now) {
     lines_[index].feed.keep_near(held.whole_to);
     held.joined_at = check_at_[index] = now;
     held.quiet_until = held.ask_again_at = {};
-<<<<<<< HEAD
-    held.asked_to = held.needed_to = {};
+    held.backfill_to = held.backfill_from = held.asked_to = held.needed_to = {};
     for (PlaneTrust::Watch& watch : held.watches) {
       watch.joined_at = std::min(watch.joined_at, now);
       watch.moved_by = std::min(watch.moved_by, held.whole_to);
     }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    held.asked_to = held.needed_to = {};
-=======
-    held.backfill_to = held.backfill_from = held.asked_to = held.needed_to = {};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 }
 
@@ -235,17 +229,11 @@ PacketNumber Feeds::request_missing(std::size_t index, PlantTime now, PacketNumb
     const bool lost_not_late = next <= feed.newest();
     const bool is_loss =
         lost_not_late && held.cadence.send_time(next) - held.cadence.send_time(first + 1) < kLongestLoss;
-<<<<<<< HEAD
     // Backfill that is still on its way leaves a gap too.
     if (is_loss && held.cadence.send_time(first) > held.joined_at + held.round_trip) losses_.note(now);
-    if (!(is_loss ? asks_losses : asks_outages)) continue;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    if (!(is_loss ? asks_losses : asks_outages)) continue;
-=======
     const bool is_small = (next - first) * feed.packing().packet_bytes() <= kLargestDrop;
     const RepairBudget::Kind kind = !is_loss ? outage : is_small ? drop : loss;
     if (!asks[static_cast<std::size_t>(kind)]) continue;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     PacketRange range = range_of(first, next);
     range.repair = true;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);

@@ -59,29 +59,19 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
-<<<<<<< HEAD
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
-=======
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, DropRecord* drops) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by,
+                          DropRecord* drops) {
   std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
     const bool unasked = gap->end <= joined_by;
     if (!unasked && feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
-<<<<<<< HEAD
       latest_loss_ = {gap->first, length_of(feed.packing(), gap->first, gap->end)};
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
       if (drops != nullptr)
         drops->note({gap->first.value, gap->end.value, feed.packing().packet_start(gap->end - 1),
                      length_of(feed.packing(), gap->first, gap->end - 1)});
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       interrupted_ = true;
-      last_lost_ = gap->first;
       start_again(gap->end);
     } else if (unasked || length_of(feed.packing(), gap->first, gap->end) > kSilence) {
       start_again(gap->end);

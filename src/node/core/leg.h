@@ -30,20 +30,12 @@ class Leg {
   PacketNumber note_live(const Packing& packing, PacketNumber latest, Range run);
   void note_backfill(PacketNumber latest, Range run);
 
-<<<<<<< HEAD
   // Judges the gaps that are past use. Returns how many packets were lost. The tail of a flow that was
   // left may still come after it is joined again, so a gap that ends by `joined_by` is of this node's making.
-  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by = {});
+  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by = {},
+                       DropRecord* drops = nullptr);
   const Loss& latest_loss() const { return latest_loss_; }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // Judges the gaps that are past use. Returns how many packets were lost.
-  std::uint64_t settle(const Feed& feed, PacketNumber useful_from);
-=======
-  // Judges the gaps that are past use. Returns how many packets were lost.
-  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, DropRecord* drops = nullptr);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   bool unsettled() const { return !gaps_.empty() || !backfilled_.empty(); }
-  PacketNumber last_lost() const { return last_lost_; }  // the first of the latest gap that was a loss
 
   // Whether it has yet to bring a packet before `end` that the feed has had some other way.
   bool lacks(const Feed& feed, PacketNumber end) const;
@@ -66,12 +58,7 @@ class Leg {
   std::vector<Range> gaps_;        // in order
   std::vector<Range> backfilled_;  // ahead of live packets, so the jump that skips them is yet to come
   PacketNumber whole_from_;
-<<<<<<< HEAD
   Loss latest_loss_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  PacketNumber last_lost_;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   bool interrupted_ = false;
 };
 

@@ -18,7 +18,7 @@ PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destinati
                          std::span<const FlowId> route) {
   std::vector<Transits> flows;
   for (const FlowId flow : route) {
-    if (flow < plant.flows.size())
+    if (plant.has_flow(flow))
       flows.push_back(eased(paths, destination, transits(plant, paths, destination, flow), kFigureStep));
   }
   return readiness(plant, destination, flows).late;
@@ -29,7 +29,6 @@ PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destinati
 bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
-<<<<<<< HEAD
   if (edited || !ranking_) {
     ranking_.emplace(plant);
     loosest_host_ = clock::Assumptions(plant).loosest_host;
@@ -39,55 +38,25 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
       std::ranges::any_of(plant.replicas, gives_time) ? paths.control_version() : paths.version();
   if (std::exchange(version_, version) != version || edited) {
     known_.clear();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (edited) ranking_.reset();
-  if (std::exchange(version_, paths.version()) != paths.version() || edited) {
-    known_.clear();
-=======
-  if (edited) ranking_.reset();
-  if (std::exchange(version_, paths.version()) != paths.version() || edited) known_.clear();
-  if (std::exchange(control_version_, paths.control_version()) != paths.control_version() || edited)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     bounds_.clear();
+  }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
-<<<<<<< HEAD
     const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
     const auto fails = [&](Plane plane) {
-      return would_mute(plant, paths, route, plane) ||
+      return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane) ||
              would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
-    const auto mutes = [&](Plane plane) { return would_mute(plant, paths, route, plane); };
-    known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, mutes)};
-=======
-    const PlaneSet late = readiness(plant, paths, plant.destinations[destination], route).late;
-    known = {{route.begin(), route.end()}, late.red != late.blue};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
-  const auto mutes = [&](Plane plane) {
-    return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane);
-  };
-  return known.one_is_late || std::ranges::any_of(kPlanes, mutes);
+  return known.one_left;
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
-<<<<<<< HEAD
-                            Plane plane) {
-  return has_clocks_too_wide(plant, route, [&](ProcessId node) {
+                            Nanos tolerance, Plane plane) {
+  return has_clocks_too_wide(plant, route, tolerance, [&](ProcessId node) {
     return least_bound(plant, paths, node, plane, Asymmetry::declared);
   });
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-                            Plane plane) {
-  return has_clocks_too_wide(plant, route,
-                             [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
-=======
-                            Nanos tolerance, Plane plane) {
-  return has_clocks_too_wide(plant, route, tolerance,
-                             [&](ProcessId node) { return least_bound(plant, paths, node, plane); });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // The clocks lean only by the better plane's links now, but would come to lean by this one's.
@@ -97,7 +66,7 @@ bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, cons
     return clock::lean_for(least_bound(plant, paths, node, plane, Asymmetry::possible) - loosest_host_);
   };
   const auto more_lean = [&](FlowId flow) {
-    if (flow >= plant.flows.size()) return 0ns;
+    if (!plant.has_flow(flow)) return 0ns;
     return std::max(
         lean(plant.flows[flow].node) + lean(destination.node) - lean_between(paths, flow, destination.node),
         0ns);
@@ -105,7 +74,7 @@ bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, cons
   if (std::ranges::all_of(route, [&](FlowId flow) { return more_lean(flow) == 0ns; })) return false;
   std::vector<Transits> alone;
   for (const FlowId flow : route) {
-    if (flow >= plant.flows.size()) continue;
+    if (!plant.has_flow(flow)) continue;
     auto& in_plane = alone.emplace_back(transits(plant, paths, destination, flow)).in_plane;
     in_plane[1 - static_cast<int>(plane)].reset();
     if (auto& transit = in_plane[static_cast<int>(plane)]) *transit += more_lean(flow);

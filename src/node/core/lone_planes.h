@@ -21,29 +21,20 @@ class LonePlanes {
 
   struct Known {
     Route route;
-    bool one_is_late = false;
+    bool one_left = false;
   };
 
-<<<<<<< HEAD
-  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Plane plane);
+  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Nanos tolerance,
+                  Plane plane);
   bool would_lean_too_far(const Plant& plant, const Paths& paths, const Destination& destination,
                           std::span<const FlowId> route, Plane plane);
   Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane, Asymmetry counted);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Plane plane);
-  Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane);
-=======
-  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Nanos tolerance,
-                  Plane plane);
-  Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   std::unordered_map<DestinationId, Known> known_;
   std::map<std::tuple<ProcessId, Plane, Asymmetry>, Nanos> bounds_;
   Nanos loosest_host_{0};
   std::optional<clock::Ranking> ranking_;
   std::uint32_t edition_ = 0;
-  std::uint64_t control_version_ = 0;
   std::uint64_t version_ = 0;  // of the paths
 };
 

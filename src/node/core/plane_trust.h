@@ -28,16 +28,8 @@ class PlaneTrust {
 
   struct Watch {
     Leg leg;
-<<<<<<< HEAD
-    boost::container::small_vector<LinkId, 8> links;  // of its path
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    boost::container::small_vector<LinkId, 8> links;  // of its path
-    PlantTime lost_at;                                // on that path
-=======
     Links links;            // of its path
-    PlantTime lost_at;      // on that path
-    DropRecord drops = {};  // likewise
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    DropRecord drops = {};  // on that path
     PlantTime vouched_at;
     PlantTime joined_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
@@ -53,6 +45,7 @@ class PlaneTrust {
   // flow from that node, since one flow has too few datagrams to show light loss soon.
   void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets);
   bool is_losing(PlantTime now, ProcessId origin, Plane plane);
+  bool is_flapping(PlantTime now, ProcessId origin, Plane plane);  // for outages that keep coming back
 
   // Of its path, whichever flows it carried then.
   std::size_t loss_spells(PlantTime now, Plane plane, const Watch& watch);
@@ -81,6 +74,7 @@ class PlaneTrust {
     std::array<Nanos, 2> lulls{};  // the longest between such losses, and the next longest
     PlantTime failed_at;           // the latest outage that came after a doubt could have ended
     int outages = 0;               // such ones running
+    PlantTime flapping_until;
 
     void note(PlantTime now, bool stray);
     void note_outage(PlantTime now);
@@ -88,15 +82,9 @@ class PlaneTrust {
   };
 
   std::unordered_map<LinkId, Standing> links_;
-<<<<<<< HEAD
   // By source node, so that they outlive flows and paths.
   std::map<std::pair<ProcessId, Plane>, Losses> losses_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
-=======
-  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
-  std::map<std::pair<Plane, Links>, LossSpells> spells_;       // by path, so that they outlast a take
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  std::map<std::pair<Plane, Links>, LossSpells> spells_;  // by path, so that they outlast a take
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

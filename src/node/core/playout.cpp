@@ -5,13 +5,9 @@
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
-<<<<<<< HEAD
-#include "plant/in_step.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "node/core/shuffle.h"
 #include "plant/channel_map.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+#include "plant/in_step.h"
 
 namespace fabric {
 namespace {
@@ -514,7 +510,6 @@ Alignment Playout::align(const Group& group, Nanos tolerance, bool last_chance) 
   return alignment;
 }
 
-<<<<<<< HEAD
 bool Playout::are_in_step(std::size_t earlier, std::size_t later) const {
   const StampSpan& first = parts_[earlier].stamps;
   const StampSpan& second = parts_[later].stamps;
@@ -522,8 +517,8 @@ bool Playout::are_in_step(std::size_t earlier, std::size_t later) const {
   return !first.is_out_of_step_with(second) &&
          is_vouched_for(*plant_, {levels_[earlier].flow, first.cohort()},
                         {levels_[later].flow, second.cohort()}, first.shares_clock(second));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 // Of the levels that play, which have each been judged to be within the tolerance.
 Nanos Playout::bound_met(const Group& group, Nanos tolerance) const {
   Nanos bound{kNanosPerSecond / kSampleRate + 1};
@@ -535,7 +530,6 @@ Nanos Playout::bound_met(const Group& group, Nanos tolerance) const {
     }
   }
   return std::min(bound, tolerance);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of

@@ -143,20 +143,12 @@ class Playout {
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
   bool gather(LocalTime now, const Switcher& switcher, Group& group, const Settled& settled,
               bool last_chance);
-<<<<<<< HEAD
-  Alignment align(const Group& group, bool last_chance);
-  bool are_in_step(std::size_t earlier, std::size_t later) const;  // two levels, as far as their inputs go
-  Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Alignment align(const Group& group, bool last_chance);
-  Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
-=======
   bool map_channels(const Output& output, const Group& group, std::size_t level);
   Alignment align(const Group& group, Nanos tolerance, bool last_chance);
+  bool are_in_step(std::size_t earlier, std::size_t later) const;  // two levels, as far as their inputs go
   Nanos bound_met(const Group& group, Nanos tolerance) const;
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, Nanos tolerance,
                   bool last_chance) const;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   void note_needs(PlantTime now, std::size_t index, const Group& group);
   bool is_shareable(std::size_t index, const Group& group, std::size_t level) const;
   const Original* original_for(std::size_t index, const Group& group, std::size_t level, FlowId flow) const;

@@ -36,7 +36,7 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
 
   // Two pictures of a sender that is too fast may be nearest to one frame, and must not be mixed.
   std::optional<std::int64_t>& stamped = frame.ticks[facts->second_field ? 1 : 0];
-  if (stamped.value_or(ticks) != ticks) return Stored::repeated;
+  if (std::abs(stamped.value_or(ticks) - ticks) > kMostCrept) return Stored::repeated;
   stamped = ticks;
 
   const std::uint16_t sequence = packet.header.sequence;

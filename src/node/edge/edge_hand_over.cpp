@@ -354,8 +354,9 @@ void Packetizer::copy_rehearsed() {
   for (Frame& frame : frames_) {
     if (!frame.rehearsed) continue;
     const auto copy = std::make_shared<std::vector<std::uint8_t>>(frame.content.begin(), frame.content.end());
-    frame = {frame.number, *copy, copy};
+    frame = {frame.number, *copy, copy, frame.delay};
   }
+  cut_oldest();  // since its fragments point into its content
 }
 
 void RtpOutput::write_hand_over(pb::StreamHandOver& out) const {
@@ -414,6 +415,10 @@ bool Edges::take_up_sending(const pb::HandOverState& old) {
 
 void Edges::copy_rehearsed() {
   for (edge::RtpOutput& output : outputs_) output.copy_rehearsed();
+  for (PacedOutput& each : paced_outputs_) {
+    const std::lock_guard held(*each.paced);
+    each.output.copy_rehearsed();
+  }
 }
 
 }  // namespace fabric

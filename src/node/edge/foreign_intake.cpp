@@ -86,8 +86,7 @@ ForeignStream::Event ForeignStream::take_own(Piece piece, std::size_t leg) {
   return Event::none;
 }
 
-// A step that can be neither followed nor bridged starts the stream afresh. So does one before the stream has
-// played: it has no lip sync to keep, and its first packets, which a stall may have held up, set no cadence.
+// A step that can be neither followed nor bridged starts the stream afresh.
 std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray, const Arrival& confirming,
                                                               std::size_t leg) {
   if (stray.second_field) return std::nullopt;
@@ -95,14 +94,8 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
   const bool is_rounded = steps_.is_rounding(stray);
   if (!steps_.is_step(stray)) {
     event = follow(stray, leg);
-<<<<<<< HEAD
   } else if (steps_.bridge(stray)) {
     drop_misfiled();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  } else if (steps_.bridge(stray)) {
-=======
-  } else if (!unplayed(stray.time) && steps_.bridge(stray)) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     note_step(stray.time);
     if (is_rounded) follow(steps_.read(stray), leg);
   } else {

@@ -3,18 +3,11 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-<<<<<<< HEAD
 #include "base/time/utc.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "node/edge/times.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 namespace fabric::edge {
 namespace {
-
-// A move that comes this soon after the streams were placed is part of placing them, and no drift.
-constexpr Nanos kSettling = 4 * kDriftWindow;
 
 PlantTime first_frame(const ForeignStream& stream) { return stream.origin() + stream.phase(); }
 
@@ -103,28 +96,15 @@ void ForeignSource::name_cohorts(PlantTime now) {
 
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
-<<<<<<< HEAD
   const bool was_active = stream.active(arrived);
   const auto doubts = [&] { return std::pair(stream.jumps_in_doubt(), stream.is_noisy()); };
   const auto doubted = doubts();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  const bool was_silent = !stream.active(arrived);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
-<<<<<<< HEAD
   bool crept = false;
   for (const Member& each : members_) crept |= each.stream->creep(arrived);
   const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
                       stream.active(arrived) != was_active || doubts() != doubted;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const bool is_due = std::exchange(has_newcomer_, false) || event != ForeignStream::Event::none;
-=======
-  const bool is_back = was_silent && stream.active(arrived);
-  const bool is_due = std::exchange(has_newcomer_, false) || is_back || event != ForeignStream::Event::none;
-  if (is_due) placed_at_ = arrived;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (is_due) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kDriftWindow) return is_due;
   window_began_ = arrived;
@@ -160,59 +140,7 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
       leader->flow().format.essence == Essence::audio && !leader->plays_at_own_time())
     leader->move_to(now, leader->locked_origin());
   for (Member& member : members_) {
-<<<<<<< HEAD
     if (member.stream != leader && member.stream->active(now)) place(now, member, *leader);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    auto& [stream, sync, placed, shielded, leader_too, given_up, apart] = member;
-    if (stream == leader || !stream->active(now)) continue;
-    const Flow& flow = stream->flow();
-    if (flow.locked_within && flow.format.essence != Essence::audio) continue;
-    const bool newcomer = !std::exchange(placed, true);
-    const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
-    const PlantTime target =
-        flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
-    if (!flow.sync_by_arrival && !flow.locked_within && sync.is_by_arrival())
-      stream->hold_back(now, InputFault::unrelated);
-    if (sync.is_disputed()) stream->hold_back(now, InputFault::jumped);
-    if (stays_apart(now, member, *leader, target)) continue;
-    // Arrival alone is no reason to interrupt sound that has just been given a picture.
-    if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
-        abs(target - stream->origin()) < frame_period(flow.format.rate))
-      continue;
-    // What the buffers hold from before a step was in step where it lay.
-    const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kWindow;
-    if (abs(target - stream->origin()) > 2us &&
-        stream->move_to(now, target, stepped ? flow.input_buffer : 0ns))
-      ++counts_.slips;
-=======
-    auto& [stream, sync, placed, shielded, leader_too, given_up, apart] = member;
-    if (stream == leader || !stream->active(now)) {
-      // A leader's start has no relation to a silent stream's place, so they are placed when it is back.
-      if (started != nullptr && started == leader) placed = false;
-      continue;
-    }
-    const Flow& flow = stream->flow();
-    if (flow.locked_within && flow.format.essence != Essence::audio) continue;
-    const bool newcomer = !std::exchange(placed, true);
-    const bool afresh = newcomer || started == leader || started == stream || stream->unplayed(now);
-    const PlantTime target =
-        flow.locked_within ? sync.place_locked(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
-    if (!flow.sync_by_arrival && !flow.locked_within && sync.is_by_arrival())
-      stream->hold_back(now, InputFault::unrelated);
-    if (sync.is_disputed()) stream->hold_back(now, InputFault::jumped);
-    if (stays_apart(now, member, *leader, target)) continue;
-    // Arrival alone is no reason to interrupt sound that has just been given a picture.
-    if (newcomer && !flow.locked_within && sync.is_by_arrival() && !stream->unplayed(now) && flow.spare &&
-        abs(target - stream->origin()) < frame_period(flow.format.rate))
-      continue;
-    // What the buffers hold from before a step was in step where it lay.
-    const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kDriftWindow;
-    if (abs(target - stream->origin()) > 2us &&
-        stream->move_to(now, target, stepped ? flow.input_buffer : 0ns)) {
-      stream->count_slip();
-      placed_at_ = now;
-    }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 }
 
@@ -251,13 +179,13 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   }
   // What the buffers hold from before a step was in step where it lay, unless that only undoes a creep.
   const bool undoes_creep =
-      now - leader.disturbed() >= kWindow && abs(target - stream.origin()) < kTwoSamples;
-  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
+      now - leader.disturbed() >= kDriftWindow && abs(target - stream.origin()) < kTwoSamples;
+  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kDriftWindow;
   const bool stays = stream.unplayed(now) ? abs(target - stream.origin()) <= 2us : stream.is_near(target);
   const Nanos sample = (target > stream.origin() ? 1 : -1) * kOneSample;
   const bool has_crept = !stream.unplayed(now) && stream.is_near(target - sample);
   const PlantTime origin = has_crept ? stream.origin_moved_by(sample / kOneSample) : target;
-  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
+  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) stream.count_slip();
   stream.set_due_origin(target);
 }
 
@@ -302,7 +230,6 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
   // Drift has only just crossed the margin. A path that has got slower is given more room.
   const Nanos excess = latest - margin < frame / 4 ? latest - margin : latest - margin / 2;
   const std::int64_t frames =
-<<<<<<< HEAD
       latest > 0ns ? scale_ceil(excess.count(), 1, frame.count()) : (latest + margin) / frame;
   const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
   for (ForeignStream* stream : streams) {
@@ -311,31 +238,7 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
     const bool seamless = stream->flow().format.essence == Essence::video && std::abs(frames) == 1;
     stream->move_to(now, stream->origin() + move, seamless ? -frame : 0ns);
   }
-  ++counts_.slips;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
-  const Nanos move = frame_start(FrameNumber{frames}, rate).time_since_epoch();
-  for (ForeignStream* stream : streams) stream->move_to(now, stream->origin() + move);
-  ++counts_.slips;
-=======
-      latest > 0ns ? scale_ceil((latest - margin / 2).count(), 1, frame.count()) : (latest + margin) / frame;
-  // While content is in time, one frame is repeated at each look, so that motion never runs backward.
-  const bool seamless =
-      abs(now - placed_at_) > kSettling && (frames <= 1 || latest < leader.flow().input_buffer);
-  const Nanos move = frame_start(FrameNumber{seamless ? std::min<std::int64_t>(frames, 1) : frames}, rate)
-                         .time_since_epoch();
-  Nanos lag = Nanos::max();
-  for (const ForeignStream* stream : streams) lag = std::min(lag, stream->flow().lag);
-  const PlantTime from = frame_start(frame_at(now - lag, rate) + 1, rate);
-  for (ForeignStream* stream : streams) {
-    if (seamless) {
-      stream->slip(now, move, from);
-    } else {
-      stream->move_to(now, stream->origin() + move);
-    }
-  }
-  if (!streams.empty()) streams.front()->count_slip();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  streams.front()->count_slip();
 }
 
 }  // namespace fabric::edge

@@ -69,7 +69,6 @@ class ForeignSource {
 
   std::vector<Member> members_;
   PlantTime window_began_;
-  PlantTime placed_at_;  // when a stream last started, stepped, joined or was moved to another
   bool has_newcomer_ = false;
 };
 

@@ -106,24 +106,10 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   // One that has stopped may be back, or have content left, within the frame that its partner plays unmoved.
   running_ && !unplayed(now) ? placement_.move(now, origin, longer_gap) : placement_.put(origin);
   if (this->origin() == before) return false;
-  note_move(now, playing);
-  return playing;
-}
-
-// Data is never repeated, since a cue or a caption would act twice.
-void ForeignStream::slip(PlantTime now, Nanos by, PlantTime from) {
-  if (!active(now) || unplayed(now) || (flow_.format.essence == Essence::data && by > 0ns)) {
-    move_to(now, origin() + by);
-    return;
-  }
-  placement_.slip(now, origin() + by, from);
-  note_move(now, true);
-}
-
-void ForeignStream::note_move(PlantTime now, bool playing) {
   read_by_ = {};
   doubted_until_ = now + flow_.lag + kTroubleLasts;
   if (playing) troubles_.note(now, InputFault::slipped);
+  return playing;
 }
 
 // A picture's timestamp is rounded down, so it may have been captured up to a tick later.

@@ -72,7 +72,6 @@ class ForeignStream final : public Input {
 
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
-  void slip(PlantTime now, Nanos by, PlantTime from);  // see Placement
 
   // Takes up a creep of the phase as the content that showed it comes to play. Returns whether it has.
   bool creep(PlantTime now);
@@ -142,7 +141,6 @@ class ForeignStream final : public Input {
   void take_phase();
   void note_phase(const Piece& piece, std::int64_t crept);
   void note_step(PlantTime now);
-  void note_move(PlantTime now, bool playing);
   void take_report();
   void note_refused_frame(std::int64_t index);
   CodedBuffer& coded() const { return static_cast<CodedBuffer&>(*buffer_); }  // of a compressed picture

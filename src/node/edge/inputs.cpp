@@ -7,12 +7,8 @@
 #include <utility>
 
 #include "node/edge/cohorts.h"
-<<<<<<< HEAD
 #include "node/edge/packetizer.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "node/edge/times.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "plant/describe.h"
 #include "plant/networks.h"
 #include "plant/units.h"
@@ -20,11 +16,6 @@
 namespace fabric::edge {
 namespace {
 
-<<<<<<< HEAD
-// Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
-constexpr Nanos kLongestUnread = 15ms;
-
-constexpr Nanos kPortRetry = 1s;
 constexpr Nanos kSenderGone = 200ms;
 constexpr Nanos kLongestOverlap = 20ms;  // of the old source port and the new, when a sender changes it
 constexpr int kMostReordered = 64;       // packets, at such a change
@@ -32,17 +23,7 @@ constexpr int kMostLate = 2;
 constexpr int kMostLost = 1024;
 constexpr Nanos kLongestStray = 500ms;
 constexpr std::size_t kMostAnothers = 16;
-constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
 
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
-constexpr Nanos kLongestUnread = 15ms;
-
-constexpr Nanos kPortRetry = 1s;
-constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 Binding stated_binding(const Plant& plant, const Flow& flow) {
   Binding binding;
   for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
@@ -73,14 +54,8 @@ void widen(Hosts& filter, const Hosts& other) {
 
 }  // namespace
 
-<<<<<<< HEAD
-Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
-  note_own_senders(plant, self);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
-=======
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io) : io_(io) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  note_own_senders(plant, self);
   for (const FlowId id : plant.processes[self].flows)
     plant.edition.number() == 0 ? add(plant, id) : add_or_await(plant, id);
 }
@@ -129,17 +104,9 @@ void Inputs::add(const Plant& plant, FlowId id) {
   const auto [found, added] = flows_.try_emplace(id);
   Foreign& foreign = found->second;
   if (added) {
-<<<<<<< HEAD
-    foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
-    const Format& first = plant.flows[plant.source_of(id).flows.front()].format;
-    foreign.stream = std::make_unique<ForeignStream>(flow, counts_, first.interlaced);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
-    foreign.stream = std::make_unique<ForeignStream>(flow, counts_);
-=======
     foreign.source = &sources_[plant.flow_sources[id]];
-    foreign.stream = std::make_unique<ForeignStream>(flow, counts_[id]);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    const Format& first = plant.flows[plant.source_of(id).flows.front()].format;
+    foreign.stream = std::make_unique<ForeignStream>(flow, counts_[id], first.interlaced);
     foreign.source->add(*foreign.stream);
   }
   std::optional<SenderCheck>& check = foreign.stream->sender_check;
@@ -199,17 +166,9 @@ void Inputs::name_sender(FlowId flow, const std::string& id, const std::string& 
   if (std::exchange(foreign.sender_id, id) != id) foreign.forget_senders();
 }
 
-<<<<<<< HEAD
-void Inputs::set_stream(FlowId flow, StreamTag stream) {
-  flows_.at(flow).tag = stream;
-  if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void Inputs::set_stream(FlowId flow, StreamTag stream) {
-  if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream);
-=======
 void Inputs::set_stream(FlowId flow, StreamTag stream, bool doubted) {
+  flows_.at(flow).tag = stream;
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream, doubted);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 Admissions Inputs::admissions(FlowId flow) const {

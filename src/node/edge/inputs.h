@@ -42,16 +42,9 @@ class Inputs {
   Strangers strangers() const;
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
-<<<<<<< HEAD
-  void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
-  Admissions admissions(FlowId flow) const;        // of an open spare: the sender of each leg
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
-  Admissions admissions(FlowId flow) const;
-=======
+  // Which device the senders that it admits are taken for. See SenderCheck for `doubted`.
   void set_stream(FlowId flow, StreamTag stream, bool doubted);
-  Admissions admissions(FlowId flow) const;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  Admissions admissions(FlowId flow) const;  // of an open spare: the sender of each leg
   void recall(FlowId flow, Admissions admissions);
 
   // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was

@@ -12,17 +12,8 @@ namespace {
 // wrapped.
 constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 720'000)};
 
-<<<<<<< HEAD
-constexpr Nanos kTogether = 1s;        // steps this close in two streams are one step of their sender's clock
-constexpr Nanos kSudden = 5ms;         // in a window, no clock drifts so far
 constexpr Nanos kReportAhead = 500ms;  // of the first packets with the timestamps that it shows
 
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr Nanos kTogether = 1s;  // steps this close in two streams are one step of their sender's clock
-constexpr Nanos kSudden = 5ms;   // in a window, no clock drifts so far
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 Nanos from_plant_time(const ForeignStream& stream) {
   return abs(stream.origin() + stream.lateness() - stream.stamped_origin());
 }
@@ -48,7 +39,7 @@ bool wait_alike(const Flow& flow, const Flow& other) {
 bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other) {
   const std::optional<Step>& own = stream.last_step();
   const std::optional<Step>& others = other.last_step();
-  return own && others && abs(own->at - others->at) <= kTogether;
+  return own && others && abs(own->at - others->at) <= kStepsTogether;
 }
 
 bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other) {
@@ -66,18 +57,10 @@ bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignSt
 Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& leader) {
   const std::optional<Step>& own = stream.last_step();
   const std::optional<Step>& leaders = leader.last_step();
-<<<<<<< HEAD
   if (!own || !leaders) return 0ns;
   const bool is_blurred = leader.crept() != 0ns && abs(own->size - leaders->size) < 2 * kTwoSamples;
   if ((own->measured && leaders->measured && !is_blurred) || !have_stepped_together(stream, leader) ||
       std::min(own->at, leaders->at) <= shared_at_)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (!own || !leaders || (own->measured && leaders->measured) || abs(own->at - leaders->at) > kTogether ||
-      std::min(own->at, leaders->at) <= shared_at_)
-=======
-  if (!own || !leaders || (own->measured && leaders->measured) ||
-      abs(own->at - leaders->at) > kStepsTogether || std::min(own->at, leaders->at) <= shared_at_)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     return 0ns;
   const auto doubt = [](const Step& step) {
     return step.measured || step.taken_off == 0ns ? 0ns : kInCadence;
@@ -161,8 +144,8 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
   // Two clocks never come back together, so what parted them was a queue.
   if (two_clocks_) {
     const Evidence one_clock = LipSync().best_evidence(stream, leader);
-    two_clocks_ =
-        one_clock.basis == Basis::arrival || abs(parted(stream, leader, one_clock.origin) - usual_) > kSudden;
+    two_clocks_ = one_clock.basis == Basis::arrival ||
+                  abs(parted(stream, leader, one_clock.origin) - usual_) > kSuddenShift;
   }
   const Evidence best = best_evidence(stream, leader);
   if (anew) {
@@ -219,22 +202,10 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
                           PlantTime here, const Evidence& best) {
   const PlantTime before = here;
   const Nanos frame = frame_period(stream.flow().format.rate);
-<<<<<<< HEAD
-  const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
-  const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
-  here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
-  here += share_step(stream, leader) + share_creep(stream, leader);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
-  const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
-  PlantTime here = stream.origin() - (leader.phase() - std::exchange(leader_phase_, leader.phase()));
-  here += share_step(stream, leader);
-=======
   const bool together = abs(stream.disturbed() - leader.disturbed()) < kStepsTogether;
   const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kStepsTogether;
-  PlantTime here = stream.origin() - (leader.phase() - std::exchange(leader_phase_, leader.phase()));
-  here += share_step(stream, leader);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
+  here += share_step(stream, leader) + share_creep(stream, leader);
 
   const auto adopt = [&] {
     basis_ = best.basis;
@@ -344,23 +315,11 @@ bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const F
 // Streams that part slowly are on two clocks, and arrival is right. If they part suddenly, a path has
 // changed, and their timestamps are right. A sender's first moments are no guide. Returns the move that is
 // due.
-<<<<<<< HEAD
 Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                      PlantTime here) {
-  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kTogether / 2;
+  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kStepsTogether / 2;
   if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, here);
   const Nanos apart = parted(stream, leader, here) - usual_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
-  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kTogether / 2;
-  if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, stream.origin());
-  const Nanos apart = parted(stream, leader, stream.origin()) - usual_;
-=======
-Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
-  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kStepsTogether / 2;
-  if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, stream.origin());
-  const Nanos apart = parted(stream, leader, stream.origin()) - usual_;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const Nanos change = apart - std::exchange(parted_, apart);
   if (abs(change) > kSuddenShift && !young) sudden_ += change;
   sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));

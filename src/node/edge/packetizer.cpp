@@ -110,12 +110,16 @@ void Packetizer::add(FrameNumber frame, Content content) {
   find_next();
 }
 
-// After frames that a stalled node has skipped, the samples before them fill no packet.
-void Packetizer::begin_frame() {
-  part_ = 0;
+void Packetizer::cut_oldest() {
   fragments_.clear();
   if (!frames_.empty() && format_.compressed())
     wire::operations_of(format_).cut(format_, oldest(), frames_.front().content, fragments_);
+}
+
+// After frames that a stalled node has skipped, the samples before them fill no packet.
+void Packetizer::begin_frame() {
+  part_ = 0;
+  cut_oldest();
   if (frames_.empty() || format_.essence != Essence::audio) return;
   const SampleNumber first = first_sample(frames_.front().number, format_.rate);
   if (next_sample_ + static_cast<std::int64_t>(carried_.size() / format_.instant_bytes()) == first) return;
@@ -126,14 +130,8 @@ void Packetizer::begin_frame() {
 void Packetizer::find_next() {
   const bool audio = format_.essence == Essence::audio;
   while (!frames_.empty()) {
-<<<<<<< HEAD
-    const auto& [number, content, hold, rehearsed] = frames_.front();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    const auto& [number, content, hold] = frames_.front();
-=======
     const std::size_t parts = format_.compressed() ? fragments_.size() : this->parts();
-    const auto& [number, content, hold, delay] = frames_.front();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    const auto& [number, content, hold, delay, rehearsed] = frames_.front();
     if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
       due_ = audio ? sample_time(next_sample_) + delay
                    : frame_start(number + 1, format_.rate) + (delay - frame_period(format_.rate)) +
@@ -179,13 +177,7 @@ std::size_t Packetizer::pack(std::uint8_t* out) {
 }
 
 std::size_t Packetizer::pack_picture(const wire::VideoPacker& packer, std::uint8_t* out) {
-<<<<<<< HEAD
-  const auto& [number, picture, hold, rehearsed] = frames_.front();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const auto& [number, picture, hold] = frames_.front();
-=======
-  const auto& [number, picture, hold, delay] = frames_.front();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  const auto& [number, picture, hold, delay, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value + (segmented_ ? 0 : packer.tick_offset(part_));
   header_.marker = packer.ends_field(part_);
   return packer.pack(part_, picture, sequence_, out);
@@ -214,13 +206,7 @@ std::size_t Packetizer::pack_samples(std::uint8_t* out) {
 
 // ST 2110-40 wants a packet for every frame or field, even an empty one.
 std::size_t Packetizer::pack_data(std::uint8_t* out) {
-<<<<<<< HEAD
-  const auto& [number, payload, hold, rehearsed] = frames_.front();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const auto& [number, payload, hold] = frames_.front();
-=======
-  const auto& [number, payload, hold, delay] = frames_.front();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  const auto& [number, payload, hold, delay, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value;
   header_.marker = true;
   std::size_t size = std::max(payload.size(), wire::kAncHeaderBytes);

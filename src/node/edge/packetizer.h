@@ -99,12 +99,8 @@ class Packetizer {
     FrameNumber number;
     Bytes content;  // for audio, what is left of it
     BufferHold hold;
-<<<<<<< HEAD
-    bool rehearsed = false;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     Nanos delay;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    bool rehearsed = false;
   };
 
   std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);
@@ -113,6 +109,7 @@ class Packetizer {
   std::size_t pack_data(std::uint8_t* out);
   std::size_t parts() const;             // of a picture, or a frame of data; of the largest, if compressed
   std::uint32_t number_by_time() const;  // of the next packet
+  void cut_oldest();
   void begin_frame();
   void find_next();
 

@@ -11,7 +11,6 @@
 namespace fabric::edge {
 
 // A move takes effect on a frame's boundary and leaves that frame empty, so that every output marks it.
-// A slip repeats or drops frames instead, as a frame synchroniser does.
 class Placement {
  public:
   explicit Placement(const Flow& flow)
@@ -51,12 +50,6 @@ class Placement {
     const PlantTime until = frame_start(frame_at(pulled + longer, rate_) + 2, rate_);
     if (settled(pulled)) splices_.push_back({before, frame_start(frame_at(pulled, rate_) + 1, rate_)});
     splices_.back().until = std::max(splices_.back().until, until);
-  }
-
-  // By whole frames and with no gap, on the frame that starts at `from`, which capture has yet to reach.
-  void slip(PlantTime now, PlantTime origin, PlantTime from) {
-    if (!settled(now - lag_ - frame_period(rate_))) return move(now, origin, 0ns);
-    splice_ = {.before = std::exchange(start_, start_for(origin)), .from = from, .until = from};
   }
 
   // Where the content that plays at `time` began, before the input buffer. Nothing in a gap.

@@ -28,27 +28,13 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     has_news_ = true;
     return false;
   }
-<<<<<<< HEAD
-  if (stranger->refused || is_anothers(sender) ||
+  if (stranger->refused || is_anothers(sender) || is_in_doubt(sender) ||
       abs(now - stranger->since) < (stranger->awaits_sdp ? kLongestFetch : kLongestLookUp))
     return false;
   const std::vector<Identity> own = heard_as_own();
   const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
   if (!own.empty() && std::ranges::none_of(own, is_same_host)) return false;
   keep(known_, sender);  // but it stays a stranger, so that a verdict can stop it
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
-  if (stranger->refused || is_anothers(sender) || abs(now - stranger->since) < kLongestLookUp ||
-      (!known_.empty() && std::ranges::none_of(known_, is_same_host)))
-    return false;
-  note_verdict(sender, PortVerdict::own);
-=======
-  const auto is_same_host = [&](const Identity& each) { return host_of(each.peer) == host_of(sender.peer); };
-  const bool is_likely =
-      may_be_first(sender) || (std::ranges::any_of(known_, is_same_host) && !is_anothers(sender));
-  if (stranger->refused || !is_likely || abs(now - stranger->since) < kLongestLookUp) return false;
-  note_verdict(sender, PortVerdict::own);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   has_news_ = true;
   return true;
 }
@@ -70,35 +56,19 @@ std::vector<Identity> SenderCheck::strangers() const {
 
 bool SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const auto stranger = std::ranges::find(strangers_, sender, &Stranger::sender);
-<<<<<<< HEAD
   if (stranger == strangers_.end()) return false;
   stranger->awaits_sdp = verdict == PortVerdict::unread;
   stranger->refused = stranger->refused || !stranger->awaits_sdp;
   const bool was_playing = std::erase(known_, sender) != 0;
   // A rival's registration does not mute the sender that played before the node restarted.
   const std::vector<Identity> own = heard_as_own();
-  const bool is_admitted = verdict == PortVerdict::own || std::ranges::count(own, sender) != 0 ||
-                           (verdict == PortVerdict::unclaimed && own.empty() && !is_anothers(sender));
+  const bool is_admitted =
+      verdict == PortVerdict::own || std::ranges::count(own, sender) != 0 ||
+      (verdict == PortVerdict::unclaimed && own.empty() && !is_anothers(sender) && !is_in_doubt(sender));
   if (is_admitted) strangers_.erase(stranger);
   const bool plays = is_admitted || (was_playing && verdict != PortVerdict::contested);
   if (plays) keep(known_, sender);
   return was_playing && !plays;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (stranger == strangers_.end()) return;
-  stranger->refused = true;
-  if (verdict == PortVerdict::contested ||
-      (verdict == PortVerdict::unclaimed && (!known_.empty() || is_anothers(sender))))
-    return;
-  strangers_.erase(stranger);
-  keep(known_, sender);
-=======
-  if (stranger == strangers_.end()) return;
-  stranger->refused = true;
-  if (verdict == PortVerdict::contested || (verdict == PortVerdict::unclaimed && !may_be_first(sender)))
-    return;
-  strangers_.erase(stranger);
-  keep(known_, sender);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void SenderCheck::start_again() {
@@ -124,17 +94,15 @@ bool SenderCheck::is_anothers(const Identity& sender) const {
   });
 }
 
-<<<<<<< HEAD
+// Until a sender plays, neither its host nor its being first shows that it is a doubted stream's.
+bool SenderCheck::is_in_doubt(const Identity& sender) const {
+  return doubted_ && known_.empty() && std::ranges::count(former_, Admission{sender, stream_}) == 0;
+}
+
 std::vector<Identity> SenderCheck::known() const {
   std::vector<Identity> admitted = known_;
   for (const Stranger& each : strangers_) std::erase(admitted, each.sender);
   return admitted;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-bool SenderCheck::may_be_first(const Identity& sender) const {
-  if (!known_.empty()) return false;
-  return doubted_ ? std::ranges::count(former_, Admission{sender, stream_}) != 0 : !is_anothers(sender);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void SenderCheck::inherit(const std::vector<Identity>& known) {

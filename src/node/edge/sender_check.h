@@ -61,12 +61,8 @@ class SenderCheck {
   };
 
   bool is_anothers(const Identity& sender) const;
-<<<<<<< HEAD
+  bool is_in_doubt(const Identity& sender) const;
   std::vector<Identity> heard_as_own() const;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  bool may_be_first(const Identity& sender) const;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   StreamTag stream_ = kUntagged;
   bool doubted_ = false;

@@ -4,13 +4,9 @@
 #include <cmath>
 #include <utility>
 
-<<<<<<< HEAD
-#include "node/edge/arrival.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "base/wire/codec.h"
+#include "node/edge/arrival.h"
 #include "node/edge/times.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 namespace fabric::edge {
 namespace {
@@ -48,19 +44,13 @@ bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troub
     if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_sample_rate, wrong_rate_);
     return !wrong_width && wrong_rate_ == 0;
   }
-<<<<<<< HEAD
+  if (expected_.compressed()) return check_coded(now, packet, troubles);
   if (expected_.essence == Essence::data) {
     time_data(packet);
     if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_rate, wrong_rate_);
     return wrong_rate_ == 0;
   }
   if (wire::row_headers_end(packet.payload) == 0) return true;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (expected_.essence != Essence::video || wire::row_headers_end(packet.payload) == 0) return true;
-=======
-  if (expected_.compressed()) return check_coded(now, packet, troubles);
-  if (expected_.essence != Essence::video || wire::row_headers_end(packet.payload) == 0) return true;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const bool second_field = wire::RowHeader(&packet.payload[wire::kSequenceBytes]).second_field;
   if (!second_field && packet.header.timestamp != began_) end_picture(now, packet.header.timestamp, troubles);
   if (wrapped_lead(packet.header.sequence, std::exchange(last_, packet.header).sequence) != 1)

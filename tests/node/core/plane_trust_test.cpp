@@ -31,7 +31,7 @@ class PlaneTrustTest : public testing::Test {
         feed_.store({.data = samples.data(), .first = number, .packet_bytes = 96, .count = 1});
       if (fate == Fate::comes) deliver(stream, next_, next_ + 1);
       trust_.charge(now(), stream.origin, Plane::red, stream.watch,
-                    stream.watch.leg.settle(feed_, next_ - 60, &stream.watch.drops));
+                    stream.watch.leg.settle(feed_, next_ - 60, {}, &stream.watch.drops));
     }
   }
 

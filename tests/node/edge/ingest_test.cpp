@@ -191,13 +191,12 @@ INSTANTIATE_TEST_SUITE_P(Ingest, Restart,
 
 class Drift : public Ingest, public testing::WithParamInterface<std::tuple<double, bool>> {};
 
-TEST_P(Drift, RepeatsOrDropsOneFrameForEachSlipAndKeepsLipSync) {
+TEST_P(Drift, CostsOneMarkedFrameForEachSlipAndNeverLipSync) {
   const auto [ppm, reports] = GetParam();
   schedule({.length = 120s, .ppm = ppm, .reports = reports});
   const std::vector<Pulled> frames = play();
   std::uint64_t slips = 0;
   for (std::size_t i = 1; i < frames.size(); ++i) {
-<<<<<<< HEAD
     const bool slipped = frames[i].sample < 0;
     if (slipped) {
       ASSERT_EQ(frames[i].picture - frames[i - 1].picture, ppm > 0 ? 2 : 0) << i;
@@ -206,22 +205,6 @@ TEST_P(Drift, RepeatsOrDropsOneFrameForEachSlipAndKeepsLipSync) {
     }
     ASSERT_EQ(frames.at(i).sample, 1920 * frames[i].picture);
     ASSERT_EQ(frames[i].picture - frames[i - (slipped ? 2 : 1)].picture, slipped && ppm > 0 ? 3 : 1) << i;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    const bool slipped = frames[i].picture < 0;
-    if (slipped) {
-      ASSERT_EQ(frames[i++].sample, -1);
-      ++slips;
-    }
-    ASSERT_EQ(frames.at(i).sample, 1920 * frames[i].picture);
-    ASSERT_EQ(frames[i].picture - frames[i - (slipped ? 2 : 1)].picture, slipped && ppm > 0 ? 3 : 1) << i;
-=======
-    ASSERT_GE(frames[i].picture, 0) << i;
-    ASSERT_EQ(frames[i].sample, 1920 * frames[i].picture);
-    const std::int64_t step = frames[i].picture - frames[i - 1].picture;
-    if (step == 1) continue;
-    ASSERT_EQ(step, ppm > 0 ? 2 : 0) << i;
-    ++slips;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
   EXPECT_GE(slips, 9);  // 480 ms of drift, less what the input buffer absorbs
   EXPECT_EQ(count("edge_stream_slips"), slips);
