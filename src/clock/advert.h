@@ -102,13 +102,7 @@ struct Advert {
   // against the sender's. So a doubt outlasts a restart of the one that has it.
   Objection objection;
   Objection returned_objection;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  double doubt = 0;
-  double returned_doubt = 0;
-=======
   double own_length = kUnknown;  // see LinkFilter
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 }  // namespace fabric::clock

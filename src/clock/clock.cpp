@@ -133,7 +133,6 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     note_slip(now, port, *waver);
     witness_.allow_no_excuse(port);
   }
-<<<<<<< HEAD
   if (const auto late = neighbour.take_late(); late && asker_.duty() == Duty::source) {
     const auto [came, excess] = *late;
     if (const auto other = stalls_.on_late({port, came, excess}, neighbour.link().tolerance())) {
@@ -141,9 +140,6 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
         neighbours_[each].note_outage(came - kShortestBlip - to_nanos(excess), now);
     }
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   // It may have been excused for looking like a reroute at first.
   if (const auto run = neighbour.take_late_run(); run && judges_lateness(neighbour) && locked())
     witness_.on_slip(now, port, plant_time(run->from), run->lateness, false);
@@ -245,17 +241,6 @@ void Clock::testify(LocalTime now) {
 
 void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
   neighbours_.at(port).on_sent(token, left);
-}
-
-std::optional<clock::Exchange> Clock::take_round_trip(PortId port) {
-  std::optional<clock::Exchange> exchange = neighbours_[port].take_round_trip();
-  if (!exchange || !locked()) return exchange;
-  const auto [here, there] = exchange->in;
-  if (const clock::Timescale* theirs = neighbours_[port].timescale(here)) {
-    const PlantTime sent = theirs->slew.apply(theirs->base.value_at(there));
-    exchange->seeming_tilt = plant_time(here) - sent - exchange->round_trip / 2;
-  }
-  return exchange;
 }
 
 void Clock::set_rank(LocalTime /*now*/, std::uint8_t priority, bool insist) {
@@ -374,7 +359,7 @@ void Clock::turn_dial(LocalTime now) {
   recent_bounds_.add(now, follower_.trusted() ? to_double(bound(now)) : kUnknown);
 }
 
-Course Clock::course(LocalTime now) const {
+Bearing Clock::bearing(LocalTime now) const {
   return {follower_.aim(now).value.time_since_epoch() - now.time_since_epoch(), follower_.trusted()};
 }
 

@@ -53,18 +53,10 @@ class Clock {
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
-<<<<<<< HEAD
-  // Of the port's latest exchange, queues included. Each is given out once.
-  std::optional<clock::Exchange> take_round_trip(PortId port);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // Of the port's latest exchange, queues included. Each is given out once.
-  std::optional<clock::Exchange> take_round_trip(PortId port) { return neighbours_[port].take_round_trip(); }
-=======
   // The port's latest. Each is given out once.
   std::optional<clock::Exchange> take_exchange(PortId port) { return neighbours_[port].take_exchange(); }
   std::optional<clock::SyncArrival> take_sync(PortId port) { return neighbours_[port].take_sync(); }
-  clock::Course course(LocalTime now) const;  // once it is locked
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  clock::Bearing bearing(LocalTime now) const;  // once it is locked
 
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);

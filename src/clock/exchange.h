@@ -18,7 +18,7 @@ struct SyncArrival {
 };
 
 // A process's best estimate of plant time, before any lean, less its oscillator's reading.
-struct Course {
+struct Bearing {
   Nanos offset{0};
   bool trusted = false;  // or it is only held over, and the oscillator may have stepped
 };

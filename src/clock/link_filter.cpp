@@ -77,15 +77,9 @@ LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& 
       injected_round_trip_(2 * to_double(std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay)) *
                            (1 - assumed.drift)),
       longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
-<<<<<<< HEAD
+      shortest_(std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns ? longest_round_trip_ : kUnknown),
       wander_(assumed.wander),
       symmetry_(injected_round_trip_, wander_) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      wander_(assumed.wander) {
-=======
-      shortest_(std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns ? longest_round_trip_ : kUnknown),
-      wander_(assumed.wander) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   restart();
 }
 
@@ -260,21 +254,11 @@ bool LinkFilter::first_shifted_by(double each_way) const {
 }
 
 LinkFilter::Verdict LinkFilter::conclude() {
-<<<<<<< HEAD
   const double by_in = least_excess_.in.transit;
   const double by_out = least_excess_.out.transit;
   const auto [least, most] = std::minmax(by_in, by_out);
   const bool stepped = opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
-  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
-    return Verdict::stepped;
-=======
-  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
-  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
-    return Verdict::stepped;
-  grown_evenly_ = std::max(grown_evenly_ + 2 * least, 0.0);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (!stepped) grown_evenly_ = std::max(grown_evenly_ + 2 * least, 0.0);
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
   if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
@@ -490,28 +474,14 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
     symmetry_.start_from({theirs, own.home ? own.home : own.now, own.survey});
 }
 
-<<<<<<< HEAD
 // The declared asymmetry is of the path as it first was.
 void LinkFilter::compare_delay(LocalTime now) {
   const Reading latest = reading(now);
+  if (!compared_) shortest_ = std::min(shortest_, told_length_);
+  shortest_ = std::clamp(latest.trip.value, 0.0, shortest_);
+  grown_evenly_ = std::clamp(latest.trip.value - shortest_, 0.0, grown_evenly_);
   heed_other_end(latest.trip);
   if (!first_trip().now && is_longer_than_stated()) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
-void LinkFilter::compare_delay() {
-  const RoundTrip delay = this->delay();
-  heed_other_end(delay);
-  if (!first_.now && is_longer_than_stated()) {
-=======
-// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
-void LinkFilter::compare_delay() {
-  const RoundTrip delay = this->delay();
-  if (!compared_) shortest_ = std::min(shortest_, told_length_);
-  shortest_ = std::clamp(delay.value, 0.0, shortest_);
-  grown_evenly_ = std::clamp(delay.value - shortest_, 0.0, grown_evenly_);
-  heed_other_end(delay);
-  if (!first_.now && is_longer_than_stated()) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     path_change_ = floor_ - injected_round_trip_;
     return;
   }

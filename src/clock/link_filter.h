@@ -8,14 +8,8 @@
 #include <vector>
 
 #include "base/time/rate.h"
-<<<<<<< HEAD
-#include "clock/symmetry.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-#include "clock/first_trip.h"
-=======
 #include "clock/advert.h"
-#include "clock/first_trip.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+#include "clock/symmetry.h"
 
 namespace fabric::clock {
 

@@ -169,12 +169,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
 void Neighbour::on_advert(const Advert& advert, LocalTime arrived) {
   advert_ = advert;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (advert.has_time) kept_doubt_ = advert.doubt;
-=======
   link_.hear_own_length(advert.own_length);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (advert.has_time) kept_objection_ = advert.objection;
   advert_arrived_ = arrived;
 }
@@ -283,18 +278,10 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
-<<<<<<< HEAD
-  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2, *in};
-  return link_.add(*in, out_);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2};
-  return link_.add(*in, out_);
-=======
   const LinkFilter::Verdict verdict = link_.add(*in, out_);
   exchange_ = {latest_trip_, in->here - in->there, held_,
                link_.ready() && verdict == LinkFilter::Verdict::agreed};
   return verdict;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
@@ -330,14 +317,7 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
 void Neighbour::announce(Advert advert, Objection objection, bool urgent) {
   advert.objection = objection;
   advert.returned_objection = kept_objection_;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void Neighbour::announce(Advert advert, double doubt, bool urgent) {
-  advert.doubt = doubt;
-  advert.returned_doubt = kept_doubt_;
-=======
   advert.own_length = link_.own_length();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   next_sync_.advert = urgent ? std::nullopt : std::optional(advert);
   if (urgent) send(++announce_sequence_, advert, 0);
 }

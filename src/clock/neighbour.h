@@ -12,22 +12,6 @@
 
 namespace fabric::clock {
 
-<<<<<<< HEAD
-struct Exchange {
-  Nanos round_trip;
-  Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
-  Crossing in;
-  Nanos seeming_tilt{0};  // the same by the two ends' plant times, where both have one
-};
-
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-struct Exchange {
-  Nanos round_trip;
-  Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
-};
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 // A link that has agreed on nothing for this long is measured afresh.
 inline constexpr Nanos kLinkTimeout = 1s;
 
@@ -117,15 +101,8 @@ class Neighbour {
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
   Objection returned_objection() const { return advert_.returned_objection; }
-<<<<<<< HEAD
-  std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  double returned_doubt() const { return advert_.returned_doubt; }
-  std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
-=======
   std::optional<Exchange> take_exchange() { return std::exchange(exchange_, std::nullopt); }
   std::optional<SyncArrival> take_sync() { return std::exchange(sync_, std::nullopt); }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }

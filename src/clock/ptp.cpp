@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 294, 0, -6}, {0x8, 44, 2, -6}, {0xB, 242, 5, -4}, {0xC, 286, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 302, 0, -6}, {0x8, 44, 2, -6}, {0xB, 250, 5, -4}, {0xC, 286, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -255,22 +255,12 @@ void extension_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
-<<<<<<< HEAD
   for (auto& error : advert.error_within) codec.error(error);
   for (auto* objection : {&advert.objection, &advert.returned_objection}) {
     codec.error(objection->doubt);
     codec.template number<1>(objection->witness);
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  codec.error(advert.doubt);
-  codec.error(advert.returned_doubt);
-=======
-  for (auto* objection : {&advert.objection, &advert.returned_objection}) {
-    codec.error(objection->doubt);
-    codec.template number<1>(objection->witness);
-  }
   codec.error(advert.own_length);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 template <class Codec>

@@ -6,13 +6,14 @@
 #include "base/time/rate.h"
 #include "base/wire/trunk.h"
 #include "clock/advert.h"
+#include "plant/in_step.h"
 
 namespace fabric {
 namespace {
 
 // A stream that is placed by arrival is out by milliseconds already, and nobody hears one more against a
-// picture.
-constexpr Nanos kAssumedBudget = 1ms;
+// picture. One that plays on evidence has no such slack.
+constexpr Nanos kArrivalBudget = 1ms;
 
 // A bound's byte counts units up to 20 us, where each matters. Then it grows by eighths, to 11 ms.
 constexpr unsigned kExactCodes = 200;
@@ -158,21 +159,18 @@ std::uint32_t ClockStamp::Gate::with_break(std::uint32_t confirmation) const {
   return counts ? confirmation + (1U << kBreaksShift) : confirmation | void_ << kTimeBits;
 }
 
-Nanos ClockStamp::budget(Nanos tolerance, bool assumed) {
+Nanos ClockStamp::budget(Nanos tolerance, bool by_arrival) {
   return std::max<Nanos>(
-      {kBudget * kBoundUnit, tolerance - clock::kUndetectableStep, assumed ? kAssumedBudget : 0ns});
+      {kBudget * kBoundUnit, tolerance - clock::kUndetectableStep, by_arrival ? kArrivalBudget : 0ns});
 }
 
 bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route, Nanos tolerance,
                          const std::function<Nanos(ProcessId)>& bound_of) {
-  const auto is_assumed = [&](const Flow& flow) {
-    return (flow.input || flow.spare) && 2 * flow.locked_within.value_or(1s) > ClockStamp::budget();
-  };
-  for (const FlowId a : route) {
-    for (const FlowId b : route) {
-      if (a >= b || !plant.has_flow(b) || plant.flows[a].node == plant.flows[b].node) continue;
-      const Nanos budget =
-          ClockStamp::budget(tolerance, is_assumed(plant.flows[a]) || is_assumed(plant.flows[b]));
+  for (std::size_t level = 0; level < route.size(); ++level) {
+    const FlowId b = route[level];
+    for (const FlowId a : route.first(level)) {
+      if (!plant.has_flow(a) || !plant.has_flow(b) || plant.flows[a].node == plant.flows[b].node) continue;
+      const Nanos budget = ClockStamp::budget(tolerance, accepts_arrival(plant, a, b));
       if (bound_of(plant.flows[a].node) + bound_of(plant.flows[b].node) > budget) return true;
     }
   }
@@ -268,7 +266,7 @@ Nanos ClockLedger::most_apart(const StampSpan& a, const StampSpan& b, PlantTime 
 }
 
 Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start,
-                                        PlantTime end, bool suspect, Nanos tolerance) const {
+                                        PlantTime end, bool suspect, Nanos tolerance, bool by_arrival) const {
   using enum StampSpan::Sources;
   if (a.sources_ == none || b.sources_ == none) return Agreement::unconfirmed;
   const Claim first = Claim::of(a.claim_);
@@ -278,7 +276,7 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   const bool assumed = first.assumed || second.assumed;
   const Agreement agreed = assumed ? Agreement::assumed : Agreement::proven;
   const Nanos bounds = summed_bounds(a, b);
-  const Nanos budget = ClockStamp::budget(tolerance, assumed);
+  const Nanos budget = ClockStamp::budget(tolerance, assumed && by_arrival);
   if (a.sources_ == several || b.sources_ == several || bounds > budget) return Agreement::too_wide;
   // The sound's clock may have stepped with the router that they share, after the picture was taken.
   const auto needed = [&](const StampSpan& span) { return suspect ? end : std::min(end, span.captured_by_); };
@@ -301,20 +299,6 @@ bool ClockLedger::has_confirmation(const StampSpan& span, PlantTime start, Plant
   return ((found.any | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
 }
 
-<<<<<<< HEAD
-bool ClockLedger::is_doubly_confirmed(const StampSpan& span, PlantTime start, PlantTime end) const {
-  return standing(span, start, std::min(end, span.captured_by_)).any == 0b11 &&
-         clocks_[span.clock()].objected == ByPlane{};
-}
-
-ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
-  if (span.clock() >= clocks_.size()) return {};
-  const Record& record = clocks_[span.clock()];
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
-  if (span.clock() >= clocks_.size()) return {};
-  const Record& record = clocks_[span.clock()];
-=======
 bool ClockLedger::confirms_alike(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
                                  Plane plane) const {
   const Standing of_a = loose_standing(a, start, std::min(end, a.captured_by_));
@@ -338,7 +322,6 @@ ClockLedger::Standing ClockLedger::standing(std::span<const Record> records, con
                                             PlantTime start, PlantTime end) {
   if (span.clock() >= records.size()) return {};
   const Record& record = records[span.clock()];
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const unsigned run = ClockStamp::run_of(span.claim_);
   const Confirmations& confirmations = record.runs[run % record.runs.size()];
   if (confirmations.run != run) return {};

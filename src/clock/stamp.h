@@ -87,9 +87,9 @@ struct ClockStamp {
   };
   static ClockStamp of(const Fields& fields);
 
-  // What two clocks' bounds may sum to: to prove one sample or a wider `tolerance`, or for an `assumed`
-  // stream.
-  static Nanos budget(Nanos tolerance = 0ns, bool assumed = false);
+  // What two clocks' bounds may sum to: to prove one sample or a wider `tolerance`, or for a pair that
+  // is placed `by_arrival`.
+  static Nanos budget(Nanos tolerance = 0ns, bool by_arrival = false);
 
   std::array<std::uint8_t, kBytes> bytes{};
 
@@ -221,23 +221,20 @@ class ClockLedger {
 
   // `a` and `b` cover media captured by `end`. With `a` for both, it tells proven from assumed.
   // With `suspect`, a link on the way from either slipped at about that time.
-  // With a `tolerance`, it is that which is proven, and not one sample.
+  // With a `tolerance`, it is that which is proven, and not one sample. `by_arrival` is accepts_arrival() of
+  // their flows.
   Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
-                  bool suspect = false, Nanos tolerance = 0ns) const {
-    if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect, tolerance);
+                  bool suspect = false, Nanos tolerance = 0ns, bool by_arrival = false) const {
+    if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect, tolerance, by_arrival);
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
   // Whether both planes have confirmed the span's clock, and no link in either objects just now.
   bool is_doubly_confirmed(const StampSpan& span, PlantTime start, PlantTime end) const;
 
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   // The most by which two essences that agree can have been captured apart.
   Nanos most_apart(const StampSpan& a, const StampSpan& b, PlantTime start) const;
 
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   // Whether that plane has brought any confirmation that the span's clock was confirmed `beyond` its capture.
   bool has_confirmation(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
                         Plane plane) const;
@@ -274,7 +271,7 @@ class ClockLedger {
 
   void note_news(ProcessId node, const ClockStamp& stamp, Plane plane);
   Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
-                             bool suspect, Nanos tolerance) const;
+                             bool suspect, Nanos tolerance, bool by_arrival) const;
   static Nanos summed_bounds(const StampSpan& a, const StampSpan& b);
   static Standing standing(std::span<const Record> records, const StampSpan& span, PlantTime start,
                            PlantTime end);

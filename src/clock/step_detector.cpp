@@ -67,15 +67,7 @@ bool StepDetector::can_judge(LocalTime now, const LinkFilter& link) {
   early_by_ = {};
   ways_ = {Way{now, now}, Way{now, now}};
   steady_ = judged_since_ = now;
-<<<<<<< HEAD
   reroute_ = {};
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  excesses_ = {};
-  shift_.reset();
-=======
-  excesses_ = {};
-  shift_.reset();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   late_runs_ = LateRuns(now);
   doubts_.clear();
   flawed_at_ = now;

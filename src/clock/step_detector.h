@@ -186,17 +186,7 @@ class StepDetector {
   Outage outage_;
   Outage long_gap_;  // the latest of over kLongestGap in either way's messages, or in those on time
   std::optional<Nanos> waver_;
-<<<<<<< HEAD
   RerouteWatch reroute_;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
-  std::array<boost::container::static_vector<double, 8>, 2> excesses_;
-  std::optional<double> shift_;
-=======
-  // Each way's latest unlike excesses since the link began to disagree, and the last that both ways shared.
-  std::array<boost::container::static_vector<double, 8>, 2> excesses_;
-  std::optional<double> shift_;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   LateRuns late_runs_;
   std::optional<LateRun> late_run_;
   Doubts doubts_;

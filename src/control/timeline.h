@@ -65,13 +65,7 @@ struct Withdrawal {
   Revision entry = 0;     // that withdrew it
   Flows flows;            // which its node may still fetch
   FrameNumber new_frame;  // its last, if it had been rescheduled
-<<<<<<< HEAD
   bool aired = false;     // by its node's own note; neither sent nor stored
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Revision entry = 0;  // that withdrew it
-  Flows flows;         // which its node may still fetch
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // A destination's last cut is its receivers' IS-04 version, so it grows even when the time has gone back.

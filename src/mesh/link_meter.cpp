@@ -74,19 +74,6 @@ void LinkMeter::take_edition(const Plant& plant) {
 }
 
 // A step spoils the exchanges that are under way, so a window lasts a round trip at least.
-<<<<<<< HEAD
-void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt,
-                                Nanos seeming_tilt) {
-  auto& [stated, deviation, seeming] = links_[port];
-  const Nanos usual = stated + 2 * deviation.value().value_or(0ns);
-  deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual), tilt);
-  seeming.add(now, seeming_tilt, std::max(kMeterWindow, usual));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void LinkMeter::note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt) {
-  auto& [stated, deviation] = links_[port];
-  const Nanos usual = stated + 2 * deviation.value().value_or(0ns);
-  deviation.add(now, (round_trip - stated) / 2, std::max(kMeterWindow, usual), tilt);
-=======
 void LinkMeter::note_exchange(LocalTime now, PortId port, const clock::Exchange& exchange) {
   Metered& link = links_[port];
   const Nanos window = std::max(kMeterWindow, link.stated + 2 * link.deviation.value().value_or(0ns));
@@ -104,23 +91,8 @@ void LinkMeter::note_exchange(LocalTime now, PortId port, const clock::Exchange&
   const Nanos queue =
       link.course ? 2 * std::max(link.excess.rise() - link.deviation.rise(), uneven) : link.jitter.value();
   link.traffic.judge_rate(now, queue >= kStandingQueue, link.loss.figure().ppm());
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
-<<<<<<< HEAD
-// A gain counts only as far as the clocks show it. Those that cannot go round the link come to hide it, and
-// then lean by as much.
-std::optional<Nanos> LinkMeter::spared(PortId port) const {
-  const SettledFigure& deviation = links_[port].deviation;
-  if (!deviation.value()) return std::nullopt;
-  const Nanos gained = std::min(deviation.tilt(), links_[port].seeming_tilt.value().value_or(0ns));
-  return gained > kFigureStep ? -in_steps(gained) : in_steps(std::max(-deviation.tilt(), 0ns));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-std::optional<Nanos> LinkMeter::spared(PortId port) const {
-  const SettledFigure& deviation = links_[port].deviation;
-  if (!deviation.value()) return std::nullopt;
-  return in_steps(std::max(-deviation.tilt(), 0ns));
-=======
 // A step moves one end's readings and leaves the round trip alone. So while a clock is in doubt, the way in
 // is believed to have changed only by some part of what the round trip has.
 Nanos LinkMeter::excess_of(Metered& link, const clock::Exchange& exchange, Nanos deviation) const {
@@ -165,7 +137,6 @@ std::optional<WayFigures> LinkMeter::way_in(PortId port) const {
       .loss_ppm = std::max(link.loss.figure().ppm(), link.traffic.loss().ppm()),
       .burst = loss.burst(),
       .rate = link.traffic.rate()};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void LinkMeter::note_lean(LocalTime now, Lean lean) {

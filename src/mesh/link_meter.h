@@ -58,17 +58,10 @@ class LinkMeter {
 
   void take_edition(const Plant& plant);
 
-<<<<<<< HEAD
-  // As in clock::Exchange.
-  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt, Nanos seeming_tilt = 0ns);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt);  // of one clock exchange
-=======
   void note_exchange(LocalTime now, PortId port, const clock::Exchange& exchange);
   void note_sync(PortId port, const clock::SyncArrival& sync) { links_[port].loss.add(sync); }
   TrafficMeter::Tally& tally(PortId port) { return links_[port].traffic.tally(); }
-  void note_course(clock::Course own) { course_ = own; }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  void note_course(clock::Bearing own) { course_ = own; }
   void note_lean(LocalTime now, Lean lean);
 
   void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
@@ -84,19 +77,14 @@ class LinkMeter {
   struct Metered {
     Nanos stated{0};  // its round trip
     LinkTiming stated_in;
-    std::optional<clock::Course> course;  // of the far end
+    std::optional<clock::Bearing> course;  // of the far end
     SettledFigure deviation;
-<<<<<<< HEAD
-    SettledFigure seeming_tilt;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     SettledFigure excess;
     JitterFigure jitter;
     LossMeter loss;
     TrafficMeter traffic;
     Nanos sure_deviation{0};  // of the latest exchange in which neither clock was in doubt
     Nanos sure_excess{0};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   };
 
   Nanos excess_of(Metered& link, const clock::Exchange& exchange, Nanos deviation) const;
@@ -105,7 +93,7 @@ class LinkMeter {
   bool captures_ = false;
   bool outputs_ = false;
   std::vector<Metered> links_;  // by port
-  std::optional<clock::Course> course_;
+  std::optional<clock::Bearing> course_;
   SettledFigure captures_late_;
   SettledFigure outputs_early_;
 };

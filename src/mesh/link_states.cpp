@@ -452,24 +452,6 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
 }
 
 void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
-<<<<<<< HEAD
-  constexpr std::size_t kStateBytes = 48;  // at most, without its links' figures
-  constexpr std::size_t kFigureBytes = 4;
-  std::size_t used = 0;
-  const auto send = [&] {
-    message_.set_briefing(briefing);
-    message_.set_briefing_size(briefing != 0 ? origins.size() : 0);
-    trunks_.send(port, Lane::live, message_);
-    used = 0;
-  };
-  for (const ProcessId origin : origins) {
-    const std::size_t bytes = kStateBytes + kFigureBytes * (states_[origin].deviations_us.size() +
-                                                            states_[origin].spared_us.size());
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void LinkStates::flood() {
-  constexpr std::size_t kStateBytes = 48;  // at most, without its links' figures
-  constexpr std::size_t kFigureBytes = 4;
-=======
   constexpr std::size_t kStateBytes = 60;  // at most, without its links' figures
   constexpr std::size_t kFigureBytes = 3;  // at most, over a way's six
   std::size_t used = 0;
@@ -481,7 +463,6 @@ void LinkStates::flood() {
   };
   for (const ProcessId origin : origins) {
     const std::size_t bytes = kStateBytes + kFigureBytes * states_[origin].figures.size();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     if (used > 0 && used + bytes > trunks_.control_room(port)) send();
     describe(origin, *message_.add_link_states());
     used += bytes;

@@ -83,12 +83,7 @@ class LinkStates {
     std::uint64_t briefing = 0;        // its own latest, of which this many states have come
     std::size_t briefing_count = 0;
     std::uint64_t briefed = 0;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    bool returning = false;  // from silence, and it does not yet know which links are up
-=======
     Nanos patience{0};  // with its silences, beyond the timeout
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     int digests_differed = 0;
     bool blue = false;  // its plane is the second to follow an edition
     ProcessId peer = 0;
@@ -100,11 +95,7 @@ class LinkStates {
   void on_link_state(PortId port, const wire::LinkState& state);
   void brief(PortId port);
   void tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing);
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   void weigh_patience(PortId port);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   void adopt(ProcessId origin, const State& state, PortMask tell);
   template <class Field>
   void set_own(Field State::*field, Field value);

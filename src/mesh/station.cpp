@@ -74,17 +74,9 @@ void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (trunks_.kinship().is_stranger(port)) return;
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
-<<<<<<< HEAD
-  if (const auto exchange = clock_.take_round_trip(port)) {
-    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt, exchange->seeming_tilt);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (const auto exchange = clock_.take_round_trip(port)) {
-    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt);
-=======
   if (const auto sync = clock_.take_sync(port)) meter_.note_sync(port, *sync);
   if (const auto exchange = clock_.take_exchange(port)) {
     meter_.note_exchange(now, port, *exchange);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     if (const auto unstated = meter_.least_deviation(port))
       queues_.note(now, port, exchange->round_trip - 2 * std::max(*unstated, 0ns));
   }
@@ -234,7 +226,7 @@ void Station::watch_links(LocalTime now) {
   if (clock_.locked()) {
     const auto [ahead, behind] = clock_.guesswork(now);
     meter_.note_lean(now, {ahead, behind});
-    meter_.note_course(clock_.course(now));
+    meter_.note_course(clock_.bearing(now));
   }
   link_states_.set_measurements(meter_);
   for (PortId port = 0; port < trunks_.port_count(); ++port) {

@@ -52,12 +52,7 @@ void Station::inherit_trunk(LocalTime now, PortId port, const std::string& hande
   if (!message_.ParseFromString(handed)) return;
   if (!message_.shunned()) trunks_.kinship().vouch_for(port);
   link_states_.on_link_states(port, message_);
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
-=======
   joins_.take_tails(port, message_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   message_.set_sequence(std::numeric_limits<std::uint64_t>::max());  // nothing has overtaken it
   forwarder_.on_message(now, port, message_);
 }

@@ -44,23 +44,11 @@ void Paths::take_edition(const Plant& plant) {
   ++version_;
 }
 
-// A removed link's row is blank, and flows cross it until it is set down.
-void Paths::note_change(LinkId link) {
-  const Link& spec = plant_->links[link];
-  ++(!spec.removed && (is_replica(spec.a) || is_replica(spec.b)) ? replica_changes_ : version_);
-}
-
 void Paths::set_link_up(LinkId link, bool up) {
   if (up_[link] == up || (up && plant_->links[link].removed)) return;
   up_[link] = up;
   const PlaneSet was = std::exchange(usable_[link], up ? media_planes(plant_->links[link]) : kNeither);
-<<<<<<< HEAD
-  note_change(link);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  ++version_;
-=======
   ++(is_for_control(link) ? control_changes_ : version_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   for (ProcessId node = 0; node < plant_->processes.size(); ++node) {
     for (const Plane plane : kPlanes) {
       if (was.has(plane) || usable(link, plane)) toward_[slot(node, plane)].hops.clear();
@@ -77,36 +65,14 @@ void Paths::set_drained(ProcessId process, bool drained) {
   via_hops_.clear();
 }
 
-<<<<<<< HEAD
-void Paths::set_deviation(LinkId link, Nanos deviation) {
-  if (std::exchange(measured_.deviations[link], deviation) != deviation) note_change(link);
-}
-
-void Paths::set_spared(std::size_t way, Nanos spared) {
-  if (std::exchange(measured_.spared[way], spared) != spared) note_change(way / 2);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-void Paths::set_deviation(LinkId link, Nanos deviation) {
-  if (std::exchange(measured_.deviations[link], deviation) != deviation) ++version_;
-}
-
-void Paths::set_spared(std::size_t way, Nanos spared) {
-  if (std::exchange(measured_.spared[way], spared) != spared) ++version_;
-=======
 void Paths::set_figures(std::size_t way, const WayFigures& figures) {
   if (std::exchange(measured_.ways[way], figures) == figures) return;
   ++(is_for_control(way / 2) ? control_changes_ : version_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Paths::set_lean(ProcessId node, Lean lean) {
-<<<<<<< HEAD
-  if (std::exchange(measured_.leans[node], lean) != lean) ++(is_replica(node) ? replica_changes_ : version_);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (std::exchange(measured_.leans[node], lean) != lean) ++version_;
-=======
   if (std::exchange(measured_.leans[node], lean) == lean) return;
   ++(plant_->processes[node].role == Role::registry ? control_changes_ : version_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Paths::set_measurements(const Measurements& all) {
@@ -134,17 +100,8 @@ Port Paths::measured(const Port& port) const {
 
 Port Paths::inlet(ProcessId at, const Port& port) const {
   Port found = measured(port);
-<<<<<<< HEAD
-  found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
-  if (found.deviation > 0ns)
-    found.skew -= std::clamp(measured_.spared[way_in(port)], -found.deviation, found.deviation);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
-  if (found.deviation > 0ns) found.skew -= std::clamp(measured_.spared[way_in(port)], 0ns, found.deviation);
-=======
   found.skew = figures_in(port).excess - std::max(found.deviation, 0ns) +
                measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   return found;
 }
 

@@ -23,25 +23,8 @@ struct Lean {
 
 // What the running plant measures. It changes no path, only how long each takes.
 struct Measurements {
-<<<<<<< HEAD
-  std::vector<Nanos> deviations;  // by link, as in Port
-  std::vector<Lean> leans;        // by process
-
-  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction.
-  // Negative for the direction that gained.
-  std::vector<Nanos> spared;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::vector<Nanos> deviations;  // by link, as in Port
-  std::vector<Lean> leans;        // by process
-
-  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction. That
-  // direction is not planned as longer for it, since clocks that cannot go round such a link end up leaning
-  // by the same amount.
-  std::vector<Nanos> spared;
-=======
   std::vector<WayFigures> ways;  // by Paths::way_in
   std::vector<Lean> leans;       // by process
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // A flow takes a path with the fewest hops over media links that are up in its plane, and only routers
@@ -96,19 +79,10 @@ class Paths {
   // The same for media that `at` receives by it, timed by the clocks at its ends as they lean.
   Port inlet(ProcessId at, const Port& port) const;
 
-<<<<<<< HEAD
-  // Grows whenever a link or a measurement changes, unless it is a replica's. No media goes by those, and a
-  // pass over its flows holds up a node's frames.
-  std::uint64_t version() const { return version_; }
-  std::uint64_t control_version() const { return version_ + replica_changes_; }  // which counts those too
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::uint64_t version() const { return version_; }  // grows whenever a link or a measurement changes
-=======
   // Grows whenever a flow's path or timing may have changed, and every process then goes over all its flows.
   // So it leaves out replicas and links for control alone: losing a replica must cost the media nothing.
   std::uint64_t version() const { return version_; }
   std::uint64_t control_version() const { return version_ + control_changes_; }  // which counts those too
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   ProcessId origin(FlowId flow) const { return origins_[whole_flow(flow)].node; }
 
@@ -145,8 +119,6 @@ class Paths {
     bool via : 1;
   };
 
-  bool is_replica(ProcessId process) const { return plant_->processes[process].role == Role::registry; }
-  void note_change(LinkId link);
   Toward& toward(ProcessId node, Plane plane) const;
   bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
   Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
@@ -163,12 +135,7 @@ class Paths {
   std::vector<ProcessId> crowded_;
   std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
-<<<<<<< HEAD
-  std::uint64_t replica_changes_ = 0;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   std::uint64_t control_changes_ = 0;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   std::vector<Origin> origins_;                               // by flow
   mutable std::vector<Toward> toward_;                        // by node and plane
   mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane

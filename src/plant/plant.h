@@ -272,20 +272,10 @@ struct Plant {
   std::vector<ProcessId> replicas;
   std::vector<Link> links;
   std::vector<Source> sources;
-<<<<<<< HEAD
-  Rows<Flow> flows;  // a router or node keeps less of these two: see prune.h
-  Rows<Destination> destinations;
-  std::optional<std::vector<EdgeAddress>> pruned_outputs;  // see outputs_of
-  std::vector<SourceId> flow_sources;                      // by flow
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Rows<Flow> flows;  // a router or node keeps less of these two: see prune.h
-  Rows<Destination> destinations;
-  std::vector<SourceId> flow_sources;  // by flow
-=======
   ByFlow<Rows<Flow>> flows;
   Rows<Destination> destinations;  // a router or node keeps less of these: see prune.h
+  std::optional<std::vector<EdgeAddress>> pruned_outputs;  // see outputs_of
   ByFlow<std::vector<SourceId>> flow_sources;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   SourceLevels source_levels;
 
   NameIds process_ids;

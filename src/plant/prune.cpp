@@ -62,27 +62,11 @@ std::vector<EdgeAddress> outputs_of(const Plant& plant) {
 void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog) {
   plant.edition.first_catalog = first_catalog;
   plant.edition.first_fingerprint = fingerprint(plant);
-<<<<<<< HEAD
   plant.pruned_outputs = outputs_of(plant);
-  prune_destinations(plant, self);
-  share_flows(plant);
-}
-
-void share_flows(Plant& plant) {
-  share_rows(plant.flows, [](const Flow& whole) { return std::optional(whole); });
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  prune_destinations(plant, self);
-  share_flows(plant);
-}
-
-void share_flows(Plant& plant) {
-  share_rows(plant.flows, [](const Flow& whole) { return std::optional(whole); });
-=======
   plant.destinations = pruned_destinations(plant, self);
   plant.destination_ids = {};
   for (const DestinationId id : plant.processes[self].destinations)
     plant.destination_ids.emplace(plant.destinations[id].name, id);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace fabric

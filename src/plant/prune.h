@@ -9,17 +9,7 @@ namespace fabric {
 // Those that so become the same are kept once. References to destinations do not survive.
 void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog);
 
-<<<<<<< HEAD
-// The part of that which loses nothing, and so can make room before the rest is worked out.
-void share_flows(Plant& plant);
-
 // Where all destinations send plain RTP, pruned or not.
 std::vector<EdgeAddress> outputs_of(const Plant& plant);
 
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// The part of that which loses nothing, and so can make room before the rest is worked out.
-void share_flows(Plant& plant);
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }  // namespace fabric

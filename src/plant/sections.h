@@ -59,15 +59,9 @@ struct LevelSpec {
   std::optional<EdgeAddress> edge;
   std::optional<EdgeAddress> second_edge;
   Colorimetry colour = {};
-<<<<<<< HEAD
   bool sent_twice = false;       // to `edge`, as its SDP says
   bool filters_by_name = false;  // its SDP's source filter has a host that is not an IPv4 address
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool sent_twice = false;  // to `edge`, as its SDP says
-=======
-  bool sent_twice = false;  // to `edge`, as its SDP says
   SharedList<std::uint8_t> black_frame = {};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.

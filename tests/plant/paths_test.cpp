@@ -36,20 +36,6 @@ link = [{ a = "r1", b = "{in,out}" }, { a = "r2", b = "{in,r3}", plane = "red" }
 
 TEST(Paths, LosingAReplicaMakesNobodyGoOverItsFlows) {
   const Plant plant = small_plant(R"(source = [{ name = "a" }]
-<<<<<<< HEAD
-link = [{ a = "r1", b = "reg" }, { a = "r1", b = "{in,out}" }])");
-  Paths paths(plant);
-  paths.set_deviation(0, 5ms);
-  paths.set_spared(1, 5ms);
-  paths.set_link_up(0, false);
-  paths.set_lean(plant.replicas.front(), {.outputs_early = 5ms});
-  EXPECT_EQ(paths.version(), 0);
-  EXPECT_EQ(paths.control_version(), 4);
-  paths.set_link_up(1, false);
-  EXPECT_EQ(paths.version(), 1);
-  EXPECT_EQ(paths.control_version(), 5);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 link = [{ a = "r1", b = "reg" }, { a = "r1", b = "r2", media = false }, { a = "r1", b = "{in,out}" }])");
   Paths paths(plant);
   for (const LinkId link : {0, 1}) {
@@ -62,7 +48,6 @@ link = [{ a = "r1", b = "reg" }, { a = "r1", b = "r2", media = false }, { a = "r
   paths.set_link_up(2, false);
   EXPECT_EQ(paths.version(), 1);
   EXPECT_EQ(paths.control_version(), 6);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 TEST(Paths, KeepOffASlowRouterUnlessThereIsNoChoiceOrOthersAreSlowToo) {

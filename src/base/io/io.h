@@ -190,14 +190,11 @@ class Io {
   // How much of this process's CPUs it has lately used, with the plant's others that share them. 0 to 1.
   virtual double cpu_share() const { return 0; }
 
-<<<<<<< HEAD
   // Whether this process's web server has requests that it has yet to read.
   virtual bool holds_requests() const { return false; }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+
   // The same for the fullest CPU on which the kernel forwards for this process, with that work counted.
   virtual double kernel_share() const { return 0; }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   virtual HostTime host_time() { return {}; }
 

@@ -98,16 +98,11 @@ void FaultInjector::refresh(TrueTime now) {
     const Port& end = plant_->processes[self_].ports[port];
     inlets_[port].way = ways_[way_from(end.peer, end.link)];
     inlets_[port].ptp_aware = links_[end.link].ptp_aware;
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    inlets_[port].ptp_aware = plant_->links[end.link].ptp_aware;
-=======
     inlets_[port].spared =
         inlets_[port].way.impairment == Impairment{} && std::ranges::none_of(faults_, [&](const Held& held) {
           return held.fault.kind <= FaultKind::partition && !held.fault.control_only &&
                  held.fault.covers(end.peer, self_);
         });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 }
 

@@ -113,13 +113,9 @@ class Loop final : public Io {
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
   std::size_t burst_room() const override { return links_.burst_room(); }
   double cpu_share() const override;
-<<<<<<< HEAD
+  double kernel_share() const override { return kernel_ ? kernel_->share() : 0; }
   bool holds_requests() const override { return holds_requests_ && holds_requests_(); }
   void set_holds_requests(std::function<bool()> ask) { holds_requests_ = std::move(ask); }  // before run()
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  double kernel_share() const override { return kernel_ ? kernel_->share() : 0; }
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   HostTime host_time() override;
   Nanos worked_since(LocalTime reading) const override { return std::max(now() - reading, 0ns); }
   TrueTime true_time(LocalTime reading) const override;
