@@ -81,7 +81,6 @@ std::string refuse_first_routes(const Plant& running, const Plant& next, const S
   return {};
 }
 
-<<<<<<< HEAD
 // An undrain is never refused, so what is drained must be fit to come back to.
 Admit admit_once_undrained(const Plant& running, const Plant& next, const StatusSnapshot& status) {
   if (status.contents().drains->names.empty())
@@ -103,8 +102,8 @@ std::string refuse_first_routes_on_drained(const Plant& running, const Plant& ne
     off[id] = status.is_drained(id) && running.processes[id].role == Role::node;
   Remainder with_routers_back(next, status.contents().measured, off);
   return refuse_first_routes(running, next, status, with_routers_back);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 // The most that some flows could add to any one link: all of them, in both planes.
 class MovedLoad {
  public:
@@ -143,13 +142,15 @@ bool avoids_a_working_router(const StatusSnapshot& status, const std::vector<boo
 Concerns narrow(const Plant& next, const StatusSnapshot& status, Scope scope, std::int64_t room,
                 const std::shared_ptr<MovedLoad>& load) {
   const Plant& running = status.plant();
-  if (!delta(running.links, next.links).empty() && has_laggards(status))
-    return {};  // their paths are their own
+  const Delta links = delta(running.links, next.links);
+  if (!links.empty() && has_laggards(status)) return {};  // their paths are their own
+  // The scope knows neither the paths that an undrain would bring back, nor those that prove two clocks.
+  if (!status.contents().drains->names.empty() || !links.removed.empty()) return {};
   const bool has_routes = !scope.is_empty();
-  Concerns concerns = [scope = std::move(scope), load](DestinationId id, const Timeline& timeline) {
-    if (!scope.has(id, timeline)) return false;
-    load->add(timeline.base);
-    for (const Take& take : timeline.takes) load->add(take.flows);
+  Concerns concerns = [&status, scope = std::move(scope), load](DestinationId id, const Timeline& timeline) {
+    const registry::PossibleRoutes possible = status.possible_routes(id, timeline);
+    if (!scope.has(possible)) return false;
+    for (const Route& route : possible.all()) load->add(route);
     return true;
   };
   const registry::Timelines& timelines = status.contents().timelines;
@@ -158,7 +159,6 @@ Concerns narrow(const Plant& next, const StatusSnapshot& status, Scope scope, st
     load->add(starting_route(running, next, status, id));
   // Half is left for the takes that come before the change is committed.
   return load->bit_rate() == 0 || load->bit_rate() <= room / 2 ? concerns : Concerns();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
@@ -196,13 +196,6 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     return cause.empty() ? once_undrained(id, route) : cause;
   };
   const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
-<<<<<<< HEAD
-  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards), *mended,
-                           admit_by_both(admit_mended, by_laggards));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
-                           admit_by_both(admit_mended, by_laggards));
-=======
   const Remainder mended_before(running, status.contents().measured, drained(running, status));
   const auto load = std::make_shared<MovedLoad>(next);
   Scope scope(running, next, {{before, *meanwhile}, {before, *after}, {mended_before, *mended}});
@@ -210,11 +203,10 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
   const Concerns concerns =
       narrow(next, status, std::move(scope), avoids_a_working_router(status, off, links_up) ? 0 : room, load);
   Harm harm =
-      judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards),
+      judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards), *mended,
                    admit_by_both(admit_mended, by_laggards), room == kTryEveryRoute ? Concerns() : concerns);
   if (concerns && affects_none) harm.judge_later = nullptr;
   if (concerns) harm.room_needed = std::bind_front(&MovedLoad::bit_rate, load);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *after);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *mended);
   if (harm.objection.empty() && !status.contents().drains->names.empty())

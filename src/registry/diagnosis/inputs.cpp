@@ -3,12 +3,8 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
-<<<<<<< HEAD
 #include "plant/in_step.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "registry/diagnosis/timing.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 namespace fabric::diagnosis {
 namespace {
@@ -160,7 +156,7 @@ Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble) {
 }
 
 Finding explain_out_of_step(const Plant& plant, std::span<const FlowId> route, std::size_t level) {
-  const auto is_known = [&](FlowId flow) { return flow < plant.flows.size(); };
+  const auto is_known = [&](FlowId flow) { return plant.has_flow(flow); };
   const std::string cause =
       "nothing shows that it is in step with what is played with it, and one of the two is a foreign stream";
   const FlowId marked = route[level];

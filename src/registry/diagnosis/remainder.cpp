@@ -5,44 +5,10 @@
 #include "clock/least_bound.h"
 #include "clock/stamp.h"
 #include "control/timing.h"
-#include "plant/channel_map.h"
 
 namespace fabric::diagnosis {
 namespace {
 
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// What the destination plays now, and after each take that is waiting.
-std::vector<Route> routes_of(const Timeline& timeline) {
-  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
-  for (const Take& take : timeline.takes) {
-    routes.push_back(routes.back());
-    overlay(routes.back(), take.flows);
-  }
-  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
-  return routes;
-}
-
-=======
-// What the destination plays now, and after each take that is waiting. A level that a restart has left with
-// a flow that it cannot play is silent, and the others play on.
-std::vector<Route> routes_of(const Plant& plant, DestinationId id, const Timeline& timeline) {
-  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
-  for (const Take& take : timeline.takes) {
-    routes.push_back(routes.back());
-    overlay(routes.back(), take.flows);
-  }
-  for (Route& route : routes) {
-    for (std::size_t level = 0; level < route.size(); ++level) {
-      if (is_flow(route[level]) && !can_play(plant, route[level], plant.destinations[id].levels[level]))
-        route[level] = kNoFlow;
-    }
-  }
-  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
-  return routes;
-}
-
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 std::string loss_of(const Destination& destination, const std::string& cause) {
   return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
 }
@@ -58,8 +24,8 @@ std::string left_on_failing_plane(const Observation& seen, const Route& route, P
 
 // Sound that is muted already loses nothing more.
 std::optional<std::string> unless_muted(std::optional<std::string> cause, const Remainder& before,
-                                        const Remainder& after, const Route& route) {
-  if (!cause || !cause->empty() || !after.mutes(route) || before.mutes(route)) return cause;
+                                        const Remainder& after, DestinationId id, const Route& route) {
+  if (!cause || !cause->empty() || !after.mutes(id, route) || before.mutes(id, route)) return cause;
   return "its sound would be muted, since the max_asymmetry of the links that are left cannot prove two "
          "clocks";
 }
@@ -150,14 +116,16 @@ PlaneSet Remainder::planes(DestinationId destination, const Route& route) const 
   return {brings(Plane::red), brings(Plane::blue)};
 }
 
-bool Remainder::mutes(const Route& route) const {
-  return has_clocks_too_wide(plant_, route, [this](ProcessId node) {
-    if (!ranking_) ranking_.emplace(plant_);
-    const auto [bound, added] = bounds_.try_emplace(node);
-    if (added)
-      bound->second = clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
-    return bound->second;
-  });
+bool Remainder::mutes(DestinationId destination, const Route& route) const {
+  return has_clocks_too_wide(
+      plant_, route, plant_.destinations[destination].tolerance, [this](ProcessId node) {
+        if (!ranking_) ranking_.emplace(plant_);
+        const auto [bound, added] = bounds_.try_emplace(node);
+        if (added)
+          bound->second =
+              clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
+        return bound->second;
+      });
 }
 
 void Remainder::find_quorum(const Apart& apart, std::size_t first_newcomer) {
@@ -193,19 +161,12 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 }
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-<<<<<<< HEAD
                   const Remainder& after, const Admit& admit, const Remainder& after_mended,
-                  const Admit& admit_mended) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended) {
-=======
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended,
-                  const Concerns& concerns) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+                  const Admit& admit_mended, const Concerns& concerns) {
   const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
   const auto if_mended = [mended, admit_mended, &after_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty()
-               ? unless_muted(admit_mended(id, route), *mended, after_mended, route)
+               ? unless_muted(admit_mended(id, route), *mended, after_mended, id, route)
                : std::nullopt;
   };
   Remainder before(plant, status.contents().measured, out_of_service(plant, status), links_up, apart(status));
@@ -216,18 +177,12 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
     if (concerns && !concerns(id, *timelines[id])) continue;
     bool loses = false;
     bool weakens = false;
-<<<<<<< HEAD
     for (const Route& route : status.possible_routes(id).all()) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    for (const Route& route : routes_of(*timelines[id])) {
-=======
-    for (const Route& route : routes_of(plant, id, *timelines[id])) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       const bool plays = before.admit(id, route).empty();
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
       std::optional<std::string> judged =
-          plays ? unless_muted(admit(id, route), before, after, route) : once_mended;
+          plays ? unless_muted(admit(id, route), before, after, id, route) : once_mended;
       if (judged && judged->empty() && once_mended) judged = once_mended;
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
@@ -248,26 +203,14 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
-<<<<<<< HEAD
-  harm.judge_later = [&plant, &after, &status, empty, admit, if_mended](DestinationId id,
-                                                                        const Timeline& timeline) {
+  harm.judge_later = [&plant, &after, &status, empty, admit, if_mended, concerns](DestinationId id,
+                                                                                  const Timeline& timeline) {
+    if (concerns && !concerns(id, timeline)) return std::string();
     const std::vector<Route> judged = status.possible_routes(id).all();
     for (const Route& route : status.possible_routes(id, timeline).all()) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
-                                                                   const Timeline& timeline) {
-    const std::vector<Route> judged = routes_of(*timelines[id]);
-    for (const Route& route : routes_of(timeline)) {
-=======
-  harm.judge_later = [&plant, &timelines, empty, admit, if_mended, concerns](DestinationId id,
-                                                                             const Timeline& timeline) {
-    if (concerns && !concerns(id, timeline)) return std::string();
-    const std::vector<Route> judged = routes_of(plant, id, *timelines[id]);
-    for (const Route& route : routes_of(plant, id, timeline)) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
       if (std::ranges::count(judged, route) != 0) continue;
       const auto cause = empty->admit(id, route).empty()
-                             ? unless_muted(admit(id, route), *empty, after, route)
+                             ? unless_muted(admit(id, route), *empty, after, id, route)
                              : if_mended(id, route);
       if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);
     }

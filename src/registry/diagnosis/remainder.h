@@ -38,7 +38,8 @@ class Remainder {
   // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
   std::string admit(DestinationId destination, const Route& route);
   PlaneSet planes(DestinationId destination, const Route& route) const;  // that would bring it in time
-  bool mutes(const Route& route) const;  // since the stated asymmetries cannot prove its clocks
+  // Whether the stated asymmetries cannot prove its clocks.
+  bool mutes(DestinationId destination, const Route& route) const;
 
  private:
   void find_quorum(const Apart& apart, std::size_t first_newcomer);
@@ -56,29 +57,13 @@ class Remainder {
 // As Remainder::admit, or nothing at all for a route that is not to be judged.
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
-<<<<<<< HEAD
-// Tries every route that may play. One that a fault has stopped must be able to play again, so it is
-// tried with `admit_mended`, for which every link and all but the drained processes work. They must keep
-// `after` and `after_mended` alive.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// Tries every current and scheduled route. One that a fault has stopped must be able to play again, so it is
-// tried with `admit_mended`, for which every link and all but the drained processes work.
-=======
 using Concerns = std::function<bool(DestinationId, const Timeline&)>;
 
-// Tries every current and scheduled route, or those of the destinations that it `concerns`. One that a fault
-// has stopped must be able to play again, so it is tried with `admit_mended`, for which every link and all
-// but the drained processes work.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+// Tries every route that may play, or those of the destinations that it `concerns`. One that a fault has
+// stopped must be able to play again, so it is tried with `admit_mended`, for which every link and all but
+// the drained processes work. They must keep `after` and `after_mended` alive.
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-<<<<<<< HEAD
                   const Remainder& after, const Admit& admit, const Remainder& after_mended,
-                  const Admit& admit_mended);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended);
-=======
-                  const Remainder& after, const Admit& admit, const Admit& admit_mended,
-                  const Concerns& concerns = {});
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+                  const Admit& admit_mended, const Concerns& concerns = {});
 
 }  // namespace fabric::diagnosis

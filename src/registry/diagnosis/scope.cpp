@@ -65,11 +65,13 @@ bool Scope::has_any(ProcessId node, const Flows& flows) const {
   });
 }
 
-bool Scope::has(DestinationId id, const Timeline& timeline) const {
-  if (empty_ || next_.destinations[id].removed) return false;
-  const ProcessId node = next_.destinations[id].node;
-  return std::ranges::binary_search(retimed_, id) || has_any(node, timeline.base) ||
-         std::ranges::any_of(timeline.takes, [&](const Take& take) { return has_any(node, take.flows); });
+bool Scope::has(const registry::PossibleRoutes& possible) const {
+  const Destination& destination = next_.destinations[possible.destination];
+  if (empty_ || destination.removed) return false;
+  const auto is_affected = [&](const Flows& flows) { return has_any(destination.node, flows); };
+  return std::ranges::binary_search(retimed_, possible.destination) || is_affected(possible.timeline.base) ||
+         std::ranges::any_of(possible.timeline.takes, is_affected, &Take::flows) ||
+         std::ranges::any_of(possible.strays(), is_affected);
 }
 
 }  // namespace fabric::diagnosis

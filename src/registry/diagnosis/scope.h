@@ -19,7 +19,7 @@ class Scope {
   Scope(const Plant& running, const Plant& next, std::initializer_list<Case> cases);
 
   bool is_empty() const { return empty_; }
-  bool has(DestinationId id, const Timeline& timeline) const;
+  bool has(const registry::PossibleRoutes& possible) const;
 
  private:
   void compare_paths(const Case& compared, ProcessId origin, Plane plane);

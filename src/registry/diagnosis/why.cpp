@@ -137,25 +137,11 @@ class Inquiry {
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;
     if (output.mark == Mark::out_of_step) {
-<<<<<<< HEAD
       add(explain_out_of_step(plant_, route, output.marked_level), spec_.levels[output.marked_level].name);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      add({.cause =
-               "its timestamps put it out of step with a foreign stream that is played with it, and others "
-               "play each of the two where it is",
-           .remedy = "connect the stream to this receiver with IS-05, so that it gets a spare of its own"},
-          spec_.levels[output.marked_level].name);
-=======
-      add({.cause =
-               "its timestamps put it out of step with a foreign stream that is played with it, and others "
-               "play each of the two where it is",
-           .remedy = "connect the stream to this receiver with IS-05, so that it gets a spare of its own"},
-          spec_.levels[output.marked_level].name);
     } else if (output.mark == Mark::no_such_channels) {
       add({.cause = "since a change to the plant, its source's channels do not fit it",
            .remedy = "take the source again, and name its channels"},
           spec_.levels[output.marked_level].name);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     } else if (output.mark == Mark::other_stream) {
       add({.cause = "its spare input has been given another stream than the one that was routed",
            .remedy = "take the source again to play that one, or connect the first stream anew with IS-05"},
@@ -196,7 +182,7 @@ class Inquiry {
   std::vector<Finding> wide_planes(const StatusSnapshot& snapshot, std::span<const FlowId> route) const {
     std::vector<Finding> findings;
     for (const Plane plane : kPlanes) {
-      if (!snapshot.would_mute_alone(route, plane)) continue;
+      if (!snapshot.would_mute_alone(spec_, route, plane)) continue;
       const auto bound = [&](FlowId flow) {
         return is_flow(flow) ? snapshot.bound_by(plant_.flows[flow].node, plane) : 0ns;
       };

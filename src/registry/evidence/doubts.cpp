@@ -27,7 +27,7 @@ void Doubts::hear(SteadyTime now, ProcessId from, const pb::Report& report, cons
     if (take.state() != static_cast<std::uint32_t>(TakeState::missed) || take.starved() > 0) continue;
     if (miss.step() != pb::Miss::MEDIA && miss.step() != pb::Miss::HINT) continue;
     extend(nodes_[from], now + timing::kBriefDoubt);
-    if (miss.step() == pb::Miss::MEDIA && miss.flow() < plant_.flows.size())
+    if (miss.step() == pb::Miss::MEDIA && plant_.has_flow(miss.flow()))
       blame_path(now, plant_.flows[miss.flow()].node, from);
   }
 }

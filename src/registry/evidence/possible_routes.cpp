@@ -1,5 +1,7 @@
 #include "registry/evidence/possible_routes.h"
 
+#include "plant/channel_map.h"
+
 namespace fabric::registry {
 
 bool PossibleRoutes::is_astray() const {
@@ -34,6 +36,13 @@ std::vector<Route> PossibleRoutes::all() const {
   for (const Flows& flows : strays()) {
     overlay(astray, flows);
     routes.emplace_back(astray.begin(), astray.end());
+  }
+  // A level that a restart has left with a flow that it cannot play is silent, and the others play on.
+  const auto& levels = plant.destinations[destination].levels;
+  for (Route& route : routes) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      if (is_flow(route[level]) && !can_play(plant, route[level], levels[level])) route[level] = kNoFlow;
+    }
   }
   std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
   return routes;

@@ -76,7 +76,8 @@ std::optional<AutoOffsets::Move> AutoOffsets::review(const Situation& now) {
   OffsetNeed greatest;
   for (const DestinationId id : present(plant.destinations)) {
     const Destination& destination = plant.destinations[id];
-    if (!destination.has_auto_offset()) continue;
+    if (!destination.has_auto_offset() || status->standing(destination.node) != registry::Standing::known)
+      continue;
     const OffsetNeed need = needs.of_reach(destination);
     const auto offset = governors_[id].observe(status->contents().taken, destination.link_offset,
                                                need.link_offset, !destination.offset_changes.empty());

@@ -15,27 +15,13 @@ namespace fabric::editions {
 
 // What a runtime adds to each change. Any may be unset.
 struct Hooks {
-<<<<<<< HEAD
   std::function<void(Plant&)> finish;      // before anything else sees the edition
   std::function<void(const Plant&)> keep;  // off the machine's thread, once it is known to be in the log
   std::function<void()> tidy;              // off it too, once the edition before is let go
   std::function<void()> on_removed;        // this process is no longer in the plant
   std::function<void(std::function<void()>)> in_a_while;  // runs it on the machine's thread
   std::function<PlantTime()> last_restart;                // as for Registry::learn_restarts
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::function<void(Plant&)> finish;       // before anything else sees the edition
-  std::function<void(const Plant&)> keep;   // off the machine's thread, once it is known to be in the log
-  std::function<void()> tidy;               // off it too, once the edition before is let go
-  std::function<void()> on_removed;         // this process is no longer in the plant
-  std::function<PlantTime()> last_restart;  // as for Registry::learn_restarts
-=======
-  std::function<void(Plant&)> finish;       // before anything else sees the edition
-  std::function<void(const Plant&)> keep;   // off the machine's thread, once it is known to be in the log
-  std::function<void()> tidy;               // off it too, once the edition before is let go
-  std::function<void()> on_removed;         // this process is no longer in the plant
-  std::function<PlantTime()> last_restart;  // as for Registry::learn_restarts
   PlantTime last_change = {};  // when the latest edition that this host knew of at its start was made
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
   // For a replica, off its thread: why the processes of `next` could not run, or nothing.
   std::function<std::string(const Plant& running, const Plant& next)> vet;

@@ -8,12 +8,8 @@
 #include "plant/link_offsets.h"
 #include "registry/admission/reach.h"
 #include "registry/diagnosis/change.h"
-<<<<<<< HEAD
 #include "registry/diagnosis/doubts.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "registry/planning/context.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "registry/state/removals.h"
 #include "web/editions/senders.h"
 
@@ -89,24 +85,6 @@ Proposal propose(const Situation& now, const Plant& next, bool force, const Hook
     if (!cause.empty()) proposal.objections.push_back(cause);
   };
 
-<<<<<<< HEAD
-  for (const std::string& cause : next->edition.objections) object(cause);
-  const pb::Catalog after = make_catalog(*next);
-  const registry::Timelines& timelines = now.status->contents().timelines;
-  const PlantTime time = now.status->time();
-  registry::InUse use = registry::removals_in_use(before, after, timelines, force);
-  if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, *next, force);
-  if (use.cause.empty())
-    use = registry::replaced_in_doubt(before, after, timelines, time, time + kTooNearToReplace);
-  if (use.cause.empty()) use = registry::cue_would_split(before, after, now.status->contents().records, time);
-  const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  for (const std::string& cause : next->edition.objections) object(cause);
-  const pb::Catalog after = make_catalog(*next);
-  const registry::InUse use =
-      registry::removals_in_use(before, after, now.status->contents().timelines, force);
-  const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
-=======
   if (!same_file) std::ranges::for_each(next.edition.objections, object);
   std::string change = make_catalog_change(running, next).SerializeAsString();
   const std::optional<registry::Catalog::Next> after = now.catalog->next(change);
@@ -114,33 +92,26 @@ Proposal propose(const Situation& now, const Plant& next, bool force, const Hook
     object("the plant was changed by someone else at the same moment; ask again");
     return proposal;
   }
-  const registry::InUse use =
-      registry::removals_in_use(*now.catalog, *after, now.status->contents().timelines, force);
+  const registry::Timelines& timelines = now.status->contents().timelines;
+  const PlantTime time = now.status->time();
+  registry::InUse use = registry::removals_in_use(*now.catalog, *after, timelines, force);
+  if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, next, force);
+  if (use.cause.empty())
+    use = registry::replaced_in_doubt(*now.catalog, *after, timelines, time, time + kTooNearToReplace);
+  if (use.cause.empty())
+    use = registry::cue_would_split(*now.catalog, *after, now.status->contents().records, time);
   const diagnosis::Harm harm = diagnosis::judge_change(running, next, *now.status, now.links_up, now.room);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   object(use.cause);
-<<<<<<< HEAD
-  object(diagnosis::change_touches_unadopted(*now.status, *next, force));
-  object(awaited_by_third_party(running, *next, now.status->third_parties()));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  object(awaited_by_third_party(running, *next, now.status->third_parties()));
-=======
+  object(diagnosis::change_touches_unadopted(*now.status, next, force));
   object(awaited_by_third_party(running, next, now.status->third_parties()));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const auto settings_of = [&](ProcessId node) -> const SettingsByKey& { return now.settings[node]; };
   if (!force) object(removed_sender_on_air(running, next, settings_of, now.status->time()));
   object(harm.objection);
   if (hooks.vet) object(hooks.vet(running, next));
   if (change.size() > kMaxCatalogBytes)
     object("the plant file and its names are too large for the registry to store");
-<<<<<<< HEAD
-  proposal.warnings = warn_of_reach(running, *next);
-  warn_of_unheard_cues(running, *next, *now.status, proposal.warnings);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  proposal.warnings = warn_of_reach(running, *next);
-=======
   proposal.warnings = warn_of_reach(running, next);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  warn_of_unheard_cues(running, next, *now.status, proposal.warnings);
   proposal.unprotected = harm.unprotected;
   proposal.settling = use.settling && proposal.objections.size() == 1;
   if (proposal.objections.empty()) proposal.catalog = std::move(change);

@@ -63,25 +63,16 @@ Verdict judge_edition(registry::Context& context, Drafts& drafts, const ask::New
   diagnosis::Harm harm{awaited_by_third_party(running, *next, status->third_parties())};
   if (harm.objection.empty()) harm.objection = diagnosis::strays_removed(*status, *next, force).cause;
   if (harm.objection.empty() && may_harm_routes(running, *next))
-<<<<<<< HEAD
-    harm = diagnosis::judge_change(running, *next, *status, links_up);
+    harm = diagnosis::judge_change(running, *next, *status, now.links_up, now.room);
   const auto judge_later = [next, status, force, by_routes = std::move(harm.judge_later)](
                                DestinationId id, const Timeline& timeline) {
     const std::string cause = diagnosis::stray_removed(status->possible_routes(id, timeline), *next, force);
     return cause.empty() && by_routes ? by_routes(id, timeline) : cause;
   };
-  return {status->revision(), harm.objection, judge_later, [&context, &running, next, status, force] {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    harm = diagnosis::judge_change(running, *next, *status, links_up);
-  return {status->revision(), harm.objection, std::move(harm.judge_later),
-          [&context, &running, next, status, force] {
-=======
-    harm = diagnosis::judge_change(running, *next, *status, now.links_up, now.room);
-  return {status->revision(), harm.objection, std::move(harm.judge_later),
+  return {status->revision(), harm.objection, judge_later,
           [&context, &running, next, status, force, room_needed = std::move(harm.room_needed)] {
             if (room_needed && room_needed() > 0 && room_needed() > room_on_links(context))
               return std::string("takes have filled a link while the change was judged; ask again");
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
             std::string cause =
                 awaited_by_third_party(running, *next, third_parties_if_changed(context, status->revision()));
             if (!cause.empty() || force) return cause;

@@ -13,12 +13,8 @@
 #include "registry/core/founding.h"
 #include "registry/core/recovery.h"
 #include "web/api/field.h"
-<<<<<<< HEAD
 #include "web/api/known.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "web/api/offsets_json.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/api/plant_text.h"
 #include "web/api/words.h"
 #include "web/editions/proposal.h"
@@ -127,18 +123,11 @@ SalvoCallback once_kept(Registry& registry, const registry::Context& context, Ed
     };
     editions.once_kept(!context.same_plant(), answer);
     // One that is leaving may hear of the edition only much later, but those that stay have it by then.
-<<<<<<< HEAD
     if (!context.same_plant()) {
-      registry.after(context.now, kTimeToKeep, [answer, &context](LocalTime) {
+      registry.after(context.now, timing::kTimeToKeep, [answer, &context](LocalTime) {
         if (!context.same_plant()) answer({});
       });
     }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    if (!context.same_plant()) registry.after(context.now, kTimeToKeep, [answer](LocalTime) { answer(); });
-=======
-    if (!context.same_plant())
-      registry.after(context.now, timing::kTimeToKeep, [answer](LocalTime) { answer(); });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   };
 }
 
@@ -180,51 +169,12 @@ void decide(const Front& front, const Editor& editor, SalvoRequest request, cons
 
 void change(const Front& front, const Editor& editor, decltype(&read_order) read, const Call& call,
             const web::Reply& answer) {
-<<<<<<< HEAD
-  const Order order = read_order(call, *front.names);
-  front.with_whole_status(
-      [front, &editions, hooks, order, reply = front.expecting(order.request, answer)](auto status) {
-        if (status->contents().overtaken)
-          return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
-        if (auto refusal = api::unless_known(*status)) return reply(web::Ready{std::move(*refusal)});
-        front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
-          try {
-            decide(front, editions, order.request, *now.status,
-                   propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
-          } catch (const PlantError& error) {
-            reply(web::Ready{http::error_response(400, error.what())});
-          }
-        });
-      });
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const Order order = read_order(call, *front.names);
-  front.with_whole_status(
-      [front, &editions, hooks, order, reply = front.expecting(order.request, answer)](auto status) {
-        if (status->contents().overtaken)
-          return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
-        if (!status->confirmed())
-          return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
-        if (front.registry.nodes_are_estranged())
-          return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
-        front.in_background([front, &editions, hooks, order, reply, now = situation(front, status)] {
-          try {
-            decide(front, editions, order.request, *now.status,
-                   propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
-          } catch (const PlantError& error) {
-            reply(web::Ready{http::error_response(400, error.what())});
-          }
-        });
-      });
-=======
   const Order order = read(call, *front.names);
   front.with_whole_status([front, editor, order,
                            reply = front.expecting(order.request, answer)](auto status) {
     if (status->contents().overtaken)
       return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
-    if (!status->confirmed())
-      return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
-    if (front.registry.nodes_are_estranged())
-      return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
+    if (auto refusal = api::unless_known(*status)) return reply(web::Ready{std::move(*refusal)});
     front.in_background([front, editor, order, reply,
                          now = situation(front.registry, editor.context, status)] {
       try {
@@ -238,7 +188,6 @@ void change(const Front& front, const Editor& editor, decltype(&read_order) read
       }
     });
   });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 web::Response write_file(const Plant& plant) {

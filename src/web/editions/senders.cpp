@@ -47,7 +47,7 @@ std::string awaited_by_third_party(const Plant& running, const Plant& next,
                                    std::span<const ThirdParty> receivers) {
   for (const ThirdParty& receiver : receivers) {
     for (const FlowId flow : receiver.awaited) {
-      if (flow < next.flows.size() && next.flows[flow].removed)
+      if (next.has_flow(flow) && next.flows[flow].removed)
         return fmt::format(R"("{}" is in a scheduled take for "{}")", running.source_of(flow).name,
                            receiver.name);
     }

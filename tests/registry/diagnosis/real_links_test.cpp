@@ -158,25 +158,19 @@ TEST(RealLinks, ForceTakesNoRouteThatThePlantFileShowsToBeTooLong) {
   EXPECT_EQ(forced->routes.at(0).state, TakeState::rejected);
 }
 
-<<<<<<< HEAD
-TEST(RealLinks, AQueueOnTheMediasWayCountsInFull) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-TEST(RealLinks, KnownIssueAQueueOnTheMediasWayCountsInFull) {
-  const test::KnownIssue issue("take_spare(rig)");
-=======
 TEST(RealLinks, AQueueOnTheMediasWayCountsInFullAndIsNamed) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
   delay(rig, "venue", "room", 60ms, 10s, true);
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
   EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
-<<<<<<< HEAD
+  const std::vector<diagnosis::Finding> findings = why(rig);
+  ASSERT_FALSE(findings.empty());
+  EXPECT_THAT(findings[0].cause, testing::ContainsRegex(R"(measures 61.* toward "room-)"));
   EXPECT_THAT(why(rig).at(0).cause, HasSubstr("takes up to 6"));
 }
 
-TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
-  const test::KnownIssue issue("it is accepted");
+TEST(RealLinks, SoDoesOneOnTheSourcesOwnLink) {
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
   rig.sim.inject({.kind = FaultKind::link_impair,
                   .start = rig.sim.now(),
@@ -186,7 +180,7 @@ TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
                   .impairment = {.delay = 45ms}});
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
-  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected) << "it is accepted";
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
 }
 
 // Within minutes the clocks hide half of it, and lean by that half.
@@ -201,12 +195,6 @@ TEST(RealLinks, AQueueThatLastsIsNotCountedTwice) {
     EXPECT_EQ(answer->routes.at(0).state, TakeState::accepted) << take << answer->routes.at(0).reason;
     EXPECT_EQ(rig.row("mon").status, Liveness::live) << take;
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  const std::vector<diagnosis::Finding> findings = why(rig);
-  ASSERT_FALSE(findings.empty());
-  EXPECT_THAT(findings[0].cause, testing::ContainsRegex(R"(measures 61.* toward "room-)"));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // The room's clocks give way to the queue over two minutes, and lean. One that restarts does so at once.

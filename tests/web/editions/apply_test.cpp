@@ -1,12 +1,8 @@
 // Changes to a plant that runs in virtual time.
 #include "tests/web/editions/apply.h"
 
-<<<<<<< HEAD
-#include "tests/known_issue.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "plant/change.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+#include "tests/known_issue.h"
 #include "web/editions/proposal.h"
 #include "web/editions/routes.h"
 
