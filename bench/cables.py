@@ -29,8 +29,8 @@ def shell(command: str) -> None:
 
 
 def as_service(privileged: bool) -> list[str]:
-    """A prefix that leaves a command only the capabilities that the installed service has, or none."""
-    unit = (ROOT / "packaging/routing.service.in").read_text()
+    """A prefix that leaves a command only the capabilities that the service's drop-in gives, or none."""
+    unit = (ROOT / "packaging/kernel-forwarding.conf").read_text()
     names = re.findall(r"(?m)^AmbientCapabilities=(.*)", unit)[0].split() if privileged else []
     granted = ",".join(["-all", *("+" + name.removeprefix("CAP_").lower() for name in names)])
     return ["setpriv", "--securebits=+noroot", f"--inh-caps={granted}", f"--ambient-caps={granted}"]
@@ -154,7 +154,7 @@ def playing(hosts: Sequence[Host], text: str, unprivileged: Sequence[Host] = ())
         prefixes["rest"] = []
         launchers = {}
         for host, prefix in prefixes.items():
-            command = [*prefix, *up, "--host", host, "--dir", folder / host]
+            command = [*prefix, *up, "--kernel-forwarding", "--host", host, "--dir", folder / host]
             quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
             launchers[host] = stack.enter_context(started(command, **quiet))
         yield CabledPlant(folder, [Plant(folder / host, launcher) for host, launcher in launchers.items()])

@@ -97,12 +97,8 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
   drill.keeps_editions = fields.flag("keeps_editions");
-<<<<<<< HEAD
   drill.heals = fields.flag("heals");
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   drill.kernel_forwarding = fields.flag("kernel_forwarding");
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);

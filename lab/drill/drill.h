@@ -40,12 +40,8 @@ struct Drill {
 
   bool control_only = false;  // the plant carries less media than the one that it stands for
   bool keeps_editions = false;
-<<<<<<< HEAD
-  bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   bool kernel_forwarding = false;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;
   JudgeOptions judge{.strict = true};  // in real time it is never strict

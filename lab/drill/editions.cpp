@@ -47,24 +47,14 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
     return place;
   };
   if (const auto after = fields.text("after")) {
-<<<<<<< HEAD
-    const std::size_t place = text.toml.find(*after);
-    if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + *after);
     const auto erased = fields.text("erase");
-    const std::size_t at = place + after->size();
+    const std::size_t at = place_of(*after) + after->size();
     if (erased && text.toml.compare(at, erased->size(), *erased) != 0)
       throw std::invalid_argument("the plant file does not go on with: " + *erased);
     erased ? text.toml.erase(at, erased->size())
            : text.toml.insert(at, required(fields.text("insert"), "insert"));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    const std::size_t place = text.toml.find(*after);
-    if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + *after);
-    text.toml.insert(place + after->size(), required(fields.text("insert"), "insert"));
-=======
-    text.toml.insert(place_of(*after) + after->size(), required(fields.text("insert"), "insert"));
   } else if (const auto part = fields.text("remove")) {
     text.toml.erase(place_of(*part), part->size());
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   } else {
     text = load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
   }

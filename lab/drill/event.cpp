@@ -62,13 +62,7 @@ Call read_call(const Plant& plant, JsonFields& fields, Call::Kind kind) {
   call.id = kind == Call::Kind::other ? fields.text("id").value_or("") : required(fields.text("id"), "id");
   if (kind == Call::Kind::salvo) read_salvo(fields, call);
   if (kind == Call::Kind::apply) {  // Editions reads these
-<<<<<<< HEAD
-    for (const auto* key : {"plant", "after", "insert", "erase"}) fields.text(key);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    for (const auto* key : {"plant", "after", "insert"}) fields.text(key);
-=======
-    for (const auto* key : {"plant", "after", "insert", "remove"}) fields.text(key);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    for (const auto* key : {"plant", "after", "insert", "erase", "remove"}) fields.text(key);
     fields.flag("force");
     call.expect = call.expect.value_or("accepted");
   }

@@ -3,6 +3,7 @@
 
 #include "lab/judge/as_run_log.h"
 #include "lab/judge/hearing.h"
+#include "plant/channel_map.h"
 
 namespace fabric::lab {
 namespace {
@@ -48,7 +49,7 @@ class Audit {
   }
 
   std::string source(FlowId flow) const {
-    return flow < hearing_.plant.flows.size() ? hearing_.plant.source_of(flow).name : "";
+    return hearing_.plant.has_flow(flow) ? hearing_.plant.source_of(flow).name + channels_suffix(flow) : "";
   }
 
   bool is_routed(const FrameSpan& run) const {

@@ -70,12 +70,8 @@ class Grounds {
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
         {"was not ready in time", &Grounds::may_be_unready, true, &Grounds::waited_for_all},
         {"cannot keep up", &Grounds::is_losing_frames},
-<<<<<<< HEAD
         {"so many takes from one user", &Grounds::is_of_a_flood},
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
         {"has no CPU time", &Grounds::lacks_cpu_time, true, &Grounds::yields_to_strain},
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
         {"overloaded", &Grounds::is_overloaded},
         {"too many", &Grounds::is_overloaded},
         {"takes waiting", &Grounds::has_many_takes},

@@ -314,7 +314,7 @@ bool Excuses::is_sound(Plane plane, TrueTime due) const {
            overlaps(fault, lately(due, kLongestRecovery)) &&
            (std::ranges::any_of(fault.links, has_link) || std::ranges::any_of(fault.processes, has_process));
   };
-  const auto fails = [&](FlowId flow) { return flow < plant.flows.size() && plane_fails(flow, plane, due); };
+  const auto fails = [&](FlowId flow) { return plant.has_flow(flow) && plane_fails(flow, plane, due); };
   return destination_.planes.has(plane) && std::ranges::none_of(faults_.all(), touches) &&
          std::ranges::none_of(route_, fails);
 }

@@ -54,13 +54,8 @@ event = [
 ]
 )";
 
-<<<<<<< HEAD
 // The journal cites lower seeds, so those draw neither masked blips nor changing paths.
 constexpr std::uint64_t kFirstWideSeed = 30'000'000'000;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-constexpr std::uint64_t kFirstMaskedSeed = 30'000'000'000;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 class ClockAuthor {
  public:
@@ -69,7 +64,6 @@ class ClockAuthor {
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::uint64_t story = Dice(seed_, 6).below(10);
-<<<<<<< HEAD
     const bool masked = story == 4 && seed_ >= kFirstWideSeed;
     changes_paths_ = (story == 5 || story == 6) && seed_ >= kFirstWideSeed;
     hides_blip_ = story < 3 || masked;
@@ -82,22 +76,6 @@ class ClockAuthor {
     } else {
       story == 3 ? add_site_restart() : add_mixed_faults();
     }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    hides_blip_ = story < 3;
-    const std::string plant = write_plant();
-    hides_blip_ ? add_hidden_blip() : story == 3 ? add_site_restart() : add_mixed_faults();
-    const int seconds = 14 + longest_us_ / 30'000;
-=======
-    const bool masked = story == 4 && seed_ >= kFirstMaskedSeed;
-    hides_blip_ = story < 3 || masked;
-    const std::string plant = write_plant(masked);
-    if (hides_blip_) {
-      masked ? add_masked_blip() : add_hidden_blip();
-    } else {
-      story == 3 ? add_site_restart() : add_mixed_faults();
-    }
-    const int seconds = 14 + longest_us_ / 30'000;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     return {name, plant,
             fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
   }
@@ -124,7 +102,6 @@ class ClockAuthor {
     if (hides_blip_) offset += (west + blue) / 1000 + between(10, 300);
     // And for the testimony of late messages, as docs/guarantees.md assumes.
     if (masked) offset += 32;
-<<<<<<< HEAD
     if (changes_paths_) offset += 15;
     const std::string noise =
         changes_paths_ ? "ptp_aware = false" : fmt::format(R"(jitter = "{}us")", jitter);
@@ -132,15 +109,6 @@ class ClockAuthor {
                        fmt::arg("offset", offset), fmt::arg("east", east), fmt::arg("west", west),
                        fmt::arg("blue", blue), fmt::arg("jitter", jitter),
                        fmt::arg("more", hides_blip_ ? kInVenue : ""));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
-                       fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
-                       fmt::arg("jitter", jitter), fmt::arg("more", hides_blip_ ? kInVenue : ""));
-=======
-    return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
-                       fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
-                       fmt::arg("jitter", jitter), fmt::arg("more", hides_blip_ ? kInVenue : ""));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 
   void add_mixed_faults() {
@@ -216,7 +184,6 @@ class ClockAuthor {
                                 fmt::join(clocks, "\", \""), forward ? size : -size, length_us));
   }
 
-<<<<<<< HEAD
   // One fault after another on a venue's uplinks, whose jitter PTP is not told of. Each leaves them as long
   // one way as the other. Returns the seconds that they take.
   int add_changes_of_path() {
@@ -263,9 +230,6 @@ class ClockAuthor {
     return at_ms / 1000;
   }
 
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   // Links grow one way, and then everything around them starts again, with no neighbour left to remember.
   void add_site_restart() {
     const std::string_view ends = dice_.pick(Names{R"(target = "east2", peer = ["east-red", "east-blue"])",

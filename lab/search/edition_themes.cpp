@@ -65,7 +65,6 @@ void add_cues(Pen& pen, int recovered, int doomed) {
   }
 }
 
-<<<<<<< HEAD
 // It requires a route at each node.
 void add_whole_cue(Pen& pen, int recovered) {
   const int sent = pen.roll(100, 2200);
@@ -78,8 +77,8 @@ void add_whole_cue(Pen& pen, int recovered) {
           R"({{ destination = "mon{1}", source = "cam{2}" }}])",
           first, second, pen.roll(1, 4));
   pen.end();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 // It spans two nodes, and a lock meets it after the recovery. Either node may be away until past its frame.
 void add_locked_whole_cue(Pen& pen, int recovered) {
   const int sent = pen.roll(100, 2200);
@@ -92,7 +91,6 @@ void add_locked_whole_cue(Pen& pen, int recovered) {
           ++pen.salvos, due - sent, camera);
   pen.end();
   add_lock(pen, at_ms(locked), "lock-cue", 2 * pen.roll(0, 1) + 1);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
@@ -164,10 +162,12 @@ void write_kept_editions(Pen& pen) {
   pen.longest = (quiet + 4500) * 1ms;
 }
 
+namespace {
+
 // The only disk that is left has missed takes, cues and locks, and perhaps a change. It is recovered, or
 // given a backup of what plays, perhaps while a node is away. Every output must cut as if no disk had been
 // lost.
-void write_recovery(Pen& pen) {
+void tell_recovery(Pen& pen, bool locks_whole_cue) {
   constexpr int kRecovered = 6500;
   const int left = pen.roll(1, 3);
   const bool changed = pen.dice.chance(0.5);
@@ -187,7 +187,7 @@ void write_recovery(Pen& pen) {
   ask(2500, left % 3 + 1,
       R"(method = "POST", path = "/api/v1/unlock", body = { id = "last", destinations = ["mon2", "mon4"] })");
   // A restore cancels cues, which the judge would not know.
-  if (!restores && pen.dice.chance(0.25)) {
+  if (!restores && locks_whole_cue) {
     add_locked_whole_cue(pen, kRecovered);
   } else if (!restores) {
     add_cues(pen, kRecovered, left % 3 + 1);
@@ -223,5 +223,10 @@ void write_recovery(Pen& pen) {
   if (pen.dice.chance(0.3)) add_lock(pen, at_ms(pen.roll(400, 2200)), "lifted", monitor + monitor % 2);
   if (pen.dice.chance(0.3)) add_lock(pen, at_ms(kRecovered + pen.roll(0, 1500)), "soon", monitor);
 }
+
+}  // namespace
+
+void write_recovery(Pen& pen) { tell_recovery(pen, false); }
+void write_locked_recovery(Pen& pen) { tell_recovery(pen, true); }
 
 }  // namespace fabric::lab

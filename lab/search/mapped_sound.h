@@ -5,9 +5,6 @@
 
 namespace fabric::lab {
 
-// Lower seeds keep the scenarios that they had.
-constexpr bool maps_sound(std::uint64_t seed) { return seed >= 70'000'000'000 && seed % 2 == 1; }
-
 // With `may_widen` the sources become stereo. A story about a full link needs the load that it was written
 // for.
 Scenario with_mapped_sound(Scenario scenario, std::uint64_t seed, bool may_widen);

@@ -252,18 +252,14 @@ class Author : Pen {
 
 Scenario make_scenario(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
-<<<<<<< HEAD
   Scenario scenario = theme.author != nullptr ? theme.author(seed) : Author(seed).write();
+  if (theme.author == nullptr && seed >= kFirstMappedSeed && seed % 2 == 1) {
+    const bool has_room = theme.capacity == Theme{}.capacity && theme.name != "narrow-link";
+    scenario = with_mapped_sound(std::move(scenario), seed, has_room);
+  }
   if (theme.heals && seed >= kFirstHealedSeed)
     scenario.drill.insert(scenario.drill.find("seed = "), "heals = true\n");
   return scenario;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  return theme.author != nullptr ? theme.author(seed) : Author(seed).write();
-=======
-  if (theme.author != nullptr) return theme.author(seed);
-  const bool has_room = theme.capacity == Theme{}.capacity && theme.name != "narrow-link";
-  return maps_sound(seed) ? with_mapped_sound(Author(seed).write(), seed, has_room) : Author(seed).write();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace fabric::lab

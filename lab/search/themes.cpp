@@ -306,7 +306,6 @@ constexpr Theme kThemes[] = {
     {.name = "recovery", .write = write_recovery, .alone = true},
     {.name = "absent-and-lossy", .author = make_repair_scenario, .heals = false},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
-<<<<<<< HEAD
     {"rolling-restart", write_rolling_restart},
     {.name = "full-disks", .write = write_full_disks, .alone = true},
     {.name = "removal", .write = write_removal, .alone = true},
@@ -314,14 +313,12 @@ constexpr Theme kThemes[] = {
     {"power-cuts", write_power_cuts},
     {.name = "full-restore", .write = write_full_restore, .alone = true, .capacity = "2.4Mbit/s"},
     {.name = "long-history", .write = write_long_history, .alone = true},
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     {"host-stalls", write_host_stalls},
     {"burst-loss", write_burst_loss},
     {"narrow-link", write_narrow_link},
     {.name = "offset-changes", .write = write_offset_changes, .alone = true, .keeps_editions = true},
     {.name = "passing-router", .author = make_spare_scenario},
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    {.name = "locked-recovery", .write = write_locked_recovery, .alone = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -332,27 +329,13 @@ std::span<const Theme> themes() { return kThemes; }
 const Theme& theme_of(std::uint64_t seed) {
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
-<<<<<<< HEAD
   const std::size_t choices = seed < 500'000'000        ? 13
                               : seed < 1'000'000'000    ? 20
                               : seed < 2'000'000'000    ? 23
                               : seed < 100'000'000'000  ? 24
                               : seed < kFirstHealedSeed ? 27
+                              : seed < kFirstMappedSeed ? 31
                                                         : std::size(kThemes) - 2;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const std::size_t choices = seed < 500'000'000     ? 13
-                              : seed < 1'000'000'000 ? 20
-                              : seed < 2'000'000'000 ? 23
-                                                     : std::size(kThemes) - 2;
-=======
-  const std::size_t choices = seed < 500'000'000      ? 13
-                              : seed < 1'000'000'000  ? 20
-                              : seed < 2'000'000'000  ? 23
-                              : seed < 10'000'000'000 ? 24
-                              : seed < 20'000'000'000 ? 27
-                              : seed < 80'000'000'000 ? 28
-                                                      : std::size(kThemes) - 2;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   Dice dice(seed, 4);
   return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
 }

@@ -22,6 +22,8 @@ struct Theme {
 };
 
 inline constexpr std::uint64_t kFirstHealedSeed = 900'000'000'000;
+// From here on every theme is drawn, and odd seeds' takes name channels.
+inline constexpr std::uint64_t kFirstMappedSeed = 2'000'000'000'000;
 
 std::span<const Theme> themes();
 const Theme& theme_of(std::uint64_t seed);

@@ -53,9 +53,10 @@ add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000
 add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
 add_test(NAME drills.search-disks COMMAND fabric-lab search --first 900000000000 --seeds 24 --jobs 1 --theme bad-disks power-cuts full-restore)
 add_test(NAME drills.search-long-history COMMAND fabric-lab search --first 900000000000 --seeds 2 --jobs 1 --theme long-history)
-add_test(NAME drills.search-weather COMMAND fabric-lab search --first 10000000000 --seeds 30 --jobs 1 --theme host-stalls burst-loss narrow-link)
-add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 20000000000 --seeds 30 --jobs 1 --theme offset-changes)
-add_test(NAME drills.search-channels COMMAND fabric-lab search --first 70000000000 --seeds 60 --jobs 1)
+add_test(NAME drills.search-weather COMMAND fabric-lab search --first 2010000000000 --seeds 30 --jobs 1 --theme host-stalls burst-loss narrow-link)
+add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 2020000000000 --seeds 30 --jobs 1 --theme offset-changes)
+add_test(NAME drills.search-locked-recovery COMMAND fabric-lab search --first 2030000000000 --seeds 8 --jobs 1 --theme locked-recovery)
+add_test(NAME drills.search-channels COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
 
 # The link offset that is advised must play clean on drawn links.
 set(advised ${python} ${PROJECT_SOURCE_DIR}/bench/link_offsets.py --lab $<TARGET_FILE:fabric-lab> --only-advised)

@@ -25,7 +25,7 @@ node = [{{ name = ["in", "out"] }}]
 link = [{{ a = "hub", b = ["reg", "in", "out"] }}]
 source = [{more}
   {{ name = "cam", audio = {{ format = "wide", input = {ports[0]} }} }},
-  {{ name = "booth", audio = {{ channels = 1, input = {ports[1]} }} }},
+  {{ name = "booth", audio = {{ channels = 1, input = {ports[1]} }}, sync_by_arrival = true }},
   {{ name = "tones", audio = "wide" }},
 ]
 destination = [

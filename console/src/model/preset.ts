@@ -37,14 +37,8 @@ export class Preset {
   selected = new Set<Destination>();
   selectionUsed = false; // by a take or a save
   readonly heldBack = new Set<string>(); // levels that a breakaway leaves as they are
-<<<<<<< HEAD
-  routes = new Map<string, Route>(); // the drafts, without the levels that are off
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  routes = new Map<string, Route>();
-=======
   channels = ""; // of the next source's sound, such as "3-4"
-  routes = new Map<string, Route>();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  routes = new Map<string, Route>(); // the drafts, without the levels that are off
   verdict?: Verdict; // on these routes
   editing?: Named; // the named salvo that they came from
   requireAll = true;
@@ -86,46 +80,15 @@ export class Preset {
 
   /** Presets the source on the chosen levels of the selected destinations. False if there are none. */
   assign(source: string | null): boolean {
-<<<<<<< HEAD
     const off = [...this.heldBack];
     const reached = [...this.selected].filter(({ levels }) => levels.some((level) => !off.includes(level)));
     if (reached.length === 0) return false;
-    const choice = { source, off, pick: ++this.picks };
+    const choice = { source, channels: this.channels, off, pick: ++this.picks };
     for (const each of reached)
       this.drafts.set(each.name, redraft(this.plant, this.drafts.get(each.name), each, choice));
+    this.channels = ""; // or they would be taken, unnoticed, from every source after this one
     this.cue.revoke();
     this.show();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    const reached = [...this.selected].filter((destination) => this.levelsOn(destination).length > 0);
-    for (const destination of reached) {
-      const { name, levels } = destination;
-      const chosen = this.levelsOn(destination);
-      const before = chosen.length < levels.length ? this.wholeRoute(name) : undefined;
-      this.whole.set(name, {
-        ...before,
-        destination: name,
-        ...onLevels({ destination: name, source }, chosen, levels),
-      });
-    }
-    if (reached.length > 0) this.fitToLevels();
-    return reached.length > 0;
-=======
-    const reached = [...this.selected].filter((destination) => this.levelsOn(destination).length > 0);
-    for (const destination of reached) {
-      const { name, levels } = destination;
-      const chosen = this.levelsOn(destination);
-      const before = chosen.length < levels.length ? this.wholeRoute(name) : undefined;
-      this.whole.set(name, {
-        ...before,
-        destination: name,
-        ...onLevels({ destination: name, source }, chosen, levels),
-        ...this.withChannels(source, chosen),
-      });
-    }
-    if (reached.length === 0) return false;
-    this.channels = ""; // or they would be taken, unnoticed, from every source after this one
-    this.fitToLevels();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     return true;
   }
 
@@ -199,24 +162,10 @@ export class Preset {
     this.verdict = undefined;
   }
 
-<<<<<<< HEAD
   private trim(draft: Draft, stays: (level: string) => boolean): void {
     const whole = partOf(this.plant, draft, stays);
     if (whole) draft.whole = whole;
     else this.drafts.delete(draft.whole.destination);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  private levelsOn({ levels }: Destination): string[] {
-    return levels.filter((level) => !this.heldBack.has(level));
-=======
-  private withChannels(source: string | null, levels: string[]): Record<string, string> {
-    if (source === null || this.channels === "") return {};
-    const sound = levels.filter((level) => level.startsWith("audio"));
-    return Object.fromEntries(sound.map((level) => [level, `${source}@${this.channels}`]));
-  }
-
-  private levelsOn({ levels }: Destination): string[] {
-    return levels.filter((level) => !this.heldBack.has(level));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 
   private show(): void {

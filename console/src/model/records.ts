@@ -32,12 +32,8 @@ export class Records {
   sent: Sent[] = []; // the latest first
   shown?: string; // the id that the salvo view shows
   readonly cancelledHere = new Set<string>();
-<<<<<<< HEAD
-  private delivery: Promise<unknown> = Promise.resolve(); // of the last change
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   readonly gateways: Poll<Gateway[]>;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  private delivery: Promise<unknown> = Promise.resolve(); // of the last change
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
   private readonly waiting: Poll<Summary[]>;

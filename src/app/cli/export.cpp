@@ -5,16 +5,10 @@
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
-<<<<<<< HEAD
 #include "control/salvo.h"
+#include "plant/channel_map.h"
 #include "registry/evidence/standing.h"
 #include "web/http/server.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-#include "registry/evidence/estranged.h"
-=======
-#include "plant/channel_map.h"
-#include "registry/evidence/estranged.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/sheet/sheet.h"
 
 namespace fabric::cli {

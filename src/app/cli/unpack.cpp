@@ -66,37 +66,19 @@ struct Unpack {
     int climb = 0;
     for (const auto& each : files->as_object()) climb = std::max(climb, climb_of(std::string(each.key())));
     for (; climb > 0; --climb) home /= "plant";
-<<<<<<< HEAD
     boost::json::array to_copy;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     const std::set<std::string> binary = binary_files(toml->as_string(), files->as_object());
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     for (const auto& each : files->as_object()) {
       const std::filesystem::path name = std::string(each.key());
       const auto place =
           name.is_absolute() ? folder / "absolute" / name.lexically_normal().relative_path() : home / name;
-<<<<<<< HEAD
-      write_with_folders(place, each.value().as_string());
-      if (name.is_absolute()) to_copy.push_back({{"from", place.string()}, {"to", name.string()}});
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-      write_with_folders(place, each.value().as_string());
-      if (name.is_absolute())
-        std::cout << printable(fmt::format("Copy {} to {}, where the plant file names it.", place.string(),
-                                           name.string()))
-                  << '\n';
-=======
       std::string content(each.value().as_string());
       if (binary.contains(name)) {
         const std::vector<std::uint8_t> bytes = from_base64(content);
         content.assign(bytes.begin(), bytes.end());
       }
       write_with_folders(place, content);
-      if (name.is_absolute())
-        std::cout << printable(fmt::format("Copy {} to {}, where the plant file names it.", place.string(),
-                                           name.string()))
-                  << '\n';
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+      if (name.is_absolute()) to_copy.push_back({{"from", place.string()}, {"to", name.string()}});
     }
     // A plant whose file states no name is named after the file.
     const std::string plant = text_of(backup, "plant");

@@ -33,7 +33,7 @@ std::string last_line(const std::filesystem::path& log, std::uintmax_t from) {
   return last;
 }
 
-// The service has these two for its routers. The other roles read far more from outside, and get neither.
+// A service may have these two for its routers. The other roles read far more from outside, and get neither.
 void withhold_routers_privileges(char* const* argv) {
   const bool router = argv[1] != nullptr && std::string_view(argv[1]) == "router";
   if (router || prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, CAP_BPF, 0, 0) != 1) return;

@@ -39,8 +39,8 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       ->check(CLI::Range(1, 36'500));
   command.add_flag("--no-shared-memory", options.no_shared_memory, "Use UDP even for links within this host")
       ->envname("FABRIC_NO_SHARED_MEMORY");
-  command.add_flag("--no-kernel-forwarding", options.no_kernel_forwarding,
-                   "Have routers forward big pictures themselves");
+  command.add_flag("--kernel-forwarding", options.kernel_forwarding,
+                   "Let routers that have the privilege leave big pictures to the kernel");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }

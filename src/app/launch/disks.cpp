@@ -1,6 +1,9 @@
 #include "app/launch/disks.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
 
 #include "host/security/durable_file.h"
 #include "plant/load.h"
@@ -17,6 +20,13 @@ auto writer_of(const std::filesystem::path& dir, const std::filesystem::path& fi
 
 }  // namespace
 
+void ReplicaDisk::await_as_run() const {
+  const auto written = std::make_shared<std::promise<void>>();
+  const std::future<void> done = written->get_future();
+  as_run_writer_.poster()([written] { written->set_value(); });
+  done.wait();
+}
+
 nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node) {
   const std::filesystem::path file = dir / "staged" / node;
   return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
@@ -30,6 +40,17 @@ nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* fold
   } catch (const std::exception& error) {
     spdlog::error("cannot read {}: {}", file.string(), error.what());
   }
+  return kept;
+}
+
+nmos_node::NodeFile delay_file(const std::filesystem::path& dir, const std::string& node) {
+  const std::filesystem::path folder = dir / "delays";
+  nmos_node::NodeFile kept = node_file(dir, "delays", node);
+  if (access(folder.c_str(), W_OK) != 0) kept.text.reset();
+  kept.write = [write = kept.write, file = folder / node](const std::string& text) {
+    std::filesystem::remove(file);
+    write(text);
+  };
   return kept;
 }
 

@@ -24,6 +24,8 @@ class ReplicaDisk final : public log::Storage {
             as_run_writer_.poster(), as_run_reader_.poster()};
   }
 
+  void await_as_run() const;  // until all that has been posted to its writer is written
+
   log::Stored load() override { return store_->load(); }
 
   void write(const log::Batch& batch) override {
@@ -41,6 +43,10 @@ class ReplicaDisk final : public log::Storage {
 
 nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node);
 nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* folder, const std::string& node);
+
+// An old delay would play out of lip sync, so no copy is better than one that may have been left behind. A
+// full disk still lets it be removed, and one in a folder that takes no writes is not believed.
+nmos_node::NodeFile delay_file(const std::filesystem::path& dir, const std::string& node);
 
 // A file that cannot be read stops the process, which would otherwise write other figures over it.
 clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io);

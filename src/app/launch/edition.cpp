@@ -269,7 +269,6 @@ void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
       runtime::data_path(dir, plant.processes[*empty].name).string(), runtime::data_path(dir, "").string()));
 }
 
-<<<<<<< HEAD
 void inherit_log(const fs::path& dir, const Plant& plant) {
   const std::string& heir = plant.processes[plant.replicas.front()].name;
   const auto has_other_log = [&](const fs::path& folder) {
@@ -296,8 +295,8 @@ void inherit_log(const fs::path& dir, const Plant& plant) {
   }
   if (disks.size() > 1 && log::bequeath(disks, heir, registry::lineage_reader(), registry::names_reader()))
     spdlog::info("this replica carries on alone, from the fullest of {} logs in its folder", disks.size());
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 std::string moved_ports(const PlantOptions& options, const Plant& plant) try {
   const std::string kept = read_kept_edition(options.dir);
   if (kept.empty() ||
@@ -315,7 +314,6 @@ std::string moved_ports(const PlantOptions& options, const Plant& plant) try {
   return fmt::format("{}", fmt::join(moves, ", "));
 } catch (const std::exception&) {
   return {};  // a plant that could not be laid out had no ports
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void remove_rings(const fs::path& dir, const Plant& plant, ProcessId node) {

@@ -49,15 +49,12 @@ std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const Pl
 void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting);
 
-<<<<<<< HEAD
 // For a plant's only replica, before it opens its log. If that was written by several, and most of them lie
 // stopped in this folder, it carries on from the fullest of their logs.
 void inherit_log(const std::filesystem::path& dir, const Plant& plant);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+
 // Which processes would not have the ports that they had in this folder's last plant, or nothing.
 std::string moved_ports(const PlantOptions& options, const Plant& plant);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 // The node's own, and those of the destinations that later editions gave it.
 void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);

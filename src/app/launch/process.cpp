@@ -14,12 +14,8 @@
 #include <future>
 
 #include "app/launch/access.h"
-<<<<<<< HEAD
 #include "app/launch/aired_file.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "app/launch/disks.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "app/launch/edition.h"
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
@@ -58,75 +54,6 @@
 namespace fabric::launch {
 namespace {
 
-<<<<<<< HEAD
-// A process that is removed goes on serving its neighbours, until they have moved their flows.
-constexpr auto kTimeToEmpty = 2s;
-
-// A replica's disk, which an injected fault can fill.
-class Disk final : public log::Storage {
- public:
-  Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
-      : store_(store::open(folder)), as_run_(store::open_as_run(folder)), loop_(loop) {}
-
-  as_run::Options as_run_options(std::optional<int> days) const {
-    return {as_run_, days ? std::optional<Nanos>(std::chrono::days(*days)) : std::nullopt,
-            as_run_writer_.poster(), as_run_reader_.poster()};
-  }
-
-  void await_as_run() const {
-    const auto written = std::make_shared<std::promise<void>>();
-    const std::future<void> done = written->get_future();
-    as_run_writer_.poster()([written] { written->set_value(); });
-    done.wait();
-  }
-
-  log::Stored load() override { return store_->load(); }
-
-  void write(const log::Batch& batch) override {
-    if (loop_.disk_full()) throw log::StorageError("the disk is full (an injected fault)");
-    store_->write(batch);
-  }
-
- private:
-  std::unique_ptr<log::Storage> store_;
-  std::shared_ptr<as_run::Storage> as_run_;
-  api::Background as_run_writer_;
-  api::Background as_run_reader_;
-  const runtime::Loop& loop_;
-};
-
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// A process that is removed goes on serving its neighbours, until they have moved their flows.
-constexpr auto kTimeToEmpty = 2s;
-
-// A replica's disk, which an injected fault can fill.
-class Disk final : public log::Storage {
- public:
-  Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
-      : store_(store::open(folder)), as_run_(store::open_as_run(folder)), loop_(loop) {}
-
-  as_run::Options as_run_options(std::optional<int> days) const {
-    return {as_run_, days ? std::optional<Nanos>(std::chrono::days(*days)) : std::nullopt,
-            as_run_writer_.poster(), as_run_reader_.poster()};
-  }
-
-  log::Stored load() override { return store_->load(); }
-
-  void write(const log::Batch& batch) override {
-    if (loop_.disk_full()) throw log::StorageError("the disk is full (an injected fault)");
-    store_->write(batch);
-  }
-
- private:
-  std::unique_ptr<log::Storage> store_;
-  std::shared_ptr<as_run::Storage> as_run_;
-  api::Background as_run_writer_;
-  api::Background as_run_reader_;
-  const runtime::Loop& loop_;
-};
-
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 // A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
 void raise_file_limit() {
   rlimit files{};
@@ -171,98 +98,7 @@ std::shared_ptr<Plant> packed(const Plant& plant) {
     }
     return copy;
   };
-<<<<<<< HEAD
-}
-
-nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path file = dir / "staged" / node;
-  return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
-}
-
-nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* folder, const std::string& node) {
-  const std::filesystem::path file = dir / folder / node;
-  nmos_node::NodeFile kept{.write = writer_of(dir, file)};
-  try {
-    if (std::filesystem::exists(file)) kept.text = read_text_file(file);
-  } catch (const std::exception& error) {
-    spdlog::error("cannot read {}: {}", file.string(), error.what());
-  }
-  return kept;
-}
-
-// An old delay would play out of lip sync, so no copy is better than one that may have been left behind. A
-// full disk still lets it be removed, and one in a folder that takes no writes is not believed.
-nmos_node::NodeFile delay_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path folder = dir / "delays";
-  nmos_node::NodeFile kept = node_file(dir, "delays", node);
-  if (access(folder.c_str(), W_OK) != 0) kept.text.reset();
-  kept.write = [write = kept.write, file = folder / node](const std::string& text) {
-    std::filesystem::remove(file);
-    write(text);
-  };
-  return kept;
-}
-
-// A file that cannot be read stops the process, which would otherwise write other figures over it.
-clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io) {
-  const std::filesystem::path file = dir / "round-trips" / name;
-  const auto write = [&io, to_file = writer_of(dir, file), told = std::make_shared<std::string>()](
-                         std::string text, clock::RoundTripDisk::Done done) {
-    const auto failure = std::make_shared<std::string>();
-    io.aside(
-        [to_file, told, failure, text = std::move(text)] {
-          try {
-            to_file(text);
-          } catch (const std::exception& error) {
-            *failure = error.what();
-          }
-          if (std::exchange(*told, *failure) != *failure && !failure->empty())
-            spdlog::error("cannot keep its links' first round trips: {}", *failure);
-        },
-        [failure, done = std::move(done)](LocalTime) { done(*failure); });
-  };
-  return {std::filesystem::exists(file) ? read_text_file(file) : "", write};
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-}
-
-nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path file = dir / "staged" / node;
-  return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
-}
-
-nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* folder, const std::string& node) {
-  const std::filesystem::path file = dir / folder / node;
-  nmos_node::NodeFile kept{.write = writer_of(dir, file)};
-  try {
-    if (std::filesystem::exists(file)) kept.text = read_text_file(file);
-  } catch (const std::exception& error) {
-    spdlog::error("cannot read {}: {}", file.string(), error.what());
-  }
-  return kept;
-}
-
-// A file that cannot be read stops the process, which would otherwise write other figures over it.
-clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io) {
-  const std::filesystem::path file = dir / "round-trips" / name;
-  const auto write = [&io, to_file = writer_of(dir, file), told = std::make_shared<std::string>()](
-                         std::string text, clock::RoundTripDisk::Done done) {
-    const auto failure = std::make_shared<std::string>();
-    io.aside(
-        [to_file, told, failure, text = std::move(text)] {
-          try {
-            to_file(text);
-          } catch (const std::exception& error) {
-            *failure = error.what();
-          }
-          if (std::exchange(*told, *failure) != *failure && !failure->empty())
-            spdlog::error("cannot keep its links' first round trips: {}", *failure);
-        },
-        [failure, done = std::move(done)](LocalTime) { done(*failure); });
-  };
-  return {std::filesystem::exists(file) ? read_text_file(file) : "", write};
-=======
   return std::async(std::launch::async, copy_wholly).get();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
@@ -283,7 +119,7 @@ runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentia
           credentials,
           process.free_cpu,
           !options.no_shared_memory,
-          !options.no_kernel_forwarding};
+          options.kernel_forwarding};
 }
 
 // Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
@@ -367,14 +203,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
   const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);
   runtime::Loop loop(plant, self, for_loop);
-<<<<<<< HEAD
   if (plant.replicas == std::vector{self}) inherit_log(options.plant.dir, plant);
-  std::optional<Disk> disk;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  std::optional<Disk> disk;
-=======
   std::optional<ReplicaDisk> disk;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const runtime::Descriptor edition_in_use = use_edition(options.plant.dir, plant, self);
   if (options.plant.new_plant) note_not_new(options.plant.dir);

@@ -18,7 +18,6 @@ struct PlantOptions {
   std::uint64_t seed = 0;
   std::int64_t started_ns = 0;  // true time from which oscillators drift; 0 means now
   bool test_signal = false;
-  bool no_kernel_forwarding = false;
   std::optional<int> as_run_days;
   bool json = false;                  // for all that is printed or logged
   bool as_kept = false;               // run the edition that `dir` holds, whatever the file says by now
@@ -26,6 +25,11 @@ struct PlantOptions {
   std::string join;                   // the URL of a process that has the edition to start on
   std::filesystem::path credentials;  // needed to listen beyond loopback
   bool no_shared_memory = false;      // links within a host use UDP too
+
+  // With it a router's core carries about 35 flows of 1080p50, and without it 4. It is off because it has run
+  // only on veth, lost most packets at 56 flows, and trebled muting on a host that stalls. Turn it on for a
+  // steady host whose routers are short of CPU for big pictures. See journal/kernel-forwarding.md.
+  bool kernel_forwarding = false;
 };
 
 struct ProcessOptions {

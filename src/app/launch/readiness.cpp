@@ -13,19 +13,7 @@ namespace {
 
 namespace json = boost::json;
 
-<<<<<<< HEAD
-constexpr auto kTimeToRun = 120s;
-constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
-
 json::value fetch_json(http::BlockingClient& client, const std::string& target) {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr auto kTimeToRun = 120s;
-constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
-
-json::array fetch_list(http::BlockingClient& client, const std::string& target) {
-=======
-json::array fetch_list(http::BlockingClient& client, const std::string& target) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const http::Result result = client.send({.method = "GET", .target = target}, 3s);
   if (!result.response) throw std::runtime_error(result.error);
   if (result.response->status != 200) throw std::runtime_error(result.response->body);

@@ -64,7 +64,7 @@ std::vector<std::string> argv_of(const fs::path& program, const Process& process
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
   if (options.as_run_days && process.role == Role::registry) add("--as-run-days", *options.as_run_days);
   argv.emplace_back("--as-kept");
-  if (options.no_kernel_forwarding) argv.emplace_back("--no-kernel-forwarding");
+  if (options.kernel_forwarding) argv.emplace_back("--kernel-forwarding");
   if (options.test_signal) argv.emplace_back("--test-signal");
   if (options.no_shared_memory) argv.emplace_back("--no-shared-memory");
   if (options.json) argv.emplace_back("--json");

@@ -93,14 +93,9 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   }
   playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
   playout_.set_strain(strain());
-<<<<<<< HEAD
-  const LocalTime frame_due =
-      agent_.has_left() ? LocalTime::max() : playout_.poll(now, sends() ? anyway() : now, agent_);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const LocalTime frame_due = playout_.poll(now, sends() ? anyway() : now, agent_);
-=======
-  const LocalTime frame_due = playout_.poll(now, stalls().late(), sends() ? anyway() : now, agent_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  const LocalTime frame_due = agent_.has_left()
+                                  ? LocalTime::max()
+                                  : playout_.poll(now, stalls().late(), sends() ? anyway() : now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
   const LocalTime restate_due = tight_routes_.poll(now, clock().plant_time(now));

@@ -49,14 +49,8 @@ class NodeRole final : public Station, private MediaAccess {
   std::string inherit(LocalTime now, const pb::HandOverState& old);  // likewise, what it had to put right
   bool take_up_sending(LocalTime now,
                        const pb::HandOverState& old);  // while still off air; false if it cannot now
-<<<<<<< HEAD
-  void take_up_rings() { playout_.reopen_rings(*plant_, self_); }  // once on air
-  void leave_rehearsal() { edges_.copy_rehearsed(); }              // before its memory is freed
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  void take_up_rings() { playout_.reopen_rings(*plant_, self_); }  // once on air
-=======
   void take_over();                                    // once on air
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  void leave_rehearsal() { edges_.copy_rehearsed(); }  // before its memory is freed
 
  private:
   LocalTime work(LocalTime now, bool tick) override;

@@ -14,7 +14,7 @@ namespace fabric {
 // kVersion.
 class Relay {
  public:
-  static constexpr std::uint32_t kVersion = 6;
+  static constexpr std::uint32_t kVersion = 7;
 
   enum class Kind : std::uint32_t {
     wrap,
