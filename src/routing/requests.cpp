@@ -42,7 +42,7 @@ void Requests::submit_now(SalvoRequest request, SalvoCallback done) const {
   passing(submit_, std::move(request), std::move(done))();
 }
 
-SaveOrder::Task Requests::passing(Pass pass, SalvoRequest request, SalvoCallback done) const {
+std::function<void()> Requests::passing(Pass pass, SalvoRequest request, SalvoCallback done) const {
   auto task = [pass = std::move(pass), request = std::move(request), done = std::move(done)](
                   LocalTime now) mutable { pass(now, std::move(request), std::move(done)); };
   return [&io = io_, task = std::move(task)]() mutable { io.post(std::move(task)); };

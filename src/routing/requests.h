@@ -28,23 +28,20 @@ class Requests {
                  }) {}
 
   void submit(SalvoRequest request, SalvoCallback done) const;
-  void cancel(std::string id, std::string who, SalvoCallback done) const {
-    cancel({.id = std::move(id), .who = std::move(who)}, std::move(done));
-  }
   void cancel(SalvoRequest request, SalvoCallback done) const;  // only a node can cancel a part of a salvo
 
   // If its frame is too soon, it is sent again for the earliest one, under another id.
   void submit_no_sooner(SalvoRequest request, SalvoCallback done) const;
 
   // For a save that needs a round trip first: it holds its place, and is then submitted out of turn.
-  SaveOrder::Task hold_save(const std::string& name) const { return saves_->hold(name); }
+  SaveOrder& saves() const { return *saves_; }
   void submit_now(SalvoRequest request, SalvoCallback done) const;
 
  protected:
   Io& io() const { return io_; }
 
  private:
-  SaveOrder::Task passing(Pass pass, SalvoRequest request, SalvoCallback done) const;
+  std::function<void()> passing(Pass pass, SalvoRequest request, SalvoCallback done) const;
 
   Io& io_;
   Pass submit_;

@@ -5,7 +5,7 @@ namespace fabric::routing {
 Service::Service(Io& io, Registry& registry)
     : Requests(io, std::bind_front(&Registry::submit, &registry),
                [&registry](LocalTime now, SalvoRequest&& request, SalvoCallback&& done) {
-                 registry.cancel(now, std::move(request.id), std::move(request.who), std::move(done));
+                 registry.cancel(now, std::move(request), std::move(done));
                }),
       registry_(registry) {}
 

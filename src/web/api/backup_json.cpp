@@ -5,19 +5,11 @@
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
-<<<<<<< HEAD
 #include "control/timing.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "plant/channel_map.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "plant/describe.h"
-<<<<<<< HEAD
 #include "plant/load.h"
 #include "registry/core/strangers.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
@@ -64,7 +56,6 @@ std::uint64_t read_lineage(const boost::json::value& value) {
   return lineage;
 }
 
-<<<<<<< HEAD
 // The plant that was backed up, if the backup holds it and it is not the one that runs.
 std::optional<Plant> other_plant_in(const boost::json::object& backup, const Plant& running) {
   const auto* given = backup.if_contains("plant_file");
@@ -100,29 +91,36 @@ void keep_levels_of_then(const boost::json::object& given, const Plant& then, co
   }
 }
 
-// "cam1:audio2" may have been a source's name then and be a level's now, or the other way round.
+// "cam1:audio2" or "cam1@2" may have been a source's name then and be a part of one now, or the other way
+// round.
 void keep_meanings_of_then(const boost::json::object& given, const Plant& then, const Names& names,
                            RouteRequest& route) {
-  const Plant& plant = names.plant();
+  const auto was_source = [&](std::string_view name) { return then.source_ids.contains(std::string(name)); };
   for (std::size_t i = 0; route.refusal.empty() && i < route.flows.size(); ++i) {
-    const auto* value = given.if_contains(names.levels_of(route.destination)[i]);
+    std::string_view level = names.levels_of(route.destination)[i];
+    const auto* value = given.if_contains(level);
     if (value == nullptr || !value->is_string() || !is_flow(route.flows[i])) continue;
-    const std::string name(value->get_string());
-    const std::size_t colon = name.rfind(':');
-    if (colon == std::string::npos) continue;
-    if (then.source_ids.contains(name)) {
+    std::string_view name = value->get_string();
+    if (was_source(name)) {
       if (!names.sources().find(name)) route.refusal = names.sources().unknown(name, false);
       continue;
     }
-    const std::string source(without_colons(then, std::string_view(name).substr(0, colon)));
-    if (!then.source_ids.contains(source)) continue;
-    const auto id = names.sources().find(source);
-    route.flows[i] = id ? flow_on_level(plant, *id, name.substr(colon + 1)) : kNoFlow;
-    if (route.flows[i] == kNoFlow)
-      route.refusal = fmt::format("\"{}\" sends no {}", source, name.substr(colon + 1));
+    const std::optional<ChannelRange> channels = strip_channels(name);
+    const std::size_t colon = was_source(name) ? std::string_view::npos : name.rfind(':');
+    const bool names_level = colon != std::string_view::npos;
+    if (names_level) {
+      level = name.substr(colon + 1);
+      name = without_colons(then, name.substr(0, colon));
+    }
+    if (!was_source(name)) continue;
+    FlowId flow = kNoFlow;
+    if (const auto id = names.sources().find(name))
+      flow = names_level ? flow_on_level(names.plant(), *id, level) : names.flow_for(*id, level);
+    route.flows[i] = with_channels(flow, channels);
+    if (flow == kNoFlow) route.refusal = fmt::format("\"{}\" sends no {}", name, level);
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 void write_numbered(JsonText& json, const std::vector<std::string>& names) {
   json.open('[');
   for (const std::string& name : names) json.text(name);
@@ -136,7 +134,6 @@ std::vector<std::string> read_numbered(const Field& list) {
       names.size() <= kMaxPanelNumbers && std::set(names.begin(), names.end()).size() == names.size(),
       fmt::format("at most {} different names", kMaxPanelNumbers));
   return names;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace

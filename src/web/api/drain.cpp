@@ -3,12 +3,8 @@
 #include "plant/names.h"
 #include "registry/planning/context.h"
 #include "web/api/front.h"
-<<<<<<< HEAD
 #include "web/api/known.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "web/api/timing.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/api/words.h"
 #include "web/http/error.h"
 

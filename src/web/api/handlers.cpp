@@ -50,106 +50,20 @@ SalvoCallback answer_as(SalvoVerb verb, const GetNames& names, web::Reply reply)
 
 std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
 
-void add_changes(Router& router, const routing::Requests& requests, const GetNames& names) {
-  router.add({"POST", "/api/v1/salvos"}, [requests, names](const Call& call, web::Reply reply) {
+void add_takes(Router& router, const char* path, const routing::Requests& requests, const GetNames& names) {
+  router.add({"POST", path}, [requests, names](const Call& call, web::Reply reply) {
     SalvoRequest request = read_salvo(call.request.body, names());
     read_sender(call.request, request);
-<<<<<<< HEAD
-    post_in_turn([&taker = taker_, request = std::move(request),
-                  done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
-      taker.submit(now, std::move(request), std::move(done));
-    });
-  }
-
-  void look_up(const Call& call, web::Reply reply) const {
-    io_.post([&taker = taker_, id = salvo_id(call), done = answer(SalvoVerb::look_up, std::move(reply))](
-                 LocalTime now) { taker.lookup(now, id, done); });
-  }
-
-  void cancel(const Call& call, web::Reply reply) const {
-    const SalvoRequest request{
-        .id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}};
-    post_in_turn([&taker = taker_, request, done = answer(SalvoVerb::cancel, std::move(reply))](
-                     LocalTime now) { taker.cancel(now, request, done); });
-  }
-
-  const std::shared_ptr<SaveOrder>& saves() const { return saves_; }
-
- private:
-  void post_in_turn(std::function<void(LocalTime)> task) const {
-    saves_->in_turn("", [&io = io_, task = std::move(task)]() mutable { io.post(std::move(task)); });
-  }
-
-  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
-
-  SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
-    return reply_with(std::move(reply), [names = names_, verb](const SalvoResult& result) {
-      return write_salvo(result, verb, names());
-    });
-  }
-
-  Io& io_;
-  Taker& taker_;
-  GetNames names_;
-  std::shared_ptr<SaveOrder> saves_ = std::make_shared<SaveOrder>();
-};
-
-template <class Taker>
-void add_changes(Router& router, const Salvos<Taker>& salvos) {
-  router.add({"POST", "/api/v1/salvos"}, std::bind_front(&Salvos<Taker>::submit, salvos));
-  router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    post_in_turn([&taker = taker_, request = std::move(request),
-                  done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
-      taker.submit(now, std::move(request), std::move(done));
-    });
-  }
-
-  void look_up(const Call& call, web::Reply reply) const {
-    io_.post([&taker = taker_, id = salvo_id(call), done = answer(SalvoVerb::look_up, std::move(reply))](
-                 LocalTime now) { taker.lookup(now, id, done); });
-  }
-
-  void cancel(const Call& call, web::Reply reply) const {
-    post_in_turn([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
-                  done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
-      taker.cancel(now, id, who, done);
-    });
-  }
-
-  const std::shared_ptr<SaveOrder>& saves() const { return saves_; }
-
- private:
-  void post_in_turn(std::function<void(LocalTime)> task) const {
-    saves_->in_turn("", [&io = io_, task = std::move(task)]() mutable { io.post(std::move(task)); });
-  }
-
-  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
-
-  SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
-    return reply_with(std::move(reply), [names = names_, verb](const SalvoResult& result) {
-      return write_salvo(result, verb, names());
-    });
-  }
-
-  Io& io_;
-  Taker& taker_;
-  GetNames names_;
-  std::shared_ptr<SaveOrder> saves_ = std::make_shared<SaveOrder>();
-};
-
-template <class Taker>
-void add_changes(Router& router, const Salvos<Taker>& salvos) {
-  router.add({"POST", "/api/v1/salvos"}, std::bind_front(&Salvos<Taker>::submit, salvos));
-  router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
-=======
     requests.submit(std::move(request), answer_as(SalvoVerb::submit, names, std::move(reply)));
   });
+}
+
+void add_changes(Router& router, const routing::Requests& requests, const GetNames& names) {
+  add_takes(router, "/api/v1/salvos", requests, names);
   router.add({"DELETE", "/api/v1/salvos/{id}"}, [requests, names](const Call& call, web::Reply reply) {
-    requests.cancel(salvo_id(call), who_asks(call.request),
+    requests.cancel({.id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}},
                     answer_as(SalvoVerb::cancel, names, std::move(reply)));
   });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 // A node knows only its own destinations. Few nodes are ever asked, so the names are prepared on first use.
@@ -248,25 +162,13 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   };
   add({"GET", "/readyz"}, &Replica::ready);
   add({"GET", "/metrics"}, &Replica::metrics);
-<<<<<<< HEAD
-  const Salvos<Registry> salvos(process.io, registry,
-                                [replica]() -> const Names& { return replica->names(); });
-  add_changes(router, salvos);
-  router.add({"POST", http::kLargeSalvosPath}, std::bind_front(&Salvos<Registry>::submit, salvos));
-  router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  const Salvos<Registry> salvos(process.io, registry,
-                                [replica]() -> const Names& { return replica->names(); });
-  add_changes(router, salvos);
-  router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
-=======
   const routing::Service service(process.io, registry);
   const GetNames names = [replica]() -> const Names& { return replica->names(); };
   add_changes(router, service, names);
+  add_takes(router, http::kLargeSalvosPath, service, names);
   router.add({"GET", "/api/v1/salvos/{id}"}, [service, names](const Call& call, web::Reply reply) {
     service.look_up(salvo_id(call), answer_as(SalvoVerb::look_up, names, std::move(reply)));
   });
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
   add({"GET", "/api/v1/destinations", {"name", "site", "node", "status", "needs"}},
       &Replica::show<destinations_view>);

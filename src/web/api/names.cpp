@@ -22,50 +22,28 @@ std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
   return fields;
 }
 
-<<<<<<< HEAD
-}  // namespace
-
-std::string name_with_level(const Plant& plant, FlowId flow) {
-  std::string name = plant.source_of(flow).name + ':';
-  while (plant.source_ids.contains(name + plant.flows[flow].level)) name += ':';
-  return name + plant.flows[flow].level;
-}
-
-std::string_view without_colons(const Plant& plant, std::string_view start) {
-  while (start.ends_with(':') && !plant.source_ids.contains(std::string(start))) start.remove_suffix(1);
-  return start;
-}
-
-NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
-  for (const auto& [name, id] : ids) {
-    names_.emplace_back(name, letters_of(name));
-    exact_.emplace(name, id);
-    const auto [entry, first] = folded_.emplace(fold_name(name), id);
-    if (!first) entry->second.reset();
-  }
-  std::ranges::sort(names_);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-}  // namespace
-
-NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
-  for (const auto& [name, id] : ids) {
-    names_.emplace_back(name, letters_of(name));
-    exact_.emplace(name, id);
-    const auto [entry, first] = folded_.emplace(fold_name(name), id);
-    if (!first) entry->second.reset();
-  }
-  std::ranges::sort(names_);
-=======
 std::string whole_route_of(const Plant& plant, SourceId source) {
   JsonText whole;
   whole.open('{');
   for (const std::string& level : plant.source_levels.names(source))
     whole.key(level).text(plant.sources[source].name);
   return whole.close('}').take();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 }  // namespace
+
+std::string name_with_level(const Plant& plant, FlowId routed) {
+  const std::string& level = plant.flows[routed].level;
+  const std::string ending = level + channels_suffix(routed);
+  std::string name = plant.source_of(routed).name + ':';
+  while (plant.source_ids.contains(name + level) || plant.source_ids.contains(name + ending)) name += ':';
+  return name + ending;
+}
+
+std::string_view without_colons(const Plant& plant, std::string_view start) {
+  while (start.ends_with(':') && !plant.source_ids.contains(std::string(start))) start.remove_suffix(1);
+  return start;
+}
 
 std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
   if (const auto* found = exact_.find(name); found != exact_.end()) return found->second;
@@ -162,25 +140,6 @@ void TextsById::prefetch_all() const {
   for (const Page& page : pages_) {
     if (page.written.load(std::memory_order_acquire)) prefetch(page.texts.data(), page.texts.size());
   }
-<<<<<<< HEAD
-  for (FlowId id = 0; id < plant.flows.size(); ++id)
-    quoted_flows_.push_back(quote(name_with_level(plant, id)));
-  for (const Destination& destination : plant.destinations) {
-    quoted_destinations_.push_back(quote(destination.name));
-    destination_fields_.push_back(fixed_fields(destination, plant));
-    std::vector<std::string> levels;
-    for (const Level& level : destination.levels) levels.push_back(level.name);
-    destination_levels_.push_back(list_of(levels));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  for (FlowId id = 0; id < plant.flows.size(); ++id)
-    quoted_flows_.push_back(quote(plant.source_of(id).name + ':' + plant.flows[id].level));
-  for (const Destination& destination : plant.destinations) {
-    quoted_destinations_.push_back(quote(destination.name));
-    destination_fields_.push_back(fixed_fields(destination, plant));
-    std::vector<std::string> levels;
-    for (const Level& level : destination.levels) levels.push_back(level.name);
-    destination_levels_.push_back(list_of(levels));
-=======
 }
 
 Names::Names(const Plant& plant, const NameIds& destinations, std::string_view kind)
@@ -191,9 +150,7 @@ Names::Names(const Plant& plant, const NameIds& destinations, std::string_view k
                            [&plant](DestinationId id) { return quote(plant.destinations[id].name); }),
       whole_routes_(plant.sources.size(), std::bind_front(whole_route_of, std::cref(plant))),
       quoted_sources_(plant.sources.size(), [&plant](SourceId id) { return quote(plant.sources[id].name); }),
-      quoted_flows_(
-          plant.flows.size(),
-          [&plant](FlowId id) { return quote(plant.source_of(id).name + ':' + plant.flows[id].level); }),
+      quoted_flows_(plant.flows.size(), [&plant](FlowId id) { return quote(name_with_level(plant, id)); }),
       source_fields_(plant.sources.size(),
                      [&plant](SourceId id) { return fixed_fields(plant.sources[id], plant); }),
       destination_fields_(plant.destinations.size(), [&plant](DestinationId id) {
@@ -214,7 +171,6 @@ Names::Names(const Plant& plant, const NameIds& destinations, std::string_view k
     std::vector<std::string> names;
     for (const Level& level : levels) names.push_back(level.name);
     destination_levels_.push_back(list_of(names));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 }
 
@@ -239,7 +195,7 @@ std::string Names::routed_name(FlowId routed, std::string_view level) const {
   // Another source may be called "cam@1".
   const bool is_plain = flow_for(plant_.flow_sources[routed], level) == whole_flow(routed) &&
                         (channels.empty() || !sources_.find(source + channels));
-  return (is_plain ? source : source + ':' + plant_.flows[routed].level) + channels;
+  return is_plain ? source + channels : name_with_level(plant_, routed);
 }
 
 void Names::prefetch_routes() const {

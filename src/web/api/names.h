@@ -13,8 +13,8 @@
 
 namespace fabric::api {
 
-// "cam1:audio2", with as many more colons as keep it from meaning another source.
-std::string name_with_level(const Plant& plant, FlowId flow);
+// "cam1:audio2" or "cam1:audio2@3-4", with as many more colons as keep it from meaning another source.
+std::string name_with_level(const Plant& plant, FlowId routed);
 
 // The source's part of such a name, given all that is before its last colon.
 std::string_view without_colons(const Plant& plant, std::string_view start);

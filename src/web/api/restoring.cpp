@@ -98,7 +98,7 @@ class Restoring {
     do {
       for (const DestinationId id : std::exchange(left, {})) leave(id);
       for (const auto& [id, route] : restored_) {
-        const std::optional<FlowId> spare = first_of(pinned_, whole_flows(route));
+        const std::optional<FlowId> spare = first_of(pinned_, route);
         if (!spare) continue;
         left.push_back(id);
         backup_.skipped.push_back(
@@ -129,8 +129,10 @@ class Restoring {
 
  private:
   static std::optional<FlowId> first_of(const std::set<FlowId>& flows, const Route& route) {
-    const auto found = std::ranges::find_if(route, [&](FlowId flow) { return flows.contains(flow); });
-    return found == route.end() ? std::nullopt : std::optional(*found);
+    for (const FlowId flow : whole_flows(route)) {
+      if (flows.contains(flow)) return flow;
+    }
+    return std::nullopt;
   }
 
   SettingName input_of(FlowId flow) const {

@@ -10,12 +10,8 @@
 #include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/level_names.h"
-<<<<<<< HEAD
 #include "registry/state/content.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "routing/requests.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 #include "web/api/field.h"
 #include "web/api/fingerprint.h"
 #include "web/api/json_text.h"

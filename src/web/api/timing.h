@@ -9,6 +9,10 @@ namespace fabric::timing {
 inline constexpr auto kEventsPeriod = 250ms;    // about as often as nodes report
 inline constexpr auto kEventsPatience = 600ms;  // for a quorum, so that no second passes without a tick
 
+// Saving the current routes.
+inline constexpr Nanos kLookAtTakes = 2ms;        // while an earlier take of them has no answer
+inline constexpr Nanos kLongestSaveHold = 300ms;  // of the requests behind it
+
 // Drains and settings.
 // A router drops its flows at once, so a fault that came before its drain must have had time to show.
 inline constexpr Nanos kTimeToNotice = 700ms;

@@ -24,18 +24,10 @@ using beast::http::verb;
 using boost::system::error_code;
 
 constexpr std::size_t kReadBytes = 64 << 10;
-<<<<<<< HEAD
-constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
-constexpr char kTlsHandshake = 22;             // the type of a client's first record
-constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
-constexpr char kTlsHandshake = 22;             // the type of a client's first record
-=======
 constexpr std::size_t kLargeBytes = 64 << 10;   // a smaller body or reply counts toward no quota
 constexpr std::size_t kPieceBytes = 256 << 10;  // of a long reply: about 0.1 ms to send
 constexpr char kTlsHandshake = 22;              // the type of a client's first record
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::chrono::seconds kToCatchUp{1};  // for a server that wakes to reach each of its sockets
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -66,17 +58,16 @@ std::chrono::steady_clock::time_point last_received(int descriptor) {
   return std::chrono::steady_clock::now() - (info.tcpi_state == TCP_CLOSE ? timing::kRequestLife : age);
 }
 
-<<<<<<< HEAD
 // Its body or its reply may be a backup, or as large.
 bool may_be_huge(const BeastRequest& request) {
   return request.target().starts_with("/api/v1/admin/") || request.target() == kLargeSalvosPath;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-std::size_t body_limit_for(std::string_view target, const Limits& limits) {
-  if (target.starts_with("/api/v1/admin/")) return limits.admin_body_bytes;
+}
+
+std::size_t body_limit_for(const BeastRequest& request, const Limits& limits) {
+  if (may_be_huge(request)) return limits.admin_body_bytes;
+  const std::string_view target = request.target();
   const bool has_routes = target.starts_with("/api/v1/salvos") || target.starts_with("/api/v1/saved/");
   return has_routes ? limits.routes_body_bytes : limits.body_bytes;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 bool changes_plant(const web::Request& request) {
@@ -231,13 +222,7 @@ class Session : public Connection {
 
   void on_header(error_code error, std::size_t) {
     const BeastRequest& head = parser_->get();
-<<<<<<< HEAD
-    if (!may_be_huge(head)) body_limit_ = limits_.body_bytes;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    if (!head.target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
-=======
-    body_limit_ = body_limit_for(head.target(), limits_);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    body_limit_ = body_limit_for(head, limits_);
     parser_->body_limit(body_limit_);
     if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
     if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
@@ -267,7 +252,13 @@ class Session : public Connection {
     return bytes <= kLargeBytes || (in_transit_ = quota.take(peer_, bytes)) != nullptr;
   }
 
-<<<<<<< HEAD
+  bool has_room_for(const web::Response& response) {
+    if (!response.shared_body) return has_room(service_->replies(), response.body.size());
+    if (response.shared_body->size() > kLargeBytes)
+      in_transit_ = service_->room_for_shared(response.shared_body);
+    return in_transit_ || has_room(service_->replies(), response.shared_body->size());
+  }
+
   web::Request request_of(const BeastRequest& head, web::Headers headers) const {
     return {.method = head_ ? "GET" : std::string(head.method_string()),
             .target = std::string(head.target()),
@@ -293,14 +284,6 @@ class Session : public Connection {
     if (!in_transit_ && parser_->get().body().size() > kLargeBytes && !admit_body(body_limit_)) return;
     parser_->eager(true);
     beast::http::async_read_some(socket_, buffer_, *parser_, then(&Session::read_chunks));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-  bool has_room_for(const web::Response& response) {
-    if (!response.shared_body) return has_room(service_->replies(), response.body.size());
-    if (response.shared_body->size() > kLargeBytes)
-      in_transit_ = service_->room_for_shared(response.shared_body);
-    return in_transit_ || has_room(service_->replies(), response.shared_body->size());
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 
   void read_body(error_code error, std::size_t) {
@@ -411,16 +394,8 @@ class Session : public Connection {
       response_.set("x-content-type-options", "nosniff");
       set_body(std::move(response));
     }
-<<<<<<< HEAD
-    set_deadline(time_to_move(request_, response_.body().size()), &Session::disconnect);
-    beast::http::async_write(socket_, response_, then(&Session::on_written));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    set_deadline(limits_.transfer, &Session::disconnect);
-    beast::http::async_write(socket_, response_, then(&Session::on_written));
-=======
-    set_deadline(limits_.transfer, &Session::disconnect);
+    set_deadline(time_to_move(request_, response_.body().size() + unsent_.size()), &Session::disconnect);
     beast::http::async_write(socket_, response_, then(&Session::send_rest));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   }
 
   void set_body(web::Response response) {

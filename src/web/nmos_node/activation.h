@@ -6,6 +6,8 @@
 namespace fabric::nmos_node {
 
 inline constexpr std::string_view kChangeOnItsWay = "another change is on its way to it";
+inline constexpr std::string_view kMayBeScheduled =
+    "an activation may be scheduled; cancel it first, with an activation mode of null";
 
 struct Patch {
   std::string id;

@@ -90,13 +90,7 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
       held.groups.insert(listed->second.group);  // which its device may have renamed
     }
   }
-<<<<<<< HEAD
-  Order order{{.id = service_.new_salvo_id(), .who = "a registered sender", .epoch = watch_.epoch()}};
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  Order order{{.id = service_.new_salvo_id(), .who = "a registered sender"}};
-=======
-  Order order{{.id = routing::fresh_id("nmos"), .who = "a registered sender"}};
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  Order order{{.id = routing::fresh_id("nmos"), .who = "a registered sender", .epoch = watch_.epoch()}};
   for (const Source& source : service_.plant().sources) {
     if (source.node == service_.mirror().self() && !source.sender.empty()) fill(source, senders, held, order);
   }

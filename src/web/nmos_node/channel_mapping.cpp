@@ -93,6 +93,8 @@ void read_output(Mirror& mirror, const End& end, const Field& entries, MapChange
   const std::vector<End*> receivers = receivers_in(mirror, end);
   for (const End* receiver : receivers) {
     if (receiver->busy) throw BadRequest(fmt::format("{}: {}", name, kChangeOnItsWay), 423);
+    if (!receiver->doubted.empty() && change.activation.scheduled())
+      throw BadRequest(fmt::format("{}: {}", name, kMayBeScheduled), 423);
     if (receiver->pending)
       throw BadRequest(fmt::format("{} waits for the activation {}", name, receiver->pending->salvo_id()),
                        423);

@@ -20,9 +20,7 @@ using nmos::Kind;
 constexpr std::uint32_t kUsualPort = 5004;
 
 bool is_coming_to(const auto& view, FlowId flow) {
-  const auto needs = [&](const TakeView& take) {
-    return !take.fired && std::ranges::count(take.flows, flow) != 0;
-  };
+  const auto needs = [&](const TakeView& take) { return !take.fired && uses_flow(take.flows, flow); };
   return std::ranges::any_of(view.takes, needs) || std::ranges::count(view.put_back, flow) != 0;
 }
 
@@ -59,13 +57,9 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   }
   std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
   senders_.clear();
-<<<<<<< HEAD
   plant_ports_.reset();
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
   last_audio_cut_ = {};
   for (const auto& [id, view] : views_) note_cut(view);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   for (End& end : ends_) {
     if (end.removed) continue;
     end.planes = planes_of(end);
@@ -450,14 +444,6 @@ FlowId Mirror::first_spare(nmos::ReceiverRef before) const {
   return kNoFlow;
 }
 
-<<<<<<< HEAD
-bool Mirror::awaits_with(FlowId flow, FlowId other, DestinationId own) const {
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-bool Mirror::awaits(FlowId flow) const {
-  const auto needs = [&](const TakeView& take) {
-    return !take.fired && std::ranges::count(take.flows, flow) != 0;
-  };
-=======
 Route Mirror::route_of(DestinationId destination, SalvoKey after) const {
   const auto view = views_.find(destination);
   Route route(plant().destinations[destination].levels.size(), kNoFlow);
@@ -474,9 +460,7 @@ FlowId Mirror::as_routed(nmos::ReceiverRef receiver, FlowId flow) const {
   return whole_flow(routed) == flow ? routed : flow;
 }
 
-bool Mirror::awaits(FlowId flow) const {
-  const auto needs = [&](const TakeView& take) { return !take.fired && uses_flow(take.flows, flow); };
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+bool Mirror::awaits_with(FlowId flow, FlowId other, DestinationId own) const {
   return std::ranges::any_of(views_, [&](const auto& each) {
     return is_coming_to(each.second, flow) && (each.first == own || is_coming_to(each.second, other) ||
                                                std::ranges::count(each.second.active, other) != 0);

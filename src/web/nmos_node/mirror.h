@@ -38,6 +38,7 @@ struct End {
   Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
   std::optional<Record> pending;
   std::string doubted;  // the salvo of a scheduled activation that got no verdict, and may yet be on record
+  bool doubted_is_map = false;
   PlantTime version;
 
   LateStarts late_starts;  // of a sender's records, in this run of the node or an earlier one
@@ -51,7 +52,6 @@ struct End {
   std::optional<pb::Connection> asked;  // a sender's, while that activation is
 
   bool is_sender() const { return kind == nmos::Kind::sender; }
-<<<<<<< HEAD
   // Then the log does not keep them: those of a scheduled activation stay staged if that is cancelled.
   bool is_only_staged() const { return staged && (staged_salvo == 0 || staged_salvo != active.salvo); }
   // Its salvo's id, which a restore keeps. One that is scheduled does not count yet.
@@ -61,16 +61,7 @@ struct End {
     });
     return last == records.rend() ? "" : last->connection.salvo();
   }
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  bool is_only_staged() const { return staged && staged_salvo == 0; }
-  // Its salvo's id, which a restore keeps.
-  std::string last_activation() const { return records.empty() ? "" : records.back().connection.salvo(); }
-=======
-  bool is_only_staged() const { return staged && staged_salvo == 0; }
-  // Its salvo's id, which a restore keeps.
-  std::string last_activation() const { return records.empty() ? "" : records.back().connection.salvo(); }
   const Record* scheduled_map() const;  // what is pending, if IS-08 has scheduled it
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   bool has_record(SalvoKey salvo) const { return std::ranges::count(records, salvo, &Record::salvo) != 0; }
 };
 

@@ -167,14 +167,10 @@ void Panel::apply(const std::string& key, PlantTime now) {
     spares_[flow].begins =
         values.values().empty() ? PlantTime::max() : decode_time(values.values(0).begins());
     spares_[flow].stored.tag = tag_of(found);
-<<<<<<< HEAD
     const pb::Connection connection = latest_connection(found);
     spares_[flow].stored.sender_id = connection.peer();
     spares_[flow].stored.description = description_of(connection);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     spares_[flow].stored.doubted = !values.values().empty() && values.values(0).doubted();
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -260,14 +256,8 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
       edges_.inputs().bind(flow, {});
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
-<<<<<<< HEAD
-    edges_.inputs().set_stream(flow, spare.captured.tag);
-    edges_.inputs().name_sender(flow, spare.captured.sender_id, spare.captured.description);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    edges_.inputs().set_stream(flow, spare.captured.tag);
-=======
     edges_.inputs().set_stream(flow, spare.captured.tag, spare.captured.doubted);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    edges_.inputs().name_sender(flow, spare.captured.sender_id, spare.captured.description);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }
@@ -394,33 +384,12 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
     const FrameNumber frame = frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate);
     order.at = std::max(order.at.value_or(PlantTime{}), frame_start(frame, plant_->house_rate));
   }
-<<<<<<< HEAD
-  if (order.immediate) request.not_before = order.at.value_or(PlantTime{});
-  if (order.immediate || !order.at) return agent_.submit(now, request, done);
-  request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
-
-  const auto kept = std::make_shared<SalvoRequest>(std::move(request));
-  agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
-    if (result->refusal != Refusal::too_late) return done(std::move(result));
-    kept->frame.reset();
-    kept->id += kResent;
-    io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
-  });
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (!order.at) return agent_.submit(now, request, done);
-  request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
-
-  const auto kept = std::make_shared<SalvoRequest>(std::move(request));
-  agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
-    if (result->refusal != Refusal::too_late) return done(std::move(result));
-    kept->frame.reset();
-    kept->id += kResent;
-    io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
-  });
-=======
-  if (order.at) request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
+  if (order.immediate) {
+    request.not_before = order.at.value_or(PlantTime{});
+  } else if (order.at) {
+    request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
+  }
   requests_.submit_no_sooner(std::move(request), done);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 void Panel::note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict) {

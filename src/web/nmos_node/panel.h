@@ -97,13 +97,9 @@ class Panel final : private AgentWatcher {
   struct Stream {
     edge::Binding binding;
     StreamTag tag = kUntagged;
-<<<<<<< HEAD
     std::string sender_id;
     std::string description;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
     bool doubted = false;  // see pb::Setting::Value
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   };
   struct Spare {
     Stream stored;

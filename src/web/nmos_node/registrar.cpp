@@ -14,19 +14,7 @@ namespace {
 
 using nmos::Kind;
 
-<<<<<<< HEAD
-constexpr Nanos kHeartbeat = 5s;
-constexpr Nanos kUsualLease = 12s;
-constexpr int kRepeats = 4;  // which outlast a lease
-constexpr auto kTimeout = 3s;
-constexpr Nanos kBackOff = 2s;  // once every registry has failed
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr Nanos kHeartbeat = 5s;
-constexpr Nanos kUsualLease = 12s;
-constexpr auto kTimeout = 3s;
-constexpr Nanos kBackOff = 2s;  // once every registry has failed
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+constexpr int kRepeats = 4;  // heartbeats, which outlast a lease
 constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
 
 }  // namespace

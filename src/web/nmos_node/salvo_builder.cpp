@@ -16,7 +16,7 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
   const std::string input = choice.input.SerializeAsString();
   const StreamTag stream = tag_of(input);
   connection.set_salvo(request.id);
-  connection.set_stream(stream);
+  if (connection.mapped_channels() == 0) connection.set_stream(stream);  // a map keeps the one that plays
   request.settings.push_back({node_.name, end.key, connection.SerializeAsString()});
   if (end.is_sender()) return 0;
 

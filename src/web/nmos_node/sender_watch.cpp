@@ -6,12 +6,8 @@
 
 #include "node/edge/times.h"
 #include "plant/units.h"
-<<<<<<< HEAD
 #include "web/nmos/web.h"
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 #include "web/nmos_node/timing.h"
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 namespace fabric::nmos_node {
 namespace {
@@ -19,15 +15,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
-<<<<<<< HEAD
-constexpr Nanos kBetweenRounds = 1s;
 constexpr Nanos kBeforeAskingAnother = edge::kLongestLookUp / 5;
-constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr Nanos kBetweenRounds = 1s;
-constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
-=======
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -100,7 +88,6 @@ void SenderWatch::ask_another(const std::shared_ptr<Question>& question) {
   const std::string target =
       fmt::format("/x-nmos/query/v1.3/senders?query.downgrade=v1.0&paging.limit=500&paging.since={}",
                   cursor_.empty() ? "0:0" : cursor_);
-<<<<<<< HEAD
   replicas_[replica].send({"GET", target}, [this, question, replica](const http::Result& result) {
     if (question->answered) return;
     // Just after a restore, a replica can be behind the node or ahead of it. Its senders then say nothing of
@@ -111,46 +98,12 @@ void SenderWatch::ask_another(const std::shared_ptr<Question>& question) {
       question->answered = true;
       current_ = replica;
       return take_answer(*result.response, *epoch);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  replicas_[current_].send({"GET", target}, [this](const http::Result& result) {
-    if (!result.response || result.response->status != 200) {
-      current_ = (current_ + 1) % replicas_.size();
-      // A sender that waits for a verdict gets it from the next replica, if that answers.
-      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? kBetweenLookUps : kBetweenRounds);
-=======
-  replicas_[current_].send({"GET", target}, [this](const http::Result& result) {
-    if (!result.response || result.response->status != 200) {
-      current_ = (current_ + 1) % replicas_.size();
-      // A sender that waits for a verdict gets it from the next replica, if that answers.
-      return rest(!strangers_.empty() && rounds_ == 0 && current_ != 0 ? timing::kBetweenLookUps
-                                                                       : timing::kBetweenSenderRounds);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     }
-<<<<<<< HEAD
     ++question->failed;
     ask_another(question);
     if (question->failed < question->asked) return;
     question->answered = true;
-    rest(service_.strangers().empty() ? kBetweenRounds : kBeforeAskingAnother);
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-    if (read_page(*result.response)) return ask();
-    if (!first_versions_) {
-      first_versions_.emplace();
-      for (const auto& [id, sender] : senders_) first_versions_->emplace(id, sender.version);
-    }
-    on_round_(senders_);
-    scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-    rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
-=======
-    if (read_page(*result.response)) return ask();
-    if (!first_versions_) {
-      first_versions_.emplace();
-      for (const auto& [id, sender] : senders_) first_versions_->emplace(id, sender.version);
-    }
-    on_round_(senders_);
-    scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-    rest(std::exchange(hurried_, false) ? timing::kBetweenLookUps : timing::kBetweenSenderRounds);
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+    rest(service_.strangers().empty() ? timing::kBetweenSenderRounds : kBeforeAskingAnother);
   });
 }
 
@@ -162,7 +115,7 @@ void SenderWatch::take_answer(const web::Response& page, std::uint64_t epoch) {
   if (read_page(page)) return ask();
   on_round_(senders_);
   scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-  rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
+  rest(std::exchange(hurried_, false) ? timing::kBetweenLookUps : timing::kBetweenSenderRounds);
 }
 
 // Returns whether more may follow.

@@ -8,10 +8,12 @@ namespace fabric::timing {
 // IS-05.
 inline constexpr Nanos kActivationPatience = 3s;  // from the log's answer until this node shows the change
 inline constexpr Nanos kActivationDoubt = 60s;    // one with no verdict may yet fire, so it keeps its spare
-inline constexpr Nanos kJoinTime = 60ms;          // for the entry to come back, and the stream to start
-inline constexpr Nanos kBindAgain = 1s;           // a port or group that could not be had may have come free
-inline constexpr Nanos kPairAhead = 3s;           // of a take, for its streams to have settled
-inline constexpr Nanos kSettingsPatience = 1s;    // outlasts an election
+inline constexpr Nanos kToReachLeader = 300ms;    // what a second try needs of a request's life
+inline constexpr Nanos kToEndLoan = 1s;   // to hear that another node has left a spare, with room to spare
+inline constexpr Nanos kJoinTime = 60ms;  // for the entry to come back, and the stream to start
+inline constexpr Nanos kBindAgain = 1s;   // a port or group that could not be had may have come free
+inline constexpr Nanos kPairAhead = 3s;   // of a take, for its streams to have settled
+inline constexpr Nanos kSettingsPatience = 1s;  // outlasts an election
 
 // IS-04.
 inline constexpr Nanos kNmosHeartbeat = 5s;        // the standard's default

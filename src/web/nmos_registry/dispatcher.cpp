@@ -27,7 +27,6 @@ constexpr std::size_t kMaxCalls = 768;
 constexpr std::size_t kCallsToStrays = 16;
 constexpr int kTriesOfAStray = 10;
 constexpr std::size_t kRecentTakes = 20'000;
-constexpr Nanos kLongestPause = 10min;  // after which a device has closed a paused leader's connection
 
 // The next take that shares the first one's frame and has not been withdrawn, or null.
 const stored::Order* next_on_its_frame(const stored::Routing& routing) {
@@ -56,31 +55,15 @@ SteadyTime Dispatcher::poll() {
   if (std::exchange(term_, context_.log->applied_term()) != context_.log->applied_term())
     note_change_of_leader();
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
-<<<<<<< HEAD
   const bool has_work = !awaiting.empty() || !strays_.empty();
   if (context_.steady() < next_look_ && has_work) return next_look_;
-  next_look_ = context_.steady() + kLook;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
-  next_look_ = context_.steady() + kLook;
-=======
-  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
   next_look_ = context_.steady() + timing::kDispatchLook;
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   const bool leads = context_.log->leading() && context_.in_service();
   std::erase_if(attempts_, [&](const auto& each) {
     return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
   });
-<<<<<<< HEAD
   if (!has_work || !leads) return SteadyTime::max();
-  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (awaiting.empty() || !leads) return SteadyTime::max();
-  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
-=======
-  if (awaiting.empty() || !leads) return SteadyTime::max();
   if (!context_.log->has_quorum(context_.now, timing::kHeardQuorum + context_.transit.longest_round_trip()))
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
   caller_->allow_for(timing::kCallsAllowed);
@@ -98,7 +81,7 @@ void Dispatcher::note_change_of_leader() {
   for (const std::string& id : ledger_.awaiting_orders()) {
     const stored::Order& order = ledger_.find_or_departed(id)->routing().waiting(0);
     if (time_of(order) <= context_.time() + timing::kRelayLead)
-      left_by_leaders_[{id, order.sender()}] = context_.steady() + kLongestPause;
+      left_by_leaders_[{id, order.sender()}] = context_.steady() + timing::kLongestLeaderPause;
   }
 }
 
@@ -139,7 +122,7 @@ void Dispatcher::forget_stray(const std::string& receiver) {
 // is put right only if it has gone to the sender of a take that a leader left unfinished, and only once.
 void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
   if (stray.halt || context_.steady() < stray.next_try || calls_to_strays_ >= kCallsToStrays) return;
-  stray.next_try = context_.steady() + kLastAnswer;
+  stray.next_try = context_.steady() + timing::kLastAnswer;
   stored::Order last = receiver.routing().delivered();
   const bool has_next = attempts_.contains(receiver.id()) && attempts_.at(receiver.id()).salvo != 0;
   if (has_next || stray.salvo != last.salvo() || !renew(context_, ledger_, *names_, last).empty()) return;
@@ -203,18 +186,12 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   stored::Order renewed = order;
   const std::string obstacle = renew(context_, ledger_, *names_, renewed);
   if (obstacle.empty()) return may_be_stopped(order) ? void() : call(receiver, renewed, attempt);
-<<<<<<< HEAD
   // An end that is away counts as a refusal, unless the device may have the take and cut alone.
   const bool is_away = !ledger_.find(receiver.id()) || (!order.own_sender() && !order.sender().empty());
   const bool is_final = is_away && !attempt.may_have_it &&
                         !left_by_leaders_.contains({receiver.id(), order.sender()}) &&
                         is_too_late_to_repeat(order, 0ns) && stops_all(order, {});
-  if (is_final || now > time_of(order) + kLastAnswer)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (now > time_of(order) + kLastAnswer)
-=======
-  if (now > time_of(order) + timing::kLastAnswer)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+  if (is_final || now > time_of(order) + timing::kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 

@@ -9,20 +9,8 @@
 namespace fabric::nmos {
 namespace {
 
-<<<<<<< HEAD
-constexpr Nanos kRound = 100ms;  // of gossip and collection
-constexpr Nanos kDeaf = 1s;      // longer than an election
-
 std::vector<stored::Order> add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
   std::vector<stored::Order> orders;
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-constexpr Nanos kRound = 100ms;  // of gossip and collection
-constexpr Nanos kDeaf = 1s;      // longer than an election
-
-void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
-=======
-void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   for (const std::string& bytes : salvo.orders()) {
     stored::Order& order = orders.emplace_back();
     if (!order.ParseFromString(bytes)) throw registry::FormatError();
@@ -206,16 +194,8 @@ void Registrar::apply(const registry::Applied& applied) {
     ledger_.withdraw_orders(entry.amend().key());
     dispatcher_.look_again();
   }
-<<<<<<< HEAD
   if (entry.salvo().has_intent() || entry.catalog().stops_cues())
     ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock, or a restart
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  if (entry.salvo().has_intent())
-    ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock
-=======
-  if (entry.salvo().has_intent() || (!entry.has_annex() && context_.state.has_stepped_lock()))
-    ledger_.drop_orders(std::bind_front(is_cancelled, std::cref(applied)));  // by a lock
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
   if (entry.has_catalog()) {
     ledger_.forget_description();
     briefed_ = 0;

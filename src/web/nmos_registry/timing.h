@@ -26,6 +26,7 @@ inline constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, 
 // Together they are shorter than an election and a successor's delivery of a newer take.
 inline constexpr Nanos kHeardQuorum = 200ms;
 inline constexpr Nanos kCallsAllowed = 100ms;
+inline constexpr Nanos kLongestLeaderPause = 10min;  // after which a device has closed its connection
 inline constexpr Nanos kLongestQuestion = 1s;  // so that a network that is down does not pile up connections
 
 }  // namespace fabric::timing

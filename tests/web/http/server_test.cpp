@@ -312,7 +312,6 @@ TEST(Server, HoldsOnlySoManyBytesForASlowClient) {
   }
 }
 
-<<<<<<< HEAD
 TEST(Server, KeepsRoomForAChunkedBodyOnlyOnceItIsLarge) {
   const Served served(echo, {.bytes_in_transit = 100'000});
   RawClient slow(served, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n");
@@ -321,8 +320,8 @@ TEST(Server, KeepsRoomForAChunkedBodyOnlyOnceItIsLarge) {
   EXPECT_THAT(RawClient(served, head + "4\r\ntake\r\n0\r\n\r\n").read_all(), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(RawClient(served, head + "20000\r\n" + std::string(70'000, 'x')).read_all(),
               StartsWith("HTTP/1.1 503"));
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
+}
+
 TEST(Server, TakesALargerBodyWhereItHoldsRoutes) {
   const Served served(echo, {.body_bytes = 2, .routes_body_bytes = 4});
   const auto post = [&](const std::string& target, const std::string& body) {
@@ -348,7 +347,6 @@ TEST(Server, CountsABodyThatClientsShareOnce) {
   RawClient slow(served, "GET / HTTP/1.0\r\n\r\n");
   EXPECT_THAT(slow.read_until("\r\n\r\n"), StartsWith("HTTP/1.1 200"));
   EXPECT_TRUE(RawClient(served, "GET / HTTP/1.0\r\n\r\n").read_all().ends_with("\r\n\r\n" + text));
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 }
 
 TEST(Server, TakesNoHeaderFromATrailer) {

@@ -7,7 +7,6 @@ from typing import Any
 from urllib.request import urlopen
 
 from keeping import Keeping
-from known_issue import known_issue
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
 from running_plant import PATIENCE_S, wait_until
 
@@ -123,7 +122,8 @@ class Restoring(WithBox, Keeping):
         self.restore(backup)
         self.assertGreater(self.epoch_of_senders(), before)
 
-    def restore_under_a_later_device(self) -> None:
+    def restore_under_a_later_device(self) -> Any:
+        """Returns the registration of the device that is restored."""
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
@@ -141,16 +141,13 @@ class Restoring(WithBox, Keeping):
             self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
-<<<<<<< HEAD
+        return registration
 
 
 class RestoredDevice(Restoring):
     def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
-        self.restore_under_a_later_device()
-        with tone(0x11, self.legs["/A"]):
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-        with tone(0x11, leg):
-=======
+        registration = self.restore_under_a_later_device()
+        leg = self.legs["/A"]
         with tone(0x22, leg):  # from a new port
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
@@ -159,13 +156,18 @@ class RestoredDevice(Restoring):
         status, _ = request("POST", f"{self.plant.url}/x-nmos/registration/v1.3/resource", again)
         self.assertEqual(status, 201)
         with tone(0x11, leg):
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
+            self.hear(0x11)
+
+
+class RestoredAndUnregistered(Restoring):
+    def test_the_restored_device_plays_before_it_has_registered_again(self) -> None:
+        self.restore_under_a_later_device()
+        with tone(0x11, self.legs["/A"]):
             self.hear(0x11)
 
 
 class RestoredAndMoved(Restoring):
-    @known_issue("the later device plays")
-    def test_known_issue_the_later_device_plays_from_another_source_port(self) -> None:
+    def test_the_later_device_does_not_play_from_another_source_port(self) -> None:
         self.restore_under_a_later_device()
         with tone(0x22, self.legs["/A"]):
             heard = itertools.islice(packets(self.outputs["audio"]), 20_000)

@@ -271,12 +271,6 @@ class LateSender(PlantTest):
 
     def test_it_starts_at_the_time_that_it_shows_though_the_disks_stall(self) -> None:
         sender = self.sender("cam1 audio")
-<<<<<<< HEAD
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-        self.plant.slow_down_disks(950, 200)
-=======
-        self.plant.slow_down_disks(400, 200)  # at 1 s, with the host's own delay, a disk counts as stuck
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
         tries = (self.start(sender) for _ in range(5))
         starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
         self.assertEqual(len(starts), 4)
