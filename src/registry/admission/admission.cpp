@@ -43,16 +43,6 @@ constexpr int kCopies = 2;
 // time.
 constexpr Nanos kLongestUnprotected = 20ms;
 
-bool has_two_clocks(const Plant& plant, const Route& route) {
-  std::optional<ProcessId> clock;
-  for (const FlowId flow : route) {
-    if (flow == kNoFlow) continue;
-    if (clock && *clock != plant.flows[flow].node) return true;
-    clock = plant.flows[flow].node;
-  }
-  return false;
-}
-
 std::int64_t added_load(const FlowTrees::Demand& demand) { return demand.reserved ? 0 : demand.bit_rate; }
 
 std::int64_t added_on(std::span<const FlowTrees::Demand> demands, FlowTrees::Way way) {
@@ -71,6 +61,16 @@ Nanos wait_for_past(Nanos past, double slowness) {
 }
 
 }  // namespace
+
+bool has_two_clocks(const Plant& plant, const Route& route) {
+  std::optional<ProcessId> clock;
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    if (clock && *clock != plant.flows[flow].node) return true;
+    clock = plant.flows[flow].node;
+  }
+  return false;
+}
 
 Admission::Admission(const Plant& plant, const Paths& paths)
     : plant_(plant), paths_(paths), books_(plant, paths) {}

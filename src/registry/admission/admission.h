@@ -155,4 +155,6 @@ class Admission {
   std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill
 };
 
+bool has_two_clocks(const Plant& plant, const Route& route);  // its flows come from more than one node
+
 }  // namespace fabric

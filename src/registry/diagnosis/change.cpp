@@ -142,10 +142,10 @@ bool avoids_a_working_router(const StatusSnapshot& status, const std::vector<boo
 Concerns narrow(const Plant& next, const StatusSnapshot& status, Scope scope, std::int64_t room,
                 const std::shared_ptr<MovedLoad>& load) {
   const Plant& running = status.plant();
-  const Delta links = delta(running.links, next.links);
-  if (!links.empty() && has_laggards(status)) return {};  // their paths are their own
-  // The scope knows neither the paths that an undrain would bring back, nor those that prove two clocks.
-  if (!status.contents().drains->names.empty() || !links.removed.empty()) return {};
+  if (!delta(running.links, next.links).empty() && has_laggards(status))
+    return {};  // their paths are their own
+  // The scope does not know the paths that an undrain would bring back.
+  if (!status.contents().drains->names.empty()) return {};
   const bool has_routes = !scope.is_empty();
   Concerns concerns = [&status, scope = std::move(scope), load](DestinationId id, const Timeline& timeline) {
     const registry::PossibleRoutes possible = status.possible_routes(id, timeline);

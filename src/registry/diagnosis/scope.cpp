@@ -69,6 +69,10 @@ bool Scope::has(const registry::PossibleRoutes& possible) const {
   const Destination& destination = next_.destinations[possible.destination];
   if (empty_ || destination.removed) return false;
   const auto is_affected = [&](const Flows& flows) { return has_any(destination.node, flows); };
+  // Clocks take ways of their own to the root, and a link that comes or goes anywhere may move the root.
+  if (footprint_.has_links &&
+      std::ranges::any_of(possible.all(), std::bind_front(has_two_clocks, std::cref(next_))))
+    return true;
   return std::ranges::binary_search(retimed_, possible.destination) || is_affected(possible.timeline.base) ||
          std::ranges::any_of(possible.timeline.takes, is_affected, &Take::flows) ||
          std::ranges::any_of(possible.strays(), is_affected);

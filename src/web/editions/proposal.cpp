@@ -97,9 +97,10 @@ Proposal propose(const Situation& now, const Plant& next, bool force, const Hook
   registry::InUse use = registry::removals_in_use(*now.catalog, *after, timelines, force);
   if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, next, force);
   if (use.cause.empty())
-    use = registry::replaced_in_doubt(*now.catalog, *after, timelines, time, time + kTooNearToReplace);
+    use =
+        registry::replaced_in_doubt(*now.catalog, after->catalog, timelines, time, time + kTooNearToReplace);
   if (use.cause.empty())
-    use = registry::cue_would_split(*now.catalog, *after, now.status->contents().records, time);
+    use = registry::cue_would_split(*now.catalog, after->catalog, now.status->contents().records, time);
   const diagnosis::Harm harm = diagnosis::judge_change(running, next, *now.status, now.links_up, now.room);
   object(use.cause);
   object(diagnosis::change_touches_unadopted(*now.status, next, force));

@@ -28,8 +28,7 @@ TEST(LossyPlane, TheLastPlaneIsNoProtectionWhileItLosesFrames) {
   }
 }
 
-TEST(LossyPlane, KnownIssueItIsNoProtectionBetweenRareBursts) {
-  const KnownIssue issue("between two bursts");
+TEST(LossyPlane, ItIsNoProtectionBetweenRareBursts) {
   SmallPlant rig{std::string(kFarVenue)};
   for (Nanos start = 1s; start < 40s; start += 6s) {
     rig.sim.inject({.kind = FaultKind::link_impair,

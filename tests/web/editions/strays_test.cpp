@@ -39,6 +39,11 @@ TEST_F(StrayOutput, ItIsRemovedOnlyByForce) {
   EXPECT_EQ(apply(no_output, {{"force", true}}), "\"accepted\"");
 }
 
+TEST_F(StrayOutput, ItsWayIsNotMadeTooLong) {
+  EXPECT_THAT(apply({{"link = [", R"(link = [{ a = "out2", b = "out1", delay = "50ms" },)"}}),
+              HasSubstr("would lose its output"));
+}
+
 TEST_F(StrayOutput, ItsSourcesNodeIsNotDrained) {
   EXPECT_THAT(serialize(get("/api/v1/nodes/out2/drain")), HasSubstr("would lose its output"));
 }
