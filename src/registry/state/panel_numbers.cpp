@@ -1,5 +1,6 @@
 #include "registry/state/panel_numbers.h"
 
+#include <functional>
 #include <unordered_set>
 
 namespace fabric::registry {

@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 #include "registry/state/locks.h"
 #include "registry/state/relocks.h"
 #include "registry/state/take_changes.h"

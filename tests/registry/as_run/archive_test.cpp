@@ -37,13 +37,12 @@ class StoredLog : public testing::Test {
   pb::AsRunLedger write(const std::vector<std::pair<Second, std::string>>& events, Span watched) const {
     Batch batch;
     for (const auto& [second, destination] : events) {
-      Item item;
+      Item& item = batch.events.emplace_back();
       item.set_kind(Item::UNHEARD);
       item.set_node("out");
       item.set_time((kStart + second) * kNanosPerSecond);
       item.set_destination(destination);
       item.add_lines();
-      batch.events.add({item});
     }
     return Archive(options_).write({std::make_shared<const Batch>(batch)}, {.watched = Spans(watched)}, {});
   }
