@@ -113,6 +113,7 @@ class State {
   void note_lost_takes(const pb::Record& heading);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
+  void redate(Record& record, const pb::Result& held) const;
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 
   bool waits(const Record& record, PlantTime now) const;

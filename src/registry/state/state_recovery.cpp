@@ -61,6 +61,23 @@ Record& State::put_heading(const pb::Record& heading) {
   return *history_.edit(key);
 }
 
+// A leader that was lost may have logged its own version of a salvo, which was never committed. The resend
+// was, and that is the one that nodes hold.
+void State::redate(Record& record, const pb::Result& held) const {
+  SalvoResult& salvo = record.result;
+  if (epoch_ns(salvo.time) == held.time()) return;
+  salvo.frame = decode_frame(held.frame());
+  salvo.time = decode_time(held.time());
+  salvo.asked = decode_time(held.asked());
+  for (RouteResult& route : salvo.routes) {
+    if (route.destination == kNoDestination || route.state == TakeState::rejected || is_pending(route.state))
+      continue;
+    const FrameNumber first = schedule_.first_due(route.destination, salvo.time);
+    if (!route.rescheduled) route.frame = first;
+    route.rescheduled = route.frame != first;
+  }
+}
+
 void State::note_lost_takes(const pb::Record& heading) {
   const SalvoKey key = digest(heading.result().id());
   if (history_.record(key)) return;
@@ -158,7 +175,10 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
   }
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
   for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
-  for (const pb::Record& heading : entry.salvos()) put_heading(heading);
+  for (const pb::Record& heading : entry.salvos()) {
+    Record& record = put_heading(heading);
+    if (entry.redates_salvos() && record.entry <= entry.recovered()) redate(record, heading.result());
+  }
   if (node.has_restore() && !entry.timelines().empty()) put_heading(node.restore().salvo());
   if (!entry.settings().empty()) {
     Settings settings = settings_;
