@@ -5,6 +5,7 @@
 #include <cassert>
 
 #include "control/digest.h"
+#include "registry/core/timing.h"
 #include "registry/state/soundness.h"
 
 namespace fabric::registry {

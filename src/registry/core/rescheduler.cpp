@@ -21,7 +21,8 @@ Nanos Rescheduler::patience(FlowId flow, const Destination& destination) const {
   const Nanos usual =
       is_present(flow) ? timing::starvation_if_present(destination.link_offset) : timing::kStarvation;
   if (!context_.plant.has_flow(flow) || !context_.plant.is_open_spare(flow)) return usual;
-  const Nanos to_wake = time_to_wake(context_, flow, destination.rate) + destination.link_offset;
+  const Nanos to_wake =
+      time_to_wake(context_, flow, destination.rate) + destination.times().longest_from(context_.time());
   return std::max(usual, to_wake + timing::kStarvation / 4);
 }
 

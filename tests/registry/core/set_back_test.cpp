@@ -1,16 +1,8 @@
-<<<<<<< HEAD
 // The plant's time goes back, by an hour as a rule, as it meets an older part that has the right date.
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <random>
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-// The plant's time goes back an hour, as it meets an older part that has the right date.
-#include <gtest/gtest.h>
-=======
-// The plant's time goes back an hour, as it meets an older part that has the right date.
-#include <gmock/gmock.h>
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 #include "control/control.pb.h"
 #include "tests/known_issue.h"

@@ -2,7 +2,6 @@
 #include <fstream>
 #include <regex>
 
-#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -74,8 +73,7 @@ TEST_F(Life, ButItDoesOnOneThatItHadCutWhileTheDisksAreTooSlowToRecordThat) {
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
 }
 
-TEST_F(Life, KnownIssueALockStopsATakeForADeadNodeThoughTheLeaderHasRestartedSince) {
-  const KnownIssue issue("it aired through the lock");
+TEST_F(Life, ALockStopsATakeForADeadNodeThoughTheLeaderHasRestartedSince) {
   const ProcessId node = process("out1");
   sim.kill(node, false);
   take("cam3");
