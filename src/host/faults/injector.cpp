@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cmath>
 #include <stdexcept>
 
 #include "host/oscillator/oscillator.h"

@@ -9,6 +9,7 @@
 
 #include "base/wire/by_kernel.h"
 #include "host/runtime/host_network.h"
+#include "host/runtime/tenure.h"
 #include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
