@@ -497,8 +497,7 @@ Alignment Playout::align(const Group& group, Nanos tolerance, bool last_chance) 
     const std::size_t end = alignment == Alignment::none ? i + 1 : i;
     for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
       if (levels_[other].mark != Mark::none) continue;
-      const Agreement agreement =
-          judge(group, parts_[other].stamps, parts_[i].stamps, tolerance, last_chance);
+      const Agreement agreement = judge(group, other, i, tolerance, last_chance);
       assumed |= agreement == Agreement::assumed;
       if (other == i) break;
       if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
@@ -534,11 +533,16 @@ Nanos Playout::bound_met(const Group& group, Nanos tolerance) const {
 
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of
 // beside the media.
-Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, Nanos tolerance,
+Agreement Playout::judge(const Group& group, std::size_t earlier, std::size_t later, Nanos tolerance,
                          bool last_chance) const {
+  const StampSpan& a = parts_[earlier].stamps;
+  const StampSpan& b = parts_[later].stamps;
   const bool one_clock = a.shares_clock(b);
+  const bool by_arrival = !one_clock && (a.assumed() || b.assumed()) &&
+                          accepts_arrival(*plant_, levels_[earlier].flow, levels_[later].flow);
   const bool suspect = !one_clock && clock_.suspects(a.clock(), b.clock(), group.start, group.end);
-  const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end, suspect, tolerance);
+  const Agreement agreement =
+      feeds_.ledger().judge(a, b, group.start, group.end, suspect, tolerance, by_arrival);
   if (one_clock || agreement == Agreement::too_wide) return agreement;
   told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {

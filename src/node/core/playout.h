@@ -147,7 +147,7 @@ class Playout {
   Alignment align(const Group& group, Nanos tolerance, bool last_chance);
   bool are_in_step(std::size_t earlier, std::size_t later) const;  // two levels, as far as their inputs go
   Nanos bound_met(const Group& group, Nanos tolerance) const;
-  Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, Nanos tolerance,
+  Agreement judge(const Group& group, std::size_t earlier, std::size_t later, Nanos tolerance,
                   bool last_chance) const;
   void note_needs(PlantTime now, std::size_t index, const Group& group);
   bool is_shareable(std::size_t index, const Group& group, std::size_t level) const;

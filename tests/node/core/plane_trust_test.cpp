@@ -258,6 +258,25 @@ TEST_F(PlaneTrustTest, APlaneThatKeepsFailingIsDoubtedUntilItsNextOutageIsOverdu
   EXPECT_TRUE(trusted(old_));
 }
 
+// Repair may make up for stray losses, so the two doubts are told apart.
+TEST_F(PlaneTrustTest, OnlyOutagesMakeAPlaneFlappingAndASuccessorKnowsOfThem) {
+  const auto is_flapping = [&] { return trust_.is_flapping(now(), 0, Plane::red); };
+  for (const Nanos loss : {1ms, 500ms}) {
+    for (int each = 0; each < 6; ++each) {
+      pass(old_, loss, Fate::lost);
+      pass(old_, 6s);
+    }
+    EXPECT_FALSE(trusted(old_));
+    EXPECT_EQ(is_flapping(), loss == 500ms);
+  }
+  pb::HandOverState handed;
+  std::exchange(trust_, {}).write_hand_over(handed);
+  trust_.inherit(handed);
+  EXPECT_TRUE(is_flapping());
+  pass(old_, 8s);
+  EXPECT_FALSE(is_flapping());
+}
+
 TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareOutages) {
   const test::KnownIssue issue("between its outages");
   pass(old_, 2s);

@@ -357,5 +357,34 @@ TEST(CodedOutput, NumbersRunOnAcrossFramesOfAnySizeAndReadBack) {
   }
 }
 
+TEST(CodedOutput, ASuccessorSendsTheRestOfItsFramesOnTimeOnceTheRehearsalsRingsAreGone) {
+  for (const char* keys : {kH264, kXs}) {
+    Rig old(keys);
+    Rig successor(keys);
+    const PlantTime due = frame_due(Rig::kStart, old.format.rate, 40ms);
+    std::map<Rig*, std::array<Packet, 2>> rings;
+    for (Rig* rig : {&old, &successor}) {
+      for (int number = 0; number < 2; ++number) {
+        const OutputLevel level{.bytes = rings[rig][number] = rig->frame(number + 3)};
+        rig->edges.write({.frame = Rig::kStart + number, .due = due + number * 20ms, .levels = {&level, 1}});
+      }
+      rig->edges.send(rig->edges.next_due());
+      rig->io.sent.clear();
+    }
+    pb::HandOverState handed;
+    old.edges.write_hand_over(due, handed);
+    ASSERT_TRUE(successor.edges.take_up_sending(handed));
+
+    successor.edges.copy_rehearsed();
+    for (Packet& ring : rings[&successor]) std::ranges::fill(ring, 0);
+    while (old.edges.next_due() != PlantTime::max()) {
+      const PlantTime now = old.edges.next_due();
+      for (Rig* rig : {&old, &successor}) rig->edges.send(now);
+      ASSERT_TRUE(successor.io.sent[10] == old.io.sent[10]) << keys;
+    }
+    EXPECT_GT(old.io.sent[10].size(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace fabric::coded
