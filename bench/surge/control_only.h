@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clock/clock.h"
+#include "host/faults/dice.h"
 #include "plant/load.h"
 #include "plant/seeded.h"
 #include "registry/core/registry.h"

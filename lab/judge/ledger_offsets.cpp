@@ -6,6 +6,8 @@
 
 namespace fabric::lab {
 
+using namespace reading;
+
 // Takes that wait must then cut at their salvos' instants, which are on other frames.
 void Ledger::record_offset(const Exchange& exchange, const boost::json::value& row) {
   const boost::json::value& change = field(row, "link_offset_change");

@@ -1,5 +1,7 @@
 #include "lab/search/edition_themes.h"
 
+#include <array>
+
 #include "lab/search/phrases.h"
 
 namespace fabric::lab {

@@ -43,7 +43,14 @@ export function redraft(
     partOf(plant, { whole: { destination, source }, levels }, isOn) ??
     Object.fromEntries(levels.filter(isOn).map((level) => [level, source]));
   const sound = levels.filter((level) => isOn(level) && level.startsWith("audio"));
-  const mapped = source !== null && channels !== "" ? sound.map((level) => [level, `${source}@${channels}`] as const) : [];
+  const mapped =
+    source !== null && channels !== "" ? sound.map((level) => [level, `${source}@${channels}`] as const) : [];
   const earlier = Object.fromEntries(off.map((level) => [level, before && pickOf(before, level)]));
-  return { whole: { ...kept, ...picked, ...Object.fromEntries(mapped), destination }, levels, off, pick, earlier };
+  return {
+    whole: { ...kept, ...picked, ...Object.fromEntries(mapped), destination },
+    levels,
+    off,
+    pick,
+    earlier,
+  };
 }

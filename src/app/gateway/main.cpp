@@ -24,7 +24,7 @@ void write_report(const fs::path& file, const pb::GatewayReport& report) {
   if (stream << report.SerializeAsString() << std::flush) fs::rename(draft, file, ignored);
 }
 
-[[noreturn]] void run(const launch::PlantOptions& options, const std::string& name) {
+int run(const launch::PlantOptions& options, const std::string& name) try {
   const sigset_t stop_signals = launch::block_stop_signals();
   std::vector<GatewaySpec> specs = gateways_of(*launch::starting_edition(options, false));
   const auto spec = std::ranges::find(specs, name, &GatewaySpec::name);
@@ -42,7 +42,10 @@ void write_report(const fs::path& file, const pb::GatewayReport& report) {
   while (sigtimedwait(&stop_signals, nullptr, &interval) < 0) write_report(file, running->report());
   unlink(file.c_str());
   spdlog::info("stopped");
-  std::_Exit(0);  // its threads still use the libraries
+  return 0;
+} catch (const std::exception& error) {
+  spdlog::error("{}", error.what());
+  return 1;
 }
 
 }  // namespace
@@ -57,8 +60,12 @@ int main(int argc, char** argv) try {
   app.add_flag("--as-kept", options.as_kept);
   app.add_flag("--json", options.json);
   CLI11_PARSE(app, argc, argv);
-  launch::start_log(name, options.json);
-  run(options, name);
+  int status = 0;
+  {
+    const launch::ProcessLog log(name, options.json);  // whose end writes what is still queued
+    status = run(options, name);
+  }
+  std::_Exit(status);  // its threads still use the libraries
 } catch (const std::exception& error) {
   spdlog::error("{}", error.what());
   return 1;
