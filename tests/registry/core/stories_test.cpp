@@ -133,7 +133,8 @@ class Story {
 
   // It removes a destination, or replaces it by another of its name.
   void edition(pb::SalvoEntry& entry) {
-    pb::Catalog catalog = state_.catalog();
+    pb::Catalog catalog;
+    catalog.ParseFromString(state_.catalog().bytes());
     pb::Catalog::Item& removed = *catalog.mutable_destinations(static_cast<int>(some_destination()));
     const std::string name = removed.name();
     removed.Clear();
