@@ -13,8 +13,6 @@ namespace {
 
 using registry::Topic;
 
-std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
-
 }  // namespace
 
 std::string describe_bound(std::int64_t nanoseconds) {

@@ -7,6 +7,8 @@
 
 namespace fabric::diagnosis {
 
+constexpr std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
+
 class Scene {
  public:
   Scene(const Plant& plant, const registry::Annals& annals, const Destination& destination, PlantTime time);

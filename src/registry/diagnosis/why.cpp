@@ -231,7 +231,7 @@ class Inquiry {
       if (spells < 2) continue;
       add({.cause =
                fmt::format("its {} path carries it now, but has had {} spells of loss in the last {} minutes",
-                           plane == Plane::red ? "red" : "blue", spells, timing::kSpellWindow / 1min),
+                           name_of(plane), spells, timing::kSpellWindow / 1min),
            .remedy = "find the cause before relying on that plane alone; its node's metrics "
                      "`fabric_packets_lost_red` and `fabric_packets_lost_blue` show when"});
     }

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/io/lending_mutex.h"
 #include "base/media/mark.h"
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
@@ -194,7 +195,7 @@ class StatusSnapshot {
   std::vector<FlowId> unprotected_;  // sorted: foreign streams that are not known to have both their legs
 
   // The wanted routes of destinations that have takes, kept for the views that readers were given.
-  mutable std::mutex mutex_;
+  mutable LendingMutex mutex_;
   mutable std::map<DestinationId, Flows> overlaid_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "plant/record.h"
 
 namespace fabric::editions {
@@ -32,7 +33,7 @@ class Drafts {
   Draft replace(Draft draft);
   std::shared_ptr<const Plant> keep(Draft draft);
 
-  mutable std::mutex mutex_;
+  mutable LendingMutex mutex_;
   Draft last_;
 };
 

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/io/io.h"
+#include "base/io/lending_mutex.h"
 #include "base/io/web.h"
 #include "web/editions/drafts.h"
 
@@ -71,7 +72,7 @@ class Editions {
   Hooks hooks_;
   Steps steps_;
   Drafts drafts_;
-  mutable std::mutex mutex_;  // for others to read the next
+  mutable LendingMutex mutex_;  // for others to read the next
   std::shared_ptr<const Plant> latest_;
   bool busy_ = false;  // for good, once this process is removed
   std::string last_failure_;

@@ -5,7 +5,6 @@
 #include "control/catalog.h"
 #include "control/digest.h"
 #include "plant/change.h"
-#include "plant/seeded.h"
 #include "registry/admission/reach.h"
 #include "registry/diagnosis/change.h"
 #include "registry/diagnosis/remainder.h"

@@ -4,8 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "host/faults/dice.h"
 #include "plant/edition.h"
-#include "plant/seeded.h"
 
 namespace fabric::test {
 
