@@ -154,6 +154,15 @@ class MapsAreKept(Mapping):
             self.assertEqual([each["state"] for each in routes], ["cancelled"] * 2)
         self.assertEqual(self.get(self.api + "/map/active")["map"], before)
 
+    def test_a_scheduled_one_neither_stages_values_nor_loses_those_that_are_staged(self) -> None:
+        staged, plain = self.receiver("mon1 audio"), self.receiver("mon2 audio")
+        self.patch(staged, {"sender_id": self.inputs["small"]})
+        before = [self.get(each + "/staged")["sender_id"] for each in (staged, plain)]
+        reply = self.post(LATER, 202, mon1=channels("cam2", 1, 0), mon2=channels("cam2", 1, 0))
+        self.restart("out")
+        self.ask("DELETE", f"/{min(reply)}", None, 204)
+        self.assertEqual([self.get(each + "/staged")["sender_id"] for each in (staged, plain)], before)
+
     def test_one_lock_or_bad_entry_refuses_it_all(self) -> None:
         before, good = self.plant.wanted(), channels("cam2", 0, 0)
         self.assertEqual(self.plant.fabric("lock", "mon2", "--reason", "on air").returncode, 0)
