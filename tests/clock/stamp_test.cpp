@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/wire/trunk.h"
+#include "tests/plant/small_plant.h"
 
 namespace fabric {
 namespace {
@@ -242,12 +243,32 @@ TEST_F(Ledger, AForeignStreamIsNeverProven) {
   EXPECT_EQ(judge(span({good(1)}), foreign), assumed);
 }
 
-TEST_F(Ledger, AnAssumedStreamPlaysWhileTheClocksAreWithinAMillisecond) {
+TEST_F(Ledger, OnlyAStreamPlacedByArrivalPlaysWhileTheClocksAreWithinAMillisecond) {
   StampSpan foreign;
   foreign.add(ClockStamp::of(good(0)).as_assumed());
   span({good(0)});
-  EXPECT_EQ(judge(foreign, span({good(1, 850us)})), assumed);
-  EXPECT_EQ(judge(foreign, span({good(2, 1ms)})), too_wide);
+  const auto by_arrival = [&](const StampSpan& other) {
+    return ledger.judge(foreign, other, kEnd - 20ms, kEnd, false, 0ns, true);
+  };
+  const StampSpan loose = span({good(1, 850us)});
+  EXPECT_EQ(by_arrival(loose), assumed);
+  EXPECT_EQ(judge(foreign, loose), too_wide);
+  EXPECT_EQ(by_arrival(span({good(2, 1ms)})), too_wide);
+}
+
+TEST(ClocksTooWide, OnlyArrivalWidensARoutesBudget) {
+  const Plant plant = small_plant(R"(source = [{ name = "cam" },
+    { name = "evident", node = "in2", spare = true },
+    { name = "arriving", node = "in2", spare = true, sync_by_arrival = true }])");
+  const auto too_wide_with = [&](SourceId source, Nanos bound) {
+    const std::array route{plant.source_levels.flows(0)[0],
+                           with_channels(plant.source_levels.flows(source)[1], ChannelRange{0, 0})};
+    return has_clocks_too_wide(plant, route, 0ns, [&](ProcessId) { return bound; });
+  };
+  EXPECT_FALSE(too_wide_with(1, 5us));
+  EXPECT_TRUE(too_wide_with(1, 400us));
+  EXPECT_FALSE(too_wide_with(2, 400us));
+  EXPECT_TRUE(too_wide_with(2, 600us));
 }
 
 TEST_F(Ledger, AToleranceIsMetByABoundThatIsRoundedUp) {

@@ -189,8 +189,6 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   loading.reset();
   runtime::trim_heap();
   raise_file_limit();
-  std::optional<runtime::HeapAhead> heap;
-  if (options.role == Role::registry) heap.emplace(plant);
   runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
   std::optional<Inheritance> inheritance;
@@ -199,6 +197,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
     spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
   }
+  std::optional<runtime::HeapAhead> heap;
+  if (options.role == Role::registry) heap.emplace(plant);
   if (options.role == Role::registry) runtime::run_promptly();
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
   const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);

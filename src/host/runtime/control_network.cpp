@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/control_connection.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
@@ -280,7 +281,7 @@ class ControlNetwork::Exchange {
   bool dialling_ = tenure::on_air();
   std::atomic<bool> lapses_ = false;
 
-  std::mutex outbox_mutex_;
+  LendingMutex outbox_mutex_;
   std::vector<Outgoing> outbox_;
   bool sending_ = false;  // the thread will look at the outbox again
   std::atomic<std::uint64_t> sent_, unconnected_, overflowed_, made_, refused_;

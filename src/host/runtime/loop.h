@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
 #include "host/runtime/edges.h"
@@ -165,7 +166,7 @@ class Loop final : public Io {
   ControlInbox inbox_;
   ControlNetwork network_;
   std::unique_ptr<Mapping> ring_;
-  std::mutex added_rings_mutex_;
+  LendingMutex added_rings_mutex_;
   std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
   std::atomic<bool> rehearsing_ = !tenure::on_air();
   std::map<std::string, std::unique_ptr<Mapping>> stand_ins_;  // for the rings, meanwhile

@@ -11,6 +11,7 @@
 
 #include <deque>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/footing.h"
 #include "host/runtime/links.h"
 #include "host/runtime/machine_lock.h"
@@ -66,7 +67,7 @@ class Shards {
     Shard(ShardSockets sockets, std::size_t of_socket)
         : ShardSockets(std::move(sockets)), socket(of_socket) {}
 
-    mutable std::mutex sending;  // by the outlet
+    mutable LendingMutex sending;  // by the outlet
     std::uint64_t sends = 0, bytes_sent = 0;
 
     std::size_t socket;  // that it is a twin of

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "control/heartbeat.h"
 #include "registry/as_run/storage.h"
 #include "registry/core/drain_watch.h"
@@ -64,7 +65,7 @@ class Replica final : public log::Application {
   Listeners listeners{context};
   SharedLamps lamps{context};
   std::unique_ptr<as_run::Recorder> recorder;
-  std::mutex library_mutex;
+  LendingMutex library_mutex;
   std::shared_ptr<const Library> library = context.state.library();
 
  private:

@@ -1,3 +1,4 @@
+#include "host/security/issuing.h"
 #include "tests/host/runtime/bench.h"
 
 namespace fabric::runtime {
