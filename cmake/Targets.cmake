@@ -79,6 +79,8 @@ function(fabric_test name)
                         CROSSCOMPILING_EMULATOR ${own_network}) # what each test runs under
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  # A test's own code takes longer to optimise than to run. The libraries that it tests keep their level.
+  target_compile_options(${name}_test PRIVATE $<IF:$<BOOL:${FABRIC_SANITIZE}>,-Og,-O1>)
   set(label unit)
   if(fabric_sim IN_LIST ARGN)
     set(label unit-simulated)
