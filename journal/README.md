@@ -4,7 +4,7 @@ Each page records a design decision: the problem, the options with their figures
 [the manual](../README.md#manual) has the current ones. The experiments hold the comparisons and the designs that lost.
 
 [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, the fix and its test. Those that are open are in
-[the known issues](../README.md#known-issues). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
+[the known issues](../docs/known-issues.md). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
 
 ## Media
 
@@ -48,14 +48,10 @@ Each page records a design decision: the problem, the options with their figures
 - [Clocks that step together](clock-testimony.md)
 - [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs) and [`fewer-clock-wake-ups`](../experiments/fewer-clock-wake-ups)
 - [Long gaps, and first round trips on disk](clock-gaps.md)
-<<<<<<< HEAD
 - [Crossing every link at every beat](every-beat.md)
 - [Keeping account of a link's two ways](link-symmetry.md)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 - [Noise on a long link](bugs/tight-long-link-holds-word-back.md), with [`fine-crossing`](../experiments/fine-crossing)
 - [A step behind an equal delay](bugs/step-hides-behind-an-equal-delay.md)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 - [What no measurement can check](unmeasurable.md)
 - [Needless mutes](needless-mutes.md)
 - [Using a host's disciplined clock](host-clocks.md)
@@ -64,12 +60,8 @@ Each page records a design decision: the problem, the options with their figures
 
 - [The salvo protocol](salvo-protocol.md)
 - [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
-<<<<<<< HEAD
 - [Time to mend a fetch, in place of arming](time-to-mend.md)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 - [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
 - [What held takes up on a calm Larkspur](late-takes.md), with [`late-takes`](../experiments/late-takes)
@@ -130,12 +122,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Baseline](baseline.md)
 - [The figures of release 0.4, beside the release before](figures-0.4.md)
 - [The figures of release 0.5](figures-0.5.md)
-<<<<<<< HEAD
 - [What 0.8.0's fixes cost: earlier runs](figures-0.8.md)
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 - [The figures of release 0.7, and why calm takes were slower](figures-0.7.md)
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 - [Larkspur on 12 cores](cores.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)

@@ -787,7 +787,6 @@ A node reports a take as `accepted` only once it has been given a new frame, so 
 
 ## Twenty-fourth reading
 
-<<<<<<< HEAD
 A model that had written none of them read the changes since 0.7.0. Nothing was built or run.
 
 ### Looser, or showing no fix
@@ -915,8 +914,6 @@ A model that had written none of these changes read them, and ran none.
 | `nmos_node.ReceiverFirst` sends a tone and its rival [from one thread](bugs/nmos-tests-and-stalls.md) | The same assertions. **A little easier,** since the rival never sends first. |
 | The test of a receiver that stays away is simulated, as `editions.DepartedReceiver` | Stricter, with one try. **Narrower,** since it runs no real processes. |
 | A real drill on few CPUs [asks again with all of them](bugs/judge-lacks-a-collapsed-registrys-word.md) | Stricter. One lookup that is not answered now fails it. CI runs no such drill. |
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
 Changes since a498824d, in four parts. Each part was read against its diffs by a model that had written none of it.
 
 ### Looser
@@ -1064,4 +1061,3 @@ A model that wrote none of these read the changes from 6efe4b58 to 2e75c023. It 
 | a drill's operator resends `apply` | Sound: only with no reply and no way to a replica, for 5 s. |
 | `Ports`, `AFrameWithNoMarker...`, PTP lengths, four seeds and `takes-as-venues-move` | As strict, or stricter. |
 | temporary files of three tests; the harness follows kept ports | No assertion changed. |
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)

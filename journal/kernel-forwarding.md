@@ -56,4 +56,7 @@ router, so GRO does keep streams apart. Where they are overtaken was not traced.
 | kernel, with 0.1% loss to repair | 28, 26, 26 | 50, 51, 45 | 1, 1, 1 | 0 |
 | user space, likewise | 26, 26, 28 | 73, 56, 55 | 1, 1, 1 | 1 |
 
-In simulation the two paths gave the same take times on four seeds. So it is the default wherever a router has the privilege.
+In simulation the two paths gave the same take times on four seeds. So it was made the default wherever a router had the privilege.
+
+**Later: it is off unless asked for.** It had run only on virtual cables. It collapsed at 56 flows, trebled the muting on a stalling host (773 of 46,000 frames, against 226), and a firewall
+that was right for the release before blacked out its pictures. It should be the default again once it is better overall on real interfaces.

@@ -23,14 +23,4 @@ unconfirmed, or that it still cuts.
 
 **What a second model found.** It tested this fix, and had written none of it. It saw the first rule's fault too, with a follower's restart.
 
-<<<<<<< HEAD
 **Since replaced.** The mark let [a dead node's take air through a lock](dead-nodes-take-airs-through-a-lock.md). The log now records the cut.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-**That cost is an open bug.** The independent check met it once, as `lock withdraws`, on a starved host. A take for a dead node was due at 2 s. A replica restarted at 4 s,
-won an unplanned election at 11 s, and the lock that followed marked the take. The manual says that a lock cancels every take that is not known to have cut, so this breaks it.
-It needs no starved host: `registry.Life.KnownIssue` shows it by restarting the replicas in turn, and does not if the leader is spared.
-
-**Why it is not fixed.** The log of a take that missed is the same as that of one whose cut went unrecorded, so dropping the mark brings back the first bug.
-Asking the followers would not help once all have restarted. The leader must log that a silent node's take is not known to have cut, and the mark must spare such takes. That changes the stored state and the model.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)

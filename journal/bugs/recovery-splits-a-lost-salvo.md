@@ -43,14 +43,7 @@ not looked the salvo up between its last new frame and the loss of its record. T
 
 **Rescheduled, then cancelled.** Two of 30,000 fresh seeds lost both entries, and the record went back to an earlier frame. A node now keeps the last frames of its latest
 1,024 rescheduled takes, however they ended. Keeping them on the timeline would outlast a node's restart, but every push would carry them. So if the node has restarted too,
-<<<<<<< HEAD
 the reason still says that the frame is in doubt. The drill is `seed-5100019862`.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-**Still open.** Two of 30,000 fresh seeds rescheduled a take, cancelled it, and lost both entries. Its record went back to an earlier frame, with no sign of doubt. The
-reason now says so. The frame itself is gone, since a node forgets a withdrawal once the log has confirmed it, so the judge still reports `withdrawn_renamed`.
-=======
-the reason still says that the frame is in doubt.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
 **Two other seeds of that search were the lab's.**
 
@@ -58,35 +51,11 @@ the reason still says that the frame is in doubt.
   rightly says `replaced`. The judge's last fault ends as the empty replicas start, so it allows 2 s. The drill passes if the later cue comes at 5.2 s, or after the recovery.
   Seed 913000003450 is the same: a cue missed at 3.9 s, and a later one, which had missed too, replaced it 0.1 s after the recovery. It passes if that one comes 1 s sooner or 0.9 s later.
 - In 5100016036 the operator's replica was killed 9 ms into an `apply`, and a red router 4 ms later. The change was made, but the operator is cabled to the red plane
-<<<<<<< HEAD
   alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue. Seeds 8820000246 and 8820006055 are the same, and pass if that router stays up.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-  alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue.
-=======
-  alone, and spent its other five attempts within 10 ms. The drill passes if the router is blue. So does 54000017218, where the replica was already down.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 
-<<<<<<< HEAD
 **Tests.** `LostReschedule`, and those two seeds in `tests/drills/known`.
 
 ## A cancel undid a take that had cut seconds before
 
 Found by the seeded search. The leader waited for an unadopted node's word, but took it for silent between its adoption and its first report of the new epoch.
 It now waits for that report. The test is the drill `seed-7700097088`.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/known`.
-=======
-The judge now allows for that wait, and the operator asks again.
-
-**Tests.** `LostReschedule`, and those two seeds and 5100019862 in `tests/drills/found`.
-
-## Two more, from 13,000 fresh seeds
-
-- **A cancel undid a take that had cut seconds before** (7700097088, 7700630095). The leader waited for an unadopted node's word, but took it for silent between its adoption and its
-  first report of the new epoch. It now waits for that report. In the second seed, the cancel was logged just behind the adoption, so the leader had found no
-  salvo to call it late for. Such a cancel now waits for the adoption.
-- **A salvo's record changed its frame** (7700205668). A leader logged it and died, and the resend was committed for the next frame. The first leader's disk was the one recovered.
-  The record now takes its frame from a node's heading, while any node still holds one of its takes.
-
-Four more seeds left a route `single`, such as 7700541585. That is not traced. In 7700023732 the judge had not seen a take's last frame before the record was lost.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)

@@ -15,7 +15,6 @@ A router had been added to that venue at 22.1 s, and removed at 22.5 s. Its file
 **Fix.** A closed link is party to no dispute, which is checked at every update and not at one event. A kept doubt names its witness's port, so Sync and Announce are two bytes longer.
 A removed link keeps its injected delay and capacity.
 
-<<<<<<< HEAD
 | Of 1,000 drawn removals, on the branch where this was first fixed | Failed | Muted at the end |
 |---|---|---|
 | before | 303 | 285 |
@@ -32,22 +31,3 @@ The search at first could not show the third cause: with one venue the clocks' r
 A dispute with a dead router stands until it is back or removed. So may one with a router that has lost only its uplink: remove its links to the nodes too.
 
 **Tests.** The drills `spare-removed-as-it-starts`, `lopsided-spare-is-removed` and `lopsided-spare-outlasts-a-restart`.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-=======
-| Of 1,000 seeds of the first form of `passing-router` | Failed | Muted at the end |
-|---|---|---|
-| before | 303 | 285 |
-| disputes end as the link closes | 96 | 0 |
-| and doubts name their witness | 96 | 0 |
-| and the link keeps its delay | 14 | 0 |
-
-The last 14 lose no frame. They do not show `both` just after the removal, which is a known issue.
-
-**Guessed wrongly.** A source's step at 21.7 s looked like the cause, but the sound had come back from that for 0.4 s.
-The search at first could not show the third cause: with one venue the clocks' root was in it, and no dispute there counts as lasting. It now draws a second venue.
-
-**What else can outlive its cause.** Slips, silences, testimonies and objections each end by time or as their link closes. Two things are left as they are, since nothing says which parent was wrong.
-A dispute with a dead router stands until it is back or removed. So may one with a router that has lost only its uplink: remove its links to the nodes too.
-
-**Tests.** The drills `spare-removed-as-it-starts`, `lopsided-spare-is-removed` and `lopsided-spare-outlasts-a-restart`, and the search's theme `passing-router`, from seed 80000000000.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)

@@ -20,13 +20,7 @@ The same fault passed on 39 other seeds. No fix was tried.
 In 2600710037 four clocks step while a router is paused, and `both` is late too. So it is in 2800020041, after two reroutes; that seed passed before the clock fixes of the last pass.
 In 2800004099 a venue steps while a core router is paused, and one frame is muted. These three were not traced.
 
-<<<<<<< HEAD
 **Tests.** `drills.seed-8100008513`, `seed-2600710037`, `seed-2800004099` and `seed-8300028755` were expected to fail. The first is like 2400115289, and the last, a late mute after a far venue's blip, was not traced.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-**Tests.** `drills.KnownIssue.seed-8100008513`, `seed-2600710037`, `seed-2800004099` and `seed-8300028755` are expected to fail. The first is like 2400115289, and the last, a late mute after a far venue's blip, was not traced.
-=======
-**Tests.** `drills.KnownIssue.seed-8100008513`, `seed-2600710037` and `seed-2800004099` are expected to fail. The first is like 2400115289. `seed-7310000453` failed too, with a late mute after a far venue's blip, which was not traced. It passes since repeated requests moved its noise.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
 Seeds 900002279 and 2400115289 pass since their plants take longer to start, which moved their noise. Nothing was fixed for them.
 
 Seed 8300028755 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.

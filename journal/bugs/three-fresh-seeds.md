@@ -14,12 +14,6 @@ That answer is true. Each time, two exchanges in a row between the picture's nod
 so the next word came a frame later. On blue alone three frames would have been muted, which is `degraded`. What is open is [the noise](two-clock-audio-muted-by-noise.md).
 Counting the three as one run would pass the drill, but would show `both` for longer on a plane whose word is often late, so it was not done.
 
-<<<<<<< HEAD
 **Tests.** `drills.KnownIssue.seed-610047317`.
 
 Seed 610047317 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-**Tests.** `drills.KnownIssue.seed-610047317`.
-=======
-**Tests.** `drills.seed-610047317` now passes too, since its timing moved. That shows no fix. Nor did it fail with 400 other seeds of noise.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)

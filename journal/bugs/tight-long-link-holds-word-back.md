@@ -26,15 +26,8 @@ Our guess is a pair of late messages while the other plane is up but not yet mea
 
 **Guessed wrongly.** That the three were independent, so that only trusting the word would help. And the first test for a queue compared arrival times, which a switch's correction can put out of order.
 
-<<<<<<< HEAD
 **Tests.** `drills.noise-on-a-long-link`. `drills.late-pair-on-a-long-link` is expected to fail.
 
 With seed 9 the same drill mutes as `clock_unconfirmed`. That was not traced, and `drills.unconfirmed-on-a-long-link` is expected to fail.
 
 **Later.** The drills that were expected to fail here pass since links are crossed [at every beat](../every-beat.md), unless they are still named `KnownIssue`.
-||||||| parent of a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
-**Tests.** `drills.noise-on-a-long-link`. `drills.KnownIssue.late-pair-on-a-long-link` is expected to fail.
-=======
-**Tests.** `drills.KnownIssue.noise-on-a-long-link` and `late-pair-on-a-long-link` are expected to fail, each by just so many frames. They rest on coincidences, which move whenever the traffic changes.
-`late-run-on-a-long-link` injects its lateness, and so does not. `drills.room-blips-on-one-plane` has the blips that any fix must still catch.
->>>>>>> a124d363 (Keep the unreleased work on panels, gateways, codecs and arming)
