@@ -13,7 +13,8 @@ foreach(trial SlowCommit LaggingReplica LongSchedule SavedSalvos AbsentBesideLos
 endforeach()
 
 # Folders and backups that earlier releases wrote. Never write one again.
-foreach(release 0.3.0 0.5.0 0.6.0 0.6.0-rules-4 0.7.0 0.3.0-cue 0.5.0-cue 0.6.0-cue 0.7.0-cue)
+foreach(release 0.3.0 0.5.0 0.6.0 0.6.0-rules-4 0.7.0 0.8.0 0.3.0-cue 0.5.0-cue 0.6.0-cue 0.7.0-cue
+                0.8.0-cue 0.8.0-eventful)
   add_test(NAME independent.UpgradeFrom${release}
            COMMAND ${independent}.upgrade tests/independent/stored/${release}.tar.xz --fabric $<TARGET_FILE:fabric>
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
