@@ -35,7 +35,8 @@ void set_removed(const Destination& spec, pb::Blemish& run) {
   for (const Level& level : spec.levels) removed.add_levels(level.name);
   removed.set_rate_num(spec.rate.num);
   removed.set_rate_den(spec.rate.den);
-  removed.set_link_offset(spec.link_offset.count());
+  // The offset may have moved since, and the run must keep the time under which it was first logged.
+  removed.set_link_offset(spec.times().offset_of(FrameNumber{run.first_frame()}).count());
 }
 
 }  // namespace
