@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
