@@ -86,8 +86,7 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
 }
 
 TEST_F(Stored, ACutAfterAnUnconfirmedTakeIsFromWhatItsNodeStates) {
-  for (const bool stated : {true, false}) {
-    const std::string id = stated ? "stated" : "silent";
+  for (const std::string id : {"stated", "silent", "stored by 0.8.0"}) {
     fired_salvo("before " + id, 0);
     pb::Entry entry;
     pb::SettleEntry& settle = *entry.mutable_settle();
@@ -96,9 +95,10 @@ TEST_F(Stored, ACutAfterAnUnconfirmedTakeIsFromWhatItsNodeStates) {
       settle.add_destinations(0);
       settle.add_entries(state.revision());
     }
+    settle.set_trusts_from(id != "stored by 0.8.0");
     settle.add_reported(0);
     settle.add_reports()->set_state(static_cast<std::uint32_t>(TakeState::unknown));
-    if (stated) {
+    if (id != "silent") {
       settle.add_reported(1);
       pb::TakeReport& cut = *settle.add_reports();
       cut.set_state(static_cast<std::uint32_t>(TakeState::cut));
@@ -108,7 +108,7 @@ TEST_F(Stored, ACutAfterAnUnconfirmedTakeIsFromWhatItsNodeStates) {
     }
     apply(entry);
     EXPECT_EQ(state.history().record(digest(id))->result.routes.at(0).levels.at(0).from,
-              stated ? plant.sources[0].flows[0] : kKeepFlow);
+              id == "stated" ? plant.sources[0].flows[0] : kKeepFlow);
   }
 }
 
