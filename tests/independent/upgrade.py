@@ -272,7 +272,7 @@ def check_rebuild(options: argparse.Namespace, folder: Path, said: Json, results
     try:
         preview = api(plant, "POST", "admin/restore", said["backup"])
         api(plant, "POST", f"admin/restore?confirm={preview['log']['epoch']}", said["backup"])
-        is_whole = wait_for(lambda: backup_of(plant) == said["contents"], 60)
+        is_whole = wait_for(lambda: bool(backup_of(plant) == said["contents"]), 60)
         results["the plant can be rebuilt from its backup alone"] = is_whole and all_live(plant)
     finally:
         plant.stop()
@@ -349,7 +349,7 @@ def main() -> int:
     parser.add_argument("old", type=Path, help="the earlier build's fabric, or a folder that was stored")
     parser.add_argument("--store", type=Path, help="only write the folder, to this new .tar.xz")
     parser.add_argument("--cue", action="store_true", help="the folder holds just a scheduled salvo")
-    parser.add_argument("--eventful", action="store_true", help="the plant is recovered, and its file changed")
+    parser.add_argument("--eventful", action="store_true", help="it is recovered, and its file changed")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
     options = parser.parse_args()

@@ -55,13 +55,20 @@ TEST_F(MappedSound, IsNamedInAnOutage) {
   EXPECT_THAT(logged(), ElementsAre("marked desk@3>desk@3", "clear desk@3>desk@3"));
 }
 
-TEST_F(MappedSound, IsNamedWhenItsNodeStopsAndStarts) {
+TEST_F(MappedSound, IsNamedWhenItsNodeRestarts) {
   sim.kill(process("out1"), true);
   run(5s);
   sim.start(process("out1"));
   run(10s);
-  EXPECT_THAT(logged(), Contains("unheard desk@3>desk@3"));
   EXPECT_THAT(logged(), Contains("started >desk@3"));
+}
+
+TEST_F(MappedSound, IsNamedWhenItsNodeIsHeardAgain) {
+  tap = [node = process("out1")](ProcessId from, ProcessId to, auto) { return from != node && to != node; };
+  run(5s);
+  tap = nullptr;
+  run(5s);
+  EXPECT_THAT(logged(), ElementsAre("unheard >", "heard (unknown)>desk@3"));
 }
 
 // Its node is dead, so that the line comes from the log alone.
