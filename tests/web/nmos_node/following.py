@@ -108,10 +108,15 @@ class NextDevice(WithBox):
 
 
 class Restoring(WithBox, Keeping):
+    def setUp(self) -> None:
+        super().setUp()
+        self.dropped_node = self.node
+        self.first_source_port = free_port()
+
     def call(self, method: str, path: str) -> None:
         """A restore has already dropped every registration."""
         status, reply = request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
-        self.assertTrue(status < 300 or path.endswith(self.node), reply)
+        self.assertTrue(status < 300 or path.endswith(self.dropped_node), reply)
 
     def epoch_of_senders(self) -> int:
         with urlopen(f"{self.plant.url}/x-nmos/query/v1.3/senders", timeout=PATIENCE_S) as page:
@@ -128,7 +133,7 @@ class Restoring(WithBox, Keeping):
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
         registration = request("GET", f"{self.plant.url}/x-nmos/query/v1.3/senders/{first}")[1]
-        with tone(0x11, leg):
+        with tone(0x11, leg, source_port=self.first_source_port):
             self.take("speaker", "guest1")
             backup = self.backup()
         self.take("speaker", "cam1")
@@ -161,8 +166,9 @@ class RestoredDevice(Restoring):
 
 class RestoredAndUnregistered(Restoring):
     def test_the_restored_device_plays_before_it_has_registered_again(self) -> None:
+        """From a new source port it could be the later device, and waits for its registration."""
         self.restore_under_a_later_device()
-        with tone(0x11, self.legs["/A"]):
+        with tone(0x11, self.legs["/A"], source_port=self.first_source_port):
             self.hear(0x11)
 
 
@@ -174,7 +180,7 @@ class RestoredAndMoved(Restoring):
             self.assertFalse(any(set(each[12:]) == {0x22} for each in heard), "the later device plays")
 
 
-class RestoredAndRestarted(RestoredDevice):
+class Restarting(Restoring):
     """The node's new run has never had the later device."""
 
     def bring_back(self, backup: Any) -> None:
@@ -186,6 +192,14 @@ class RestoredAndRestarted(RestoredDevice):
 
     def replace_node(self) -> None:
         self.restart("out")
+
+
+class RestoredAndRestarted(Restarting, RestoredDevice):
+    pass
+
+
+class RestartedAndUnregistered(Restarting, RestoredAndUnregistered):
+    pass
 
 
 class RestoredAndForgotten(RestoredAndRestarted):
