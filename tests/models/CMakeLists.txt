@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL give_lanes)
 set(check ${PROJECT_SOURCE_DIR}/models/check)
 
 # The model must pass.

@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL give_lanes)
 fabric_test(panels fabric_panels fabric_roles fabric_sim)
 
 foreach(suite Protocols Numbers)
@@ -5,3 +6,5 @@ foreach(suite Protocols Numbers)
   set_tests_properties(panels.EndToEnd.${suite} PROPERTIES TIMEOUT 300
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
+
+covers_glue(panels.EndToEnd.Protocols)

@@ -1,4 +1,4 @@
-cmake_language(DEFER CALL reserve_cpus_for_plants)
+cmake_language(DEFER CALL give_lanes)
 function(console_suites script)
   foreach(suite ${ARGN})
     add_test(NAME console.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${suite})
@@ -18,3 +18,5 @@ console_suites(late_answers.py LateTakes LateSaved LateUndo)
 console_suites(picking.py Numbers Breakaways Selections)
 console_suites(true_words.py Banners Accounts ChangedPlant AddedReplica)
 set_property(TEST console.HostClocks APPEND PROPERTY ENVIRONMENT "MOCK_KERNEL=$<TARGET_FILE:mock_kernel>")
+
+covers_glue(console.Demo)
