@@ -16,10 +16,10 @@ constexpr Nanos kDeadLink = 50ms;
 // The blind spot of a link that only just shows one sample.
 constexpr Nanos kBluntest{kNanosPerSecond / kSampleRate};
 
-// No confirmation passes over a long gap whole.
+// No confirmation passes over a long gap whole. No proof rests on a blunt link.
 ClockStamp::Gate checked(LocalTime now, const Neighbour& neighbour, ClockStamp::Gate gate) {
   assert(gate.interrupts() || !neighbour.had_long_gap(now));
-  return gate;
+  return gate.sparing_wide_stamps(neighbour.step_detector().blunt());
 }
 
 }  // namespace

@@ -54,6 +54,14 @@ struct ClockStamp {
     // had no break.
     static Gate broken(bool outward, bool objects);
 
+    // The same gate, for a link whose noise could hide a step of one sample. A wide bound counts that noise
+    // and serves only tolerances, so the confirmation of such a stamp passes, as thin.
+    Gate sparing_wide_stamps(bool spares) const {
+      Gate gate = *this;
+      gate.spares_wide_ = spares;
+      return gate;
+    }
+
     bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
     bool interrupts() const { return breaks_ || (flaws_ >> kTimeBits & void_) != 0; }
 
@@ -61,9 +69,10 @@ struct ClockStamp {
       std::uint32_t confirmation = boost::endian::load_big_u24(&stamp[8]);
       if (limits_ && lead(confirmation, limit_) > 0)
         confirmation = confirmation >> kTimeBits << kTimeBits | limit_;
-      if (breaks_) [[unlikely]]
+      const bool spared = spares_wide_ && stamp[6] > kWidestNarrow;
+      if (breaks_ && !spared) [[unlikely]]
         confirmation = with_break(confirmation);
-      boost::endian::store_big_u24(&stamp[8], confirmation | flaws_);
+      boost::endian::store_big_u24(&stamp[8], confirmation | (spared ? thin << kTimeBits : flaws_));
     }
 
    private:
@@ -74,6 +83,7 @@ struct ClockStamp {
     bool limits_ = false;
     bool breaks_ = false;
     bool outward_ = false;
+    bool spares_wide_ = false;
   };
 
   struct Fields {
