@@ -66,7 +66,6 @@ class MediaAccess {
   virtual Nanos write_ahead() const { return kWriteAhead; }
   virtual bool is_swamped() const { return false; }
   virtual bool is_giving_up_a_plane() const { return false; }  // for want of CPU time
-  virtual bool keeps_losing_packets() const { return false; }  // and so has to ask for them again
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;

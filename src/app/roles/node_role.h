@@ -81,7 +81,6 @@ class NodeRole final : public Station, private MediaAccess {
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool is_swamped() const override { return strain() == Strain::swamped; }
   bool is_giving_up_a_plane() const override { return strain() == Strain::overloaded; }
-  bool keeps_losing_packets() const override { return feeds_.keeps_losing(now_); }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;

@@ -93,7 +93,6 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_clock_bound(clock_.bound(now).count());
   for (const Plane plane : kPlanes) report.add_plane_bounds(clock_.bound_by(now, plane).count());
   report.set_write_ahead(media_.write_ahead().count());
-  report.set_loses_packets(media_.keeps_losing_packets());
   report.set_decided_through(epoch_ns(time));
   PlantTime told = time;
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {

@@ -9,7 +9,6 @@
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
 #include "node/core/plane_trust.h"
-#include "node/core/recurring_loss.h"
 #include "node/core/repair_budget.h"
 #include "plant/timetable.h"
 
@@ -106,7 +105,6 @@ class Feeds {
   // A frame that is due `link_offset` after `end` lacks some of its packets, which end at `needed_to`.
   void miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset);
   bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
-  bool keeps_losing(LocalTime now) const { return losses_.is_expected(clock_.plant_time(now)); }
   void count(const CounterSink& sink) const;
   void write_hand_over(pb::HandOverState& out) const { trust_.write_hand_over(out); }
   void inherit(const pb::HandOverState& old) { trust_.inherit(old); }
@@ -220,7 +218,6 @@ class Feeds {
   bool sheds_ = false;           // some flow was on one plane then
   std::uint64_t planes_shed_ = 0;
   RepairBudget repair_budget_;
-  RecurringLoss losses_;
   std::uint64_t stored_when_paid_ = 0;
   Nanos grace_{0};  // with what this clock may be out by
   PlantTime paid_at_;

@@ -229,8 +229,6 @@ PacketNumber Feeds::request_missing(std::size_t index, PlantTime now, PacketNumb
     const bool lost_not_late = next <= feed.newest();
     const bool is_loss =
         lost_not_late && held.cadence.send_time(next) - held.cadence.send_time(first + 1) < kLongestLoss;
-    // Backfill that is still on its way leaves a gap too.
-    if (is_loss && held.cadence.send_time(first) > held.joined_at + held.round_trip) losses_.note(now);
     const bool is_small = (next - first) * feed.packing().packet_bytes() <= kLargestDrop;
     const RepairBudget::Kind kind = !is_loss ? outage : is_small ? drop : loss;
     if (!asks[static_cast<std::size_t>(kind)]) continue;

@@ -55,7 +55,6 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
       length > timing::kShortestHoldUp && length < timing::kLongestHoldUp)
     node.hold_ups.push_back({now, length});
   node.write_ahead = std::max(believable(report.write_ahead()), 0ns);
-  node.loses_packets = report.loses_packets();
   if (now < node.outdated_until) return;
   for (const pb::Arrival& arrival : report.arrivals()) {
     const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);

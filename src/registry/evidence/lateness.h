@@ -39,9 +39,6 @@ class Lateness {
   Slowness of_node(SteadyTime now, ProcessId node) const;
   Nanos stalled(SteadyTime now, ProcessId node) const;  // as in Slowness
   std::span<const Nanos> stalls(SteadyTime now, ProcessId process) const;
-  bool loses_packets(ProcessId node) const {
-    return node < processes_.size() && processes_[node].loses_packets;
-  }
 
   // Adds the lengths of the recent hold-ups of that node's round trips to this replica.
   void add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& lengths) const;
@@ -83,7 +80,6 @@ class Lateness {
     SteadyTime outdated_until;        // its reports may be of salvos that were planned for a shorter one
     std::array<Nanos, 3> delays{};    // beyond that, in its last reports
     Nanos write_ahead = kWriteAhead;
-    bool loses_packets = false;
     boost::circular_buffer<HoldUp> hold_ups{16};
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
