@@ -70,8 +70,7 @@ void State::redate(Record& record, const pb::Result& held) const {
   salvo.time = decode_time(held.time());
   salvo.asked = decode_time(held.asked());
   for (RouteResult& route : salvo.routes) {
-    if (route.destination == kNoDestination || route.state == TakeState::rejected || is_pending(route.state))
-      continue;
+    if (route.destination == kNoDestination || route.state == TakeState::rejected) continue;
     const FrameNumber first = schedule_.first_due(route.destination, salvo.time);
     if (!route.rescheduled) route.frame = first;
     route.rescheduled = route.frame != first;

@@ -54,6 +54,7 @@ class TakeChanges::Adoption {
         spares_resends_(entry.spares_resends()),
         dates_locks_(entry.dates_locks()),
         heeds_set_back_(entry.heeds_set_back()),
+        redates_salvos_(entry.redates_salvos()),
         now_(now),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
@@ -183,8 +184,9 @@ class TakeChanges::Adoption {
     }
     for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
       if (held_.level_cuts[level].salvo != take.key) continue;
+      const FrameNumber first = redates_salvos_ ? route.frame : take.place;  // see State::redate
       route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
-      route.rescheduled = route.rescheduled || route.frame != take.place;
+      route.rescheduled = route.rescheduled || route.frame != first;
       return;
     }
     recall_frame(take, route);
@@ -242,6 +244,7 @@ class TakeChanges::Adoption {
   const bool spares_resends_;
   const bool dates_locks_;
   const bool heeds_set_back_;
+  const bool redates_salvos_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;
