@@ -119,6 +119,7 @@ TEST(LossyPlane, CarriesTwoClocksIfItsLossesAreLightAndSingle) {
 TEST(LossyPlane, KnownIssueItIsProtectionWhileItPlaysTwoClocks) {
   const KnownIssue issue("it read none");
   LossyPair rig(0.005, 400ms, "graphics");
+  rig.run(370ms);  // about once in ten minutes such loss does mute it, as in the next test
   rig.stop("venue-red");
   ASSERT_EQ(rig.marked_in(10s), 0U);
   EXPECT_EQ(rig.readings_of(Protection::none), 0) << "it read none";

@@ -65,7 +65,9 @@ TEST(RareBursts, EachEndsBothForASecondAndStaysOnRecord) {
       rig.burst();
       EXPECT_FALSE(rig.shows_both_in_the_next_second());
       rig.run(2500ms);
-      EXPECT_EQ(rig.row("mon").protection, Protection::both);
+      // A loss that has twice come back within 30 s is expected again.
+      const bool relapses = bursts >= 3 && period <= 30s;
+      EXPECT_EQ(rig.row("mon").protection, relapses ? Protection::single : Protection::both);
       rig.run(period - 3500ms);
       EXPECT_EQ(rig.row("mon").loss_spells, (LossSpellCounts{0, bursts}));
     }
