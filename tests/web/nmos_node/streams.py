@@ -228,8 +228,7 @@ class Streams(PlantTest):
 class LateSender(PlantTest):
     @classmethod
     def edited(cls, plant: str) -> str:
-        """One replica, since a busy host can move the lead, and an election on such disks takes seconds."""
-        return "allow_faults = true\n" + plant.replace("reg{1..3}", "reg1").replace("reg2,reg3,", "")
+        return "allow_faults = true\n" + plant
 
     def was_stored(self, error: str) -> bool:
         if "has accepted it" in error:
