@@ -19,9 +19,12 @@ class Grid {
   Grid(Rate rate, Nanos link_offset, std::shared_ptr<Slews> slews = nullptr)
       : rate_(rate), link_offset_(link_offset), slews_(std::move(slews)) {}
 
-  // It starts from where the offset is by then, whatever the plant says. False if it is no news.
+  // It starts from where the offset is by then, whatever the plant says. False if it is no news. Two changes
+  // may begin on one frame, and a replica that lags may then tell of the first again.
   bool announce(std::int64_t frame, Nanos offset) const {
-    if (latest() != nullptr && frame <= latest()->frame) return false;
+    for (const Slew* slew = latest(); slew != nullptr && frame <= slew->frame; slew = slew->earlier) {
+      if (frame < slew->frame || offset == slew->to) return false;
+    }
     slews_->add(frame, offset_of(frame - 1), offset);
     return true;
   }

@@ -25,6 +25,10 @@ Scenario with_mapped_sound(Scenario scenario, std::uint64_t seed, bool may_widen
         fmt::format(R"(, audio = "{}{}" }})", camera, channel == 0 ? "" : fmt::format("@{}", channel));
   }
   scenario.drill += rest;
+  static const std::regex kExpected(R"re(active = "(cam\d)")re");
+  scenario.drill = std::regex_replace(scenario.drill, kExpected,
+                                      R"(active = ["$1", { video = "$1", audio = "$1@1", data = "$1" }, )"
+                                      R"({ video = "$1", audio = "$1@2", data = "$1" }])");
   return scenario;
 }
 

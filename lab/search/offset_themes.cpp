@@ -4,19 +4,24 @@
 
 namespace fabric::lab {
 
+void add_offset_change(Pen& pen, const std::string& when, int number, int least_ms) {
+  const int first = pen.roll(1, 4);
+  std::string offsets;
+  for (int monitor = pen.roll(first, 4); monitor >= first; --monitor) {
+    offsets +=
+        fmt::format(R"({}mon{} = "{}ms")", offsets.empty() ? "" : ", ", monitor, least_ms + pen.roll(0, 170));
+  }
+  post(pen, when, "admin/plant/link-offsets",
+       fmt::format(R"(id = "offset{}", link_offsets = {{ {} }})", number, offsets));
+}
+
 // Offsets rise and fall, and one change may cut another short. Takes and cues fall before, during and after
 // the slews, beside a lock, a hand-over or a lost process. The plant's own offset is 80 ms at most.
 void write_offset_changes(Pen& pen) {
   constexpr int kLast = 8000;
   int at = pen.roll(100, 600);
-  for (int count = pen.roll(1, 3); count > 0; --count, at += pen.roll(300, 2000)) {
-    const int first = pen.roll(1, 4);
-    std::string offsets;
-    for (int monitor = pen.roll(first, 4); monitor >= first; --monitor)
-      offsets += fmt::format(R"({}mon{} = "{}ms")", offsets.empty() ? "" : ", ", monitor, pen.roll(80, 250));
-    post(pen, at_ms(at), "admin/plant/link-offsets",
-         fmt::format(R"(id = "offset{}", link_offsets = {{ {} }})", count, offsets));
-  }
+  for (int count = pen.roll(1, 3); count > 0; --count, at += pen.roll(300, 2000))
+    add_offset_change(pen, at_ms(at), count, 80);
   for (int count = pen.roll(4, 12); count > 0; --count) {
     const int sent = pen.roll(0, kLast - 500);
     pen.begin("salvo", at_ms(sent));
