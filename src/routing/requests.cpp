@@ -12,7 +12,7 @@ constexpr const char* kResent = "-now";
 
 std::string fresh_id(std::string_view kind) {
   thread_local std::random_device random;
-  return fmt::format("{}-{:08x}{:08x}", kind, random(), random());
+  return fmt::format("{}-{:08x}{:08x}{:08x}", kind, random(), random(), random());
 }
 
 std::string id_as_taken(const std::string& asked, std::uint64_t key) {

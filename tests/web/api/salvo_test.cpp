@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "plant/names.h"
+#include "routing/requests.h"
 #include "tests/web/api/studio.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
@@ -101,6 +102,11 @@ TEST(ReadSalvo, GivesAFreshIdToEachRequestThatHasNone) {
   const std::string id = read_salvo(body, names()).id;
   EXPECT_EQ(checked_id(id), id);
   EXPECT_NE(read_salvo(body, names()).id, id);
+}
+
+// Scripts pick an activation's id out of the history by this shape.
+TEST(FreshId, IsItsKindAnd24HexDigits) {
+  EXPECT_THAT(routing::fresh_id("nmos"), testing::MatchesRegex("nmos-[0-9a-f]{24}"));
 }
 
 TEST(ReadSalvo, RefusesAWholeRequestOfTheWrongShape) {
