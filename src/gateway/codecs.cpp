@@ -35,10 +35,11 @@ int av_checked(int result, const char* what) {
   throw std::runtime_error(fmt::format("{}: {}", what, av_make_error_string(text, sizeof text, result)));
 }
 
-Coder open_decoder(AVCodecID codec, const AVCodecParameters* parameters) {
+Coder open_decoder(AVCodecID codec, const AVCodecParameters* parameters, int threading) {
   Coder decoder = new_coder(avcodec_find_decoder(codec));
   if (parameters != nullptr)
     av_checked(avcodec_parameters_to_context(decoder.get(), parameters), "bad stream");
+  decoder->thread_type = threading;
   decoder->max_pixels = kMostPixels;
   return opened(decoder);
 }

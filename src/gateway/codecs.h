@@ -27,7 +27,9 @@ using Coder = std::shared_ptr<AVCodecContext>;
 
 inline Frame new_frame() { return owned(av_frame_alloc(), av_frame_free); }
 
-Coder open_decoder(AVCodecID codec, const AVCodecParameters* parameters = nullptr);
+// FF_THREAD_FRAME is faster than FF_THREAD_SLICE, but holds a picture back for each thread.
+Coder open_decoder(AVCodecID codec, const AVCodecParameters* parameters = nullptr,
+                   int threading = FF_THREAD_FRAME | FF_THREAD_SLICE);
 void decode(AVCodecContext& decoder, const AVPacket& packet, const std::function<void(Frame)>& take);
 
 // With a `group` of 1, every frame stands alone and keeps within its share of the rate.
@@ -60,6 +62,7 @@ class Sink {
   virtual void put_picture(FrameNumber number, const Frame& picture) = 0;
   virtual void put_sound(std::size_t level, SampleNumber first,
                          std::span<const float> sound) = 0;  // interleaved
+  virtual void omit_sound(std::size_t /*level*/, std::int64_t /*samples*/) {}
 };
 
 // Channels keep their numbers, but mono goes to the first two.

@@ -1,7 +1,9 @@
 #include "gateway/gateway.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 
+#include <ranges>
 #include <thread>
 
 #include "gateway/times.h"
@@ -41,6 +43,14 @@ void start_receiving(std::shared_ptr<runtime::UdpSocket> socket, std::uint8_t pa
   }).detach();
 }
 
+// Only the first few, since a node's report must stay small.
+std::string describe(const std::map<std::string, std::string>& sound_faults) {
+  std::string text;
+  for (const auto& [level, fault] : sound_faults | std::views::take(3))
+    text += fmt::format("{}{} is marked, since {}", text.empty() ? "" : "; ", level, fault);
+  return text;
+}
+
 }  // namespace
 
 Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
@@ -71,7 +81,7 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
     synchroniser_ = std::make_unique<Synchroniser>(out.channels(),
                                                    samples_in(srt.buffer + 2 * frame_period(picture_.rate)));
     std::thread(&Gateway::receive_feed, this, out).detach();
-    std::thread(&Gateway::play_feed, this).detach();
+    std::thread(&Gateway::play_feed, this, out).detach();
   }
   if (!spec.source) std::thread(&Gateway::stay_connected, this).detach();
   std::thread(&Gateway::work_on_pictures, this).detach();
@@ -97,27 +107,38 @@ void Gateway::receive_feed(const GatewayLevels& source) {
         ++counts_.malformed;
     };
   };
+  const auto expect = [this](Claims claims) {
+    const std::lock_guard lock(feed_mutex_);
+    synchroniser_->expect(std::move(claims));
+  };
   while (true) {
     link_->connect();
     read_feed(std::bind_front(&SrtLink::receive, link_.get()), source,
-              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound)}, counts_);
+              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound), expect}, counts_);
   }
 }
 
-void Gateway::play_feed() {
+// A level that has no sound is not sent, so its node marks it.
+void Gateway::play_feed(const GatewayLevels& source) {
   const Rate rate = picture_.rate;
   for (FrameNumber frame = frame_at(host_time(), rate);; frame = frame + 1) {
     std::this_thread::sleep_for(frame_start(frame, rate) - host_time());
     if (host_time() - frame_start(frame, rate) > kLongestHold) frame = frame_at(host_time(), rate);
     const SampleNumber first = first_sample(frame, rate);
+    const std::int64_t samples = first_sample(frame + 1, rate).value - first.value;
     std::unique_lock lock(feed_mutex_);
-    const Synchroniser::Played played = synchroniser_->play(
-        static_cast<double>(first.value), first_sample(frame + 1, rate).value - first.value);
+    const Synchroniser::Played played = synchroniser_->play(static_cast<double>(first.value), samples);
+    for (const auto& [level, fault] : played.faults) sound_faults_[source.audio[level].level] = fault;
     lock.unlock();
     if (played.picture)
       queue_picture([this, frame, picture = played.picture] { sink_->put_picture(frame, picture); });
-    for (std::size_t level = 0; level < played.sound.size(); ++level)
-      sink_->put_sound(level, first, played.sound[level]);
+    for (std::size_t level = 0; level < played.sound.size(); ++level) {
+      if (played.faults.contains(level)) {
+        sink_->omit_sound(level, samples);
+      } else {
+        sink_->put_sound(level, first, played.sound[level]);
+      }
+    }
   }
 }
 
@@ -180,13 +201,17 @@ void Gateway::work_on_pictures() {
 pb::GatewayReport Gateway::report() {
   const std::uint64_t pictures = counts_.pictures;
   const bool live = std::exchange(reported_pictures_, pictures) != pictures;
+  std::unique_lock lock(feed_mutex_);
+  const std::string sound_faults = describe(std::exchange(sound_faults_, {}));
+  lock.unlock();
   pb::GatewayReport report;
   report.set_name(name_);
-  report.set_status(live ? pb::GatewayReport::LIVE : pb::GatewayReport::WAITING);
+  report.set_status(live && sound_faults.empty() ? pb::GatewayReport::LIVE : pb::GatewayReport::WAITING);
   const std::uint64_t overruns = counts_.overruns;
   if (std::exchange(reported_overruns_, overruns) != overruns) overran_at_ = runtime::true_now();
   if (runtime::true_now() - overran_at_ < kLossIsTold)
     report.set_reason("it drops media for want of CPU or bandwidth");
+  if (!sound_faults.empty()) report.set_reason(sound_faults);
   if (!live) report.set_reason("no picture that it can decode is coming");
   report.set_written(epoch_ns(runtime::true_now()));
   report.set_pid(getpid());

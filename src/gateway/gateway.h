@@ -20,7 +20,7 @@ class Gateway {
   void take_sound(std::size_t level, const Format& from, const Format& to, const wire::RtpPacket& packet);
   void stay_connected();
   void receive_feed(const GatewayLevels& source);
-  void play_feed();
+  void play_feed(const GatewayLevels& source);
   void take_picture_packet(const Format& format, const wire::RtpPacket& packet);
   void repeat_picture(Rate from, const Frame& picture);
 
@@ -38,6 +38,7 @@ class Gateway {
 
   std::mutex feed_mutex_;
   std::unique_ptr<Synchroniser> synchroniser_;
+  std::map<std::string, std::string> sound_faults_;  // by level, since the last report
 
   std::unique_ptr<PictureReader> reader_;
   std::unique_ptr<Scaler> scaler_;

@@ -31,6 +31,7 @@ class RtpSender {
         counts_(counts) {}
 
   std::uint32_t sequence() const { return sequence_; }
+  void skip(std::size_t packets) { sequence_ += packets; }
 
   void add(std::int64_t timestamp, bool marker, Bytes head, Bytes body = {}) {
     const std::size_t size = wire::kRtpHeaderBytes + head.size() + body.size();
@@ -89,6 +90,13 @@ class RtpWriter final : public Sink {
     }
     video_.flush();
     ++counts_.pictures;
+  }
+
+  // Unless its numbers are left out too, the node takes a gap for a step of the timestamps, and mutes for
+  // longer.
+  void omit_sound(std::size_t level, std::int64_t samples) override {
+    const auto& [format, sender] = audio_[level];
+    sender->skip((samples + format.samples_per_packet - 1) / format.samples_per_packet);
   }
 
   void put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) override {

@@ -17,9 +17,12 @@ int srt_checked(int result) {
   return result;
 }
 
+void set_number(SRTSOCKET socket, SRT_SOCKOPT option, int number) {
+  srt_checked(srt_setsockflag(socket, option, &number, sizeof number));
+}
+
 void set_time(SRTSOCKET socket, SRT_SOCKOPT option, Nanos time) {
-  const auto ms = static_cast<int>(time / 1ms);
-  srt_checked(srt_setsockflag(socket, option, &ms, sizeof ms));
+  set_number(socket, option, static_cast<int>(time / 1ms));
 }
 
 void set_text(SRTSOCKET socket, SRT_SOCKOPT option, const std::string& text) {
@@ -35,6 +38,12 @@ SrtLink::SrtLink(SrtSpec spec) : spec_(std::move(spec)), reason_("it has yet to 
 }
 
 void SrtLink::configure(SRTSOCKET socket) const {
+  // The buffers hold a whole latency, which the peer may raise. This is 8 s of 170 Mbit/s, taken as it is
+  // needed.
+  constexpr int kMostPackets = 1 << 17, kPacketBytes = 1472;
+  set_number(socket, SRTO_FC, kMostPackets);
+  set_number(socket, SRTO_RCVBUF, kMostPackets * kPacketBytes);
+  set_number(socket, SRTO_SNDBUF, kMostPackets * kPacketBytes);
   set_time(socket, SRTO_LATENCY, spec_.latency);
   set_time(socket, SRTO_RCVTIMEO, kIdlePeer + spec_.latency);
   if (!spec_.stream_id.empty()) set_text(socket, SRTO_STREAMID, spec_.stream_id);

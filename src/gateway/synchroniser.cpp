@@ -1,8 +1,11 @@
 #include "gateway/synchroniser.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <numbers>
 #include <utility>
 
@@ -15,6 +18,9 @@ constexpr double kMostSlew = 0.001;  // under two cents of pitch
 constexpr int kTaps = 32;
 constexpr int kPhases = 4096;
 constexpr std::size_t kMostPictures = 256;
+
+// Stands for a sample that never came. It spoils every sum that it is part of.
+constexpr float kLacking = std::numeric_limits<float>::quiet_NaN();
 
 // A sinc under a Blackman window, for a point that far past a sample.
 const std::array<float, kTaps>& taps_for(double fraction) {
@@ -34,11 +40,16 @@ const std::array<float, kTaps>& taps_for(double fraction) {
 
 // Adds each channel's value at that position to `out`.
 void resample(const std::deque<float>& sound, double position, std::span<float> out) {
+  const auto held = static_cast<std::int64_t>(sound.size() / out.size());
+  if (position < 0 || position >= static_cast<double>(held)) {
+    std::ranges::fill(out, kLacking);
+    return;
+  }
   const double whole = std::floor(position);
   const std::int64_t from = std::llround(whole) + 1 - kTaps / 2;
-  if (from < 0 || (from + kTaps) * out.size() > sound.size()) return;
-  auto sample = sound.begin() + static_cast<std::ptrdiff_t>(from * out.size());
-  for (const float tap : taps_for(position - whole)) {
+  const std::int64_t first = std::max<std::int64_t>(from, 0), end = std::min(from + kTaps, held);
+  auto sample = sound.begin() + first * std::ssize(out);
+  for (const float tap : std::span(taps_for(position - whole)).subspan(first - from, end - first)) {
     for (float& sum : out) sum += tap * *sample++;
   }
 }
@@ -51,7 +62,9 @@ bool Synchroniser::admit(double now, double time, Arrivals& arrivals, bool leads
   const bool stray = std::abs(transit + buffer_ - delay_) > samples_in(kFarJump);
   arrivals.strays = stray ? std::min(arrivals.strays + 1, 3) : 0;
   if (!running_ || (stray && now - heard_ > samples_in(kLongestHold)) || (leads && arrivals.strays == 3)) {
+    Claims claims = std::move(claims_);
     *this = Synchroniser(channels_, buffer_);
+    claims_ = std::move(claims);
     running_ = true;
     arrivals = {};
     delay_ = wanted_delay_ = transit + buffer_;
@@ -76,6 +89,7 @@ bool Synchroniser::add_picture(double now, double time, Frame picture) {
 }
 
 bool Synchroniser::add_sound(double now, double time, TrackPlace place, std::span<const float> sound) {
+  claims_.try_emplace(place);
   Arrivals arrivals = sound_arrivals_[place];  // a copy, since a new timeline forgets them all
   const bool admitted = admit(now, time, arrivals, false);
   sound_arrivals_[place] = arrivals;
@@ -88,12 +102,26 @@ bool Synchroniser::add_sound(double now, double time, TrackPlace place, std::spa
     track.sound.clear();
     track.first = at;
   } else if (std::abs(skew - track.measured_skew) > samples_in(kSoundGap)) {
-    track.sound.resize((at - track.first) * place.count);
+    track.sound.resize((at - track.first) * place.count, kLacking);
   } else {
     track.measured_skew += (skew - track.measured_skew) / 64;
   }
   track.sound.insert(track.sound.end(), sound.begin(), sound.end());
   return true;
+}
+
+void Synchroniser::expect(Claims claims) {
+  claims_ = std::move(claims);
+  std::erase_if(tracks_, [&](const auto& each) { return !claims_.contains(each.first); });
+}
+
+std::string Synchroniser::fault_of(TrackPlace place) const {
+  const Claim& claim = claims_.at(place);
+  const auto arrivals = sound_arrivals_.find(place);
+  std::string_view fault = "has stopped, or has a gap";
+  if (arrivals != sound_arrivals_.end() && arrivals->second.strays > 0)
+    fault = "has timestamps that are far from the picture's";
+  return fmt::format("track {} {}", claim.track + 1, claim.fault.empty() ? fault : claim.fault);
 }
 
 void Synchroniser::steer(double now, double samples) {
@@ -149,8 +177,14 @@ Synchroniser::Played Synchroniser::play(double now, std::int64_t samples) {
   steer(now, length);
   if (!played.picture && tracks_.empty()) return played;
   for (const std::size_t channels : channels_) played.sound.emplace_back(samples * channels);
-  for (auto& [place, track] : tracks_)
-    play_track(place, track, time, now - delay_ - time, played.sound[place.level]);
+  for (const auto& [place, claim] : claims_) {
+    std::vector<float>& sound = played.sound[place.level];
+    const auto track = tracks_.find(place);
+    if (track != tracks_.end()) play_track(place, track->second, time, now - delay_ - time, sound);
+    if (track == tracks_.end() || std::ranges::any_of(sound, [](float each) { return std::isnan(each); }))
+      played.faults.try_emplace(place.level, fault_of(place));
+  }
+  for (const auto& [level, fault] : played.faults) played.sound[level].clear();
   std::erase_if(tracks_, [](const auto& each) { return each.second.sound.empty(); });
   return played;
 }

@@ -30,9 +30,15 @@ class Synchroniser {
   bool add_picture(double now, double time, Frame picture);
   bool add_sound(double now, double time, TrackPlace place, std::span<const float> sound);
 
+  // Replaces the places that are owed sound. Any that is then given some is owed it too.
+  void expect(Claims claims);
+
+  // A level has no sound for a frame if any is lacking that it is owed, since silence would pass for the
+  // feed's.
   struct Played {
-    Frame picture;                          // null if there has been none lately
-    std::vector<std::vector<float>> sound;  // by level; none if the whole feed has stopped
+    Frame picture;                              // null if there has been none lately
+    std::vector<std::vector<float>> sound;      // by level; none if the whole feed has stopped
+    std::map<std::size_t, std::string> faults;  // why, by each level that has none
   };
   Played play(double now, std::int64_t samples);
 
@@ -53,10 +59,12 @@ class Synchroniser {
   bool admit(double now, double time, Arrivals& arrivals, bool leads);
   void steer(double now, double samples);
   Frame pick(double middle);
+  std::string fault_of(TrackPlace place) const;
   void play_track(TrackPlace place, Track& track, double time, double slew, std::span<float> out) const;
 
   std::vector<std::size_t> channels_;
   double buffer_;
+  Claims claims_;
   bool running_ = false;
   double heard_ = 0;
   double delay_ = 0;  // now less time, of what plays

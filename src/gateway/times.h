@@ -11,6 +11,10 @@ inline constexpr Nanos kLongestHold = 1s;
 // MPEG-TS may send one stream a second before another. A timestamp this far out is of another timeline.
 inline constexpr Nanos kFarJump = 3s;
 
+// Pictures that last this long are decoded one at a time. Held back for threads, they would be far behind
+// their sound.
+inline constexpr Nanos kSlowPicture = 100ms;
+
 // Less than one lost frame of AAC, and more than encoders' timestamps wobble.
 inline constexpr Nanos kSoundGap = 15ms;
 

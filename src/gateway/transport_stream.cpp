@@ -2,18 +2,17 @@
 
 extern "C" {
 #include <libavformat/avformat.h>
+#include <libavutil/opt.h>
 #include <libswresample/swresample.h>
 }
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/tables.h"
 #include "gateway/times.h"
 
 namespace fabric::gateway {
 namespace {
-
-constexpr int kTsBytes = 188;
-constexpr std::uint8_t kTsSync = 0x47;
 
 // A stranger chooses the codec, so only these decoders are ever opened.
 constexpr AVCodecID kPictureCodecs[] = {AV_CODEC_ID_H264, AV_CODEC_ID_HEVC};
@@ -32,29 +31,40 @@ std::shared_ptr<AVIOContext> new_io(int bytes, void* owner, Transfer read, Trans
                             });
 }
 
-// The indexes of a programme's streams that have one of these codecs.
-std::vector<int> streams_with(const AVFormatContext& input, const AVProgram& programme,
-                              std::span<const AVCodecID> codecs) {
-  std::vector<int> found;
-  for (const unsigned index : std::span(programme.stream_index, programme.nb_stream_indexes)) {
-    if (std::ranges::count(codecs, input.streams[index]->codecpar->codec_id) != 0)
-      found.push_back(static_cast<int>(index));
-  }
-  return found;
+bool has_one_of(std::span<const AVCodecID> codecs, const AVStream& stream) {
+  return std::ranges::count(codecs, stream.codecpar->codec_id) != 0;
 }
 
 struct ChosenStreams {
-  int picture = -1;
-  std::vector<int> sound;
+  int programme = 0;
+  int picture = 0;         // a PID
+  std::vector<int> sound;  // the PID of every track, since one that cannot be decoded has its place too
 };
 
 // The feed's tables decide, since which packet comes first depends on when the feed was joined.
-ChosenStreams choose_streams(const AVFormatContext& input) {
+std::optional<ChosenStreams> choose_streams(const AVFormatContext& input, const Tables& tables) {
   for (const AVProgram* programme : std::span(input.programs, input.nb_programs)) {
-    if (const std::vector<int> pictures = streams_with(input, *programme, kPictureCodecs); !pictures.empty())
-      return {pictures[0], streams_with(input, *programme, kSoundCodecs)};
+    std::optional<int> picture;
+    std::vector<int> sound;
+    for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
+      const AVStream& stream = *input.streams[index];
+      if (!picture && has_one_of(kPictureCodecs, stream)) {
+        picture = stream.id;
+      } else if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ||
+                 tables.is_sound(programme->id, stream.id)) {
+        sound.push_back(stream.id);
+      }
+    }
+    if (picture) return ChosenStreams{programme->id, *picture, std::move(sound)};
   }
-  return {};
+  return std::nullopt;
+}
+
+// A mix is scaled so that it cannot clip, which is not the default for floats.
+std::shared_ptr<SwrContext> new_resampler() {
+  auto resampler = owned(swr_alloc(), swr_free);
+  av_opt_set_double(resampler.get(), "rematrix_maxval", 1, 0);
+  return resampler;
 }
 
 class FeedReader {
@@ -62,31 +72,38 @@ class FeedReader {
   FeedReader(const Receive& receive, const GatewayLevels& levels, const FeedHandlers& handlers,
              Counts& counts)
       : receive_(receive),
-        channels_(levels.channels()),
+        lineup_(levels.channels()),
         handlers_(handlers),
         counts_(counts),
         scaler_(levels.video.format, pixels_of(levels.video.format)) {}
 
   void run() {
-    for (demultiplex(); !ended_; demultiplex()) ++counts_.malformed;
+    for (demultiplex(); !ended_; demultiplex()) {
+      if (!recoded()) ++counts_.malformed;
+      tables_.forget_recoded();
+    }
   }
 
  private:
   struct Track {
     Coder decoder;
     std::int64_t next_pts = AV_NOPTS_VALUE;  // frames of sound that are sent together have one timestamp
-    std::shared_ptr<SwrContext> resampler = owned(swr_alloc(), swr_free);
-    std::size_t channels = 0;  // once it has been heard
-    std::int64_t heard = 0;    // samples
+    std::shared_ptr<SwrContext> resampler = new_resampler();
   };
+
+  // Only a demultiplexer that begins again takes up a PID's new codec.
+  bool recoded() const {
+    return chosen_ ? tables_.recoded().contains(chosen_->programme) : !tables_.recoded().empty();
+  }
 
   int read(MutableBytes out) {
     if (unread_.empty() && !ended_) {
       unread_ = Bytes(message_).first(receive_(message_));
       ended_ = unread_.empty();
       if (!ended_ && (unread_.size() % kTsBytes != 0 || unread_[0] != kTsSync)) ++counts_.malformed;
+      tables_.take(unread_);
     }
-    if (ended_) return AVERROR_EOF;
+    if (ended_ || recoded()) return AVERROR_EOF;
     const std::size_t size = std::min(out.size(), unread_.size());
     std::copy_n(unread_.begin(), size, out.begin());
     unread_ = unread_.subspan(size);
@@ -108,33 +125,58 @@ class FeedReader {
     if (avformat_open_input(&opening, "", av_find_input_format("mpegts"), nullptr) < 0) return;
     const auto input = owned(opening, avformat_close_input);
     tracks_.clear();
-    sound_heard_ = 0;
     for (const auto packet = owned(av_packet_alloc(), av_packet_free);
          av_read_frame(input.get(), packet.get()) >= 0 && !ended_; av_packet_unref(packet.get())) {
-      const AVCodecParameters& stream = *input->streams[packet->stream_index]->codecpar;
-      chosen_ = choose_streams(*input);
-      std::erase_if(tracks_, [&](const auto& track) {
-        return track.first != chosen_.picture && std::ranges::count(chosen_.sound, track.first) == 0;
-      });
-      try {
-        if (packet->stream_index == chosen_.picture) {
-          take(stream, *packet, &FeedReader::take_picture);
-        } else if (std::ranges::count(chosen_.sound, packet->stream_index) != 0) {
-          if (!channels_.empty()) take(stream, *packet, &FeedReader::take_sound);
-        } else if ((stream.codec_type == AVMEDIA_TYPE_VIDEO && chosen_.picture < 0) ||
-                   (stream.codec_type == AVMEDIA_TYPE_AUDIO && chosen_.sound.empty())) {
-          ++counts_.malformed;
-        }
-      } catch (const std::runtime_error& error) {
-        if (!std::exchange(complained_, true)) spdlog::warn("{}", error.what());
-        ++counts_.malformed;
+      const AVStream& stream = *input->streams[packet->stream_index];
+      chosen_ = choose_streams(*input, tables_);
+      if (!chosen_) {
+        const AVMediaType type = stream.codecpar->codec_type;
+        if (type == AVMEDIA_TYPE_VIDEO || type == AVMEDIA_TYPE_AUDIO) ++counts_.malformed;
+        continue;
       }
+      lineup_.list(chosen_->sound);
+      std::erase_if(tracks_, [&](const auto& track) {
+        return track.first != chosen_->picture && !is_sound(track.first);
+      });
+      take_packet(stream, *packet);
+      if (Claims claims = lineup_.claims(); claims != claims_)
+        handlers_.claims(*(claims_ = std::move(claims)));
     }
   }
 
-  void take(const AVCodecParameters& stream, const AVPacket& packet, void (FeedReader::*use)(int, AVFrame&)) {
-    Track& track = tracks_[packet.stream_index];
-    if (!track.decoder) track.decoder = open_decoder(stream.codec_id, &stream);
+  bool is_sound(int pid) const { return std::ranges::count(chosen_->sound, pid) != 0; }
+
+  void take_packet(const AVStream& stream, const AVPacket& packet) try {
+    if (stream.id == chosen_->picture) {
+      take(stream, packet, &FeedReader::take_picture);
+    } else if (is_sound(stream.id) && has_one_of(kSoundCodecs, stream)) {
+      take(stream, packet, &FeedReader::take_sound);
+    } else if (is_sound(stream.id)) {
+      const bool named = stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+      lineup_.set_fault(stream.id,
+                        fmt::format("is {}, which it does not decode",
+                                    named ? avcodec_get_name(stream.codecpar->codec_id) : "of a codec"));
+    }
+  } catch (const std::runtime_error& error) {
+    if (is_sound(stream.id)) lineup_.set_fault(stream.id, "cannot be decoded");
+    if (!std::exchange(complained_, true)) spdlog::warn("{}", error.what());
+    ++counts_.malformed;
+  }
+
+  // Its threads can change only at a key frame, since a new decoder knows no earlier picture.
+  static void suit_decoder(Coder& decoder, const AVStream& stream, const AVPacket& packet) {
+    const AVCodecParameters& coding = *stream.codecpar;
+    const bool slow = packet.duration >= kSlowPicture * kVideoClockRate / 1s;
+    const int threading = slow ? FF_THREAD_SLICE : FF_THREAD_FRAME | FF_THREAD_SLICE;
+    const bool key_picture = coding.codec_type == AVMEDIA_TYPE_VIDEO && (packet.flags & AV_PKT_FLAG_KEY) != 0;
+    if (!decoder || decoder->codec->id != coding.codec_id ||
+        (key_picture && decoder->thread_type != threading))
+      decoder = open_decoder(coding.codec_id, &coding, threading);
+  }
+
+  void take(const AVStream& stream, const AVPacket& packet, void (FeedReader::*use)(int, AVFrame&)) {
+    Track& track = tracks_[stream.id];
+    suit_decoder(track.decoder, stream, packet);
     if (packet.size == 0) return;
     if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) ++counts_.malformed;
     decode(*track.decoder, packet, [&](const Frame& frame) {
@@ -146,47 +188,37 @@ class FeedReader {
       constexpr std::int64_t kHalfWrap = std::int64_t{1} << 32;  // timestamps have 33 bits, and wrap daily
       ticks_ += ((frame->pts - ticks_ + kHalfWrap) & (2 * kHalfWrap - 1)) - kHalfWrap;
       frame->pts = scale_floor(ticks_, kSampleRate, kVideoClockRate);
-      (this->*use)(packet.stream_index, *frame);
+      (this->*use)(stream.id, *frame);
     });
   }
 
-  void take_picture(int /*stream*/, AVFrame& picture) {
+  void take_picture(int /*pid*/, AVFrame& picture) {
     scaler_.convert(
         picture, [&](const Frame& scaled) { handlers_.picture(static_cast<double>(scaled->pts), scaled); });
   }
 
-  // A track that is listed and never sent is at last taken for stereo, so that those after it play.
-  std::optional<TrackPlace> place_of(int stream) {
-    std::vector<std::size_t> tracks;
-    for (const int each : chosen_.sound) {
-      const std::size_t channels = tracks_[each].channels;
-      tracks.push_back(channels == 0 && sound_heard_ > samples_in(kFarJump) ? 2 : channels);
-    }
-    const std::vector<TrackPlace> places = place_tracks(tracks, channels_);
-    const std::size_t at = std::ranges::find(chosen_.sound, stream) - chosen_.sound.begin();
-    return at < places.size() ? std::optional(places[at]) : std::nullopt;
-  }
-
-  // Surround is mixed down for one or two channels, which would otherwise lose the speech.
-  void take_sound(int stream, AVFrame& sound) {
-    Track& track = tracks_[stream];
-    track.channels = sound.ch_layout.nb_channels;
-    sound_heard_ = std::max(sound_heard_, track.heard += sound.nb_samples);
-    const std::optional<TrackPlace> place = place_of(stream);
+  // Surround is mixed down for one or two channels, which would otherwise lose the speech. SMPTE 302M is not:
+  // its channels need have nothing to do with each other.
+  void take_sound(int pid, AVFrame& sound) {
+    const Track& track = tracks_[pid];
+    const std::size_t sent = sound.ch_layout.nb_channels;
+    const std::optional<TrackPlace> place = lineup_.hear(pid, sent);
     if (!place) return;
     SwrContext* resampler = track.resampler.get();
     const Frame out = new_frame();
     out->format = AV_SAMPLE_FMT_FLT;
     out->sample_rate = kSampleRate;
-    if (place->count <= 2 && track.channels > place->count) {
+    if (place->count <= 2 && sent > place->count && track.decoder->codec_id != AV_CODEC_ID_S302M) {
       av_channel_layout_default(&out->ch_layout, static_cast<int>(place->count));
     } else {
       av_channel_layout_copy(&out->ch_layout, &sound.ch_layout);
     }
-    const std::int64_t held = swr_is_initialized(resampler) != 0 ? swr_get_delay(resampler, kSampleRate) : 0;
-    const int result = swr_convert_frame(resampler, out.get(), &sound);
-    if (result < 0) swr_close(resampler);  // it takes its settings from the next frame
-    av_checked(result, "cannot resample");
+    std::int64_t held = swr_is_initialized(resampler) != 0 ? swr_get_delay(resampler, kSampleRate) : 0;
+    if (swr_convert_frame(resampler, out.get(), &sound) < 0) {
+      swr_close(resampler);  // so that it takes its settings from this frame
+      held = 0;
+      av_checked(swr_convert_frame(resampler, out.get(), &sound), "cannot resample");
+    }
     const std::size_t channels = out->ch_layout.nb_channels;
     handlers_.sound(static_cast<double>(sound.pts - held), *place,
                     with_channels({reinterpret_cast<const float*>(out->data[0]), out->nb_samples * channels},
@@ -194,13 +226,14 @@ class FeedReader {
   }
 
   const Receive& receive_;
-  std::vector<std::size_t> channels_;
+  Lineup lineup_;
   const FeedHandlers& handlers_;
   Counts& counts_;
   Scaler scaler_;
-  ChosenStreams chosen_;
-  std::map<int, Track> tracks_;   // by stream
-  std::int64_t sound_heard_ = 0;  // of the track that has had most
+  Tables tables_;
+  std::optional<ChosenStreams> chosen_;
+  std::optional<Claims> claims_;  // as last told
+  std::map<int, Track> tracks_;   // by PID
   std::array<std::uint8_t, 1500> message_{};
   Bytes unread_;
   bool ended_ = false;

@@ -23,7 +23,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (place.first + place.count > levels.channels().at(place.level) || samples.size() % place.count != 0)
       std::abort();
   };
+  const auto claims = [&](const gateway::Claims& all) {
+    for (const auto& [place, claim] : all) {
+      if (place.first + place.count > levels.channels().at(place.level)) std::abort();
+    }
+  };
   gateway::Counts counts;
-  gateway::read_feed(receive, levels, {picture, sound}, counts);
+  gateway::read_feed(receive, levels, {picture, sound, claims}, counts);
   return 0;
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "gateway/codecs.h"
@@ -124,6 +125,43 @@ TEST(Tracks, FillTheLevelsInOrder) {
       {{2, 0, 2}, {16}, {{0, 0, 2}}},
   };
   for (const Row& row : rows) EXPECT_EQ(place_tracks(row.tracks, row.levels), row.places) << &row - rows;
+}
+
+TEST(Lineup, ATrackThatIsAddedOrWidensMovesNoOther) {
+  Lineup lineup({8, 2, 2});
+  lineup.list(std::array{1, 2});
+  EXPECT_EQ(lineup.hear(1, 2), (TrackPlace{0, 0, 8}));
+  EXPECT_EQ(lineup.hear(2, 2), (TrackPlace{1, 0, 2}));
+  lineup.list(std::array{3, 1, 2, 4});
+  EXPECT_EQ(lineup.hear(3, 2), (TrackPlace{2, 0, 2}));
+  EXPECT_EQ(lineup.hear(2, 2), (TrackPlace{1, 0, 2}));
+
+  Lineup shared({8});
+  shared.list(std::array{1, 2});
+  EXPECT_EQ(shared.hear(1, 2), (TrackPlace{0, 0, 2}));
+  EXPECT_EQ(shared.hear(1, 6), (TrackPlace{0, 0, 2}));
+  EXPECT_EQ(shared.hear(2, 2), (TrackPlace{0, 2, 2}));
+}
+
+TEST(Lineup, ANewPidStandsInOnlyAtTheSamePointOfTheList) {
+  Lineup lineup({2, 2, 2});
+  lineup.list(std::array{1, 2});
+  lineup.list(std::array{2, 3});
+  EXPECT_EQ(lineup.hear(3, 2), (TrackPlace{2, 0, 2}));
+  lineup.list(std::array{4, 2, 3});
+  EXPECT_EQ(lineup.hear(4, 2), (TrackPlace{0, 0, 2}));
+}
+
+TEST(Lineup, LevelsWaitForATrackWhoseWidthDecidesTheirPlaces) {
+  Lineup lineup({2, 8, 2});
+  lineup.list(std::array{1, 2, 3, 4});
+  lineup.hear(1, 2);
+  EXPECT_EQ(lineup.hear(3, 2), std::nullopt);
+  std::map<std::size_t, std::size_t> blamed;
+  for (const auto& [place, claim] : lineup.claims()) blamed[place.level] = claim.track;
+  EXPECT_EQ(blamed, (std::map<std::size_t, std::size_t>{{0, 0}, {1, 1}, {2, 1}}));
+  lineup.hear(2, 6);
+  EXPECT_EQ(lineup.hear(3, 2), (TrackPlace{1, 6, 2}));
 }
 
 }  // namespace

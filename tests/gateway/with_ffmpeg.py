@@ -226,6 +226,20 @@ class WithFfmpeg(unittest.TestCase):
         os.kill(self.await_status("convert", status="live")["pid"], signal.SIGKILL)
         self.await_status("convert", status="stale", reason='its node "n" has no word from it')
 
+    def test_a_track_that_it_cannot_decode_is_marked_and_named(self) -> None:
+        self.start(inward=dict(listen=self.way_in, source="guest"))
+        self.await_status("inward", reason="nobody has called")
+        self.ffmpeg(f"{SIGNAL} -c:a eac3 -c:v libx264 -preset ultrafast -f mpegts srt://127.0.0.1:{self.way_in}")
+        reason = "audio is marked, since track 1 is eac3, which it does not decode"
+        self.await_status("inward", status="waiting", reason=reason)
+        wait_until(lambda: f'gateway="inward",reason="{reason}"}} 1' in self.plant.get("/metrics"), "metrics name it")
+
+        def only_sound_is_marked() -> bool:
+            why = self.plant.fabric("why", "a").stdout
+            return all(words in why for words in ('"a" is marked', "\n  audio: ", reason)) and "\n  video: " not in why
+
+        wait_until(only_sound_is_marked, "why names it, and the picture plays")
+
     def test_status_gives_the_loss_of_the_path_each_way(self) -> None:
         self.start(inward=dict(listen=self.way_in, source="guest", latency="1s"),
                    outward=dict(destination="a", listen=self.way_out))

@@ -76,6 +76,11 @@ void write_gateways(Exposition& out, const StatusSnapshot& status) {
   for (const GatewayReport& report : reports)
     out.sample(1, fmt::format(",gateway={},status=\"{}\"", quote(report.name()),
                               diagnosis::kGatewayWords[report.status()]));
+  out.begin("gateway_trouble", "gauge");
+  for (const GatewayReport& report : reports) {
+    if (!report.reason().empty())
+      out.sample(1, fmt::format(",gateway={},reason={}", quote(report.name()), quote(report.reason())));
+  }
   // What is not known has no sample, since zero would be a good figure.
   std::erase_if(reports, [](const GatewayReport& report) { return report.status() == GatewayReport::STALE; });
   for (const auto& [name, count] : kGatewayCounts) each(name, count);

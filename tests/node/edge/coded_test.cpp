@@ -286,6 +286,18 @@ TEST(CodedInput, KnownIssueTakesAPictureOfManySmallSlices) {
   EXPECT_EQ(rig.played.size(), 20);
 }
 
+TEST(CodedInput, KnownIssueTakesAMarkerOnEachSlice) {
+  const test::KnownIssue issue("rig.played");
+  Rig rig(kH264);
+  for (int number = 0; number < 20; ++number) {
+    Packets packets = rig.stamp(h264_payloads(rig.frame(number)));
+    packets.push_back(rig.stamp({{0x65, 0x4E}}).front());
+    rig.deliver(packets);
+  }
+  rig.drain();
+  EXPECT_EQ(rig.played.size(), 20);
+}
+
 TEST(CodedInput, APictureOfAnotherSizeIsNamed) {
   for (const char* keys : {kH264, kXs}) {
     Rig rig(keys);
