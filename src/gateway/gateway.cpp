@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <ranges>
 #include <thread>
 
 #include "gateway/times.h"
@@ -46,8 +45,9 @@ void start_receiving(std::shared_ptr<runtime::UdpSocket> socket, std::uint8_t pa
 // Only the first few, since a node's report must stay small.
 std::string describe(const std::map<std::string, std::string>& sound_faults) {
   std::string text;
-  for (const auto& [level, fault] : sound_faults | std::views::take(3))
-    text += fmt::format("{}{} is marked, since {}", text.empty() ? "" : "; ", level, fault);
+  for (int room = 3; const auto& [level, fault] : sound_faults) {
+    if (room-- > 0) text += fmt::format("{}{} is marked, since {}", text.empty() ? "" : "; ", level, fault);
+  }
   return text;
 }
 

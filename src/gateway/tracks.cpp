@@ -45,6 +45,8 @@ void Lineup::list(std::span<const int> pids) {
     next = at + 1;
   }
   widths_.resize(tracks_.size());
+  // A new track can make the place of an unheard one depend on its width. Nothing has played there yet.
+  while (!places_.empty() && widths_[places_.size() - 1] == 0) places_.pop_back();
   places_ = place_tracks(widths_, levels_, places_);
 }
 

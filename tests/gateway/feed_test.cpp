@@ -10,7 +10,6 @@ extern "C" {
 #include <complex>
 #include <cstdio>
 #include <numbers>
-#include <ranges>
 
 #include "gateway/tables.h"
 #include "gateway/transport_stream.h"
@@ -224,7 +223,7 @@ TEST(Feed, KnownIssueAShortStepOfTimestampsCostsFewPictures) {
   const test::KnownIssue issue("pictures are missing");
   const Feed feed(make({}) + make({.start = 6.5}), {});
   ASSERT_TRUE(feed.at(3).picture);
-  EXPECT_LE(std::ranges::count(feed.frames | std::views::drop(75), nullptr, &Synchroniser::Played::picture),
+  EXPECT_LE(std::ranges::count(std::span(feed.frames).subspan(75), nullptr, &Synchroniser::Played::picture),
             5)
       << "pictures are missing";
 }

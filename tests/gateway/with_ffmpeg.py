@@ -229,14 +229,17 @@ class WithFfmpeg(unittest.TestCase):
     def test_a_track_that_it_cannot_decode_is_marked_and_named(self) -> None:
         self.start(inward=dict(listen=self.way_in, source="guest"))
         self.await_status("inward", reason="nobody has called")
-        self.ffmpeg(f"{SIGNAL} -c:a eac3 -c:v libx264 -preset ultrafast -f mpegts srt://127.0.0.1:{self.way_in}")
+        self.ffmpeg(f"{SIGNAL} -c:a eac3 -c:v libx264 -preset ultrafast "
+                    f"-f mpegts srt://127.0.0.1:{self.way_in}")
         reason = "audio is marked, since track 1 is eac3, which it does not decode"
         self.await_status("inward", status="waiting", reason=reason)
-        wait_until(lambda: f'gateway="inward",reason="{reason}"}} 1' in self.plant.get("/metrics"), "metrics name it")
+        wait_until(lambda: f'gateway="inward",reason="{reason}"}} 1' in self.plant.get("/metrics"),
+                   "metrics name it")
 
         def only_sound_is_marked() -> bool:
             why = self.plant.fabric("why", "a").stdout
-            return all(words in why for words in ('"a" is marked', "\n  audio: ", reason)) and "\n  video: " not in why
+            marked = re.findall(r"^  (video|audio)\b", why.split("Around that time")[0], re.MULTILINE)
+            return '"a" is marked' in why and reason in why and marked == ["audio"]
 
         wait_until(only_sound_is_marked, "why names it, and the picture plays")
 

@@ -5,6 +5,7 @@
 #include "panels/tally_screen.h"
 #include "panels/tsl.h"
 #include "panels/videohub.h"
+#include "tests/known_issue.h"
 #include "tests/panels/hex.h"
 #include "tests/registry/core/rig.h"
 
@@ -171,6 +172,14 @@ TEST_F(Gallery, AVideohubBlockIsTakenWholeOrNotAtAll) {
   EXPECT_EQ(session.outbox.bytes, "NAK\n\nNAK\n\nACK\n\nACK\n\n");
   ASSERT_EQ(session.outbox.orders.size(), 1);
   EXPECT_EQ(session.outbox.orders[0].connects.size(), 2);
+}
+
+TEST_F(Gallery, KnownIssueAVideohubTableCanBeSentBack) {
+  const test::KnownIssue issue("NAK");
+  panels::VideohubSession session(*matrix, counts, "here");
+  session.outbox.bytes.clear();
+  session.read({}, "VIDEO OUTPUT ROUTING:\n3 0\n4 -1\n\n");
+  EXPECT_THAT(session.outbox.bytes, testing::StartsWith("ACK"));
 }
 
 TEST_F(Gallery, ADisplayFollowsItsSourceAndGoesDarkWithItsNode) {

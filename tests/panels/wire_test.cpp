@@ -64,6 +64,11 @@ TEST(Tsl, UndoesDoublingOnAStream) {
               testing::Optional(ElementsAre(tsl::Display{0, 0x02FE, {0x10}})));
 }
 
+TEST(Tsl, KnownIssueReadsADatagramThatIsFramedAsForAStream) {
+  const test::KnownIssue issue("tsl::parse");
+  EXPECT_TRUE(tsl::parse(unhex("fe02 0a00 00 00 0000 0500 d000 0000")));
+}
+
 // The sizes of the takes that one press of three levels becomes.
 std::vector<std::size_t> takes_of_press(Press& press, Time now, Nanos pace) {
   std::vector<std::size_t> sizes;
