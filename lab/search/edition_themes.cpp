@@ -211,6 +211,7 @@ void tell_recovery(Pen& pen, bool locks_whole_cue) {
   pen.begin("kill", at_ms(kDisksLost));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
   pen.end_after(pen.roll(100, 1000) * 1ms);
+  pen.keep_clear(restores ? 2600ms : 2800ms, kDisksLost * 1ms);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
   ask(kRecovered, left,
       fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",

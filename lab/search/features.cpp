@@ -72,6 +72,7 @@ void add_armed_salvos(Pen& pen, const Theme& theme) {
   for (int count = pen.roll(1, 3); count > 0; --count) {
     const bool is_slow = !theme.alone && pen.dice.chance(0.5);
     const std::string when = just_before(pen, story, is_slow ? 100ms : 15ms);
+    if (pen.is_kept_clear(when)) continue;
     const Nanos wait = is_slow ? slow_a_node(pen, when) : 15ms;
     add_whole_salvo(pen, when);
     if (pen.dice.chance(0.5) && std::exchange(may_interrupt, false)) interrupt(pen, wait);
@@ -83,7 +84,9 @@ void add_offset_changes(Pen& pen, int least_ms) {
   const std::size_t story = pen.turning_points.size();
   std::string when = moved(at_ms(pen.roll(0, 1500)), -kSlewNotice);
   for (int count = pen.roll(1, 3); count > 0; --count) {
-    add_offset_change(pen, when, count, least_ms);
+    // Of two changes at one moment, one is refused, and the drill could not tell which plant runs.
+    if (!pen.is_kept_clear(when) && !pen.is_near_an_apply(when))
+      add_offset_change(pen, when, count, least_ms);
     when = just_before(pen, story, pen.dice.chance(0.5) ? 50ms : 2 * kSlewNotice);
   }
 }

@@ -40,6 +40,10 @@ class Pen {
   void end_after_a_while(Nanos lingering = 0ns);
 
   std::string routes(int fewest = 1);
+  // What is asked then would go with the disks, or be undone by a restore, so no feature may be aimed there.
+  void keep_clear(Nanos from, Nanos until) { clear_.emplace_back(from, until); }
+  bool is_kept_clear(const std::string& when) const;
+  bool is_near_an_apply(const std::string& when) const;
   Nanos length() const { return prelude_ + kBusy + longest; }
   void add_salvo();
 
@@ -52,6 +56,8 @@ class Pen {
  private:
   void add_follow_up(std::string_view kind, int within_ms);
 
+  std::vector<std::pair<Nanos, Nanos>> clear_;
+  std::vector<Nanos> applies_;
   Nanos prelude_;
   std::string line_;
 };

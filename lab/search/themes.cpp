@@ -223,6 +223,7 @@ void write_old_disks(Pen& pen) {
   pen.aim_at({"role:registry"});
   pen.end();
   add_takes(1000, 1500);
+  pen.keep_clear(1900ms, 2s);
   pen.begin("kill", at_ms(2000));
   pen.add(R"(target = "role:registry", disk = "old")");
   pen.end_after(pen.roll(1, 1000) * 1ms, 2s);

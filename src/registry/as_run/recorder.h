@@ -32,6 +32,9 @@ class Recorder {
   // it knows to be committed. `era` is that of the registry's log.
   void poll(PlantTime now, bool informed, bool up_to_date, Era era);
 
+  // A node runs a later edition, so it cannot tell yet whether the log has gone back.
+  void await_node_ahead();
+
   // Gives the writer all that waits. Nothing may be called afterwards.
   void stop();
 
@@ -44,6 +47,7 @@ class Recorder {
     PlantTime through;
     SteadyTime seen;          // when that was
     PlantTime vouched;        // what is before this has been passed on to the ledger
+    PlantTime borne_out;      // by then the nodes have had time to show that the log has gone back
     bool from_birth = false;  // of the plant, as far as is known; false once that has been passed on too
     bool resumed = false;  // `vouched` is from before a restart, and the nodes have yet to bear out the log
   };

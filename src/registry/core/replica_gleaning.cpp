@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "plant/record.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/adoption.h"
 #include "registry/core/replica.h"
 
@@ -29,6 +30,7 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
                       context.evidence.age(from) <= timing::kContact &&
                       holdings_to_adopt(context, from) == nullptr;
   if (leader_.active() && reconciler_.wants_copy_of(from)) ask_holdings(from, false, 0);
+  if (of.ahead_since && context.steady() - *of.ahead_since < kTimeToGlean) recorder->await_node_ahead();
   if (!of.ahead_since && !adopts) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
