@@ -144,7 +144,7 @@ void Recorder::watch(PlantTime now, Era era) {
     watch_ = {.from = now,
               .vouched = now,
               .borne_out = now + kSettledAfter,
-              .from_birth = !ran_before_ && state_.history().ids() == 0};
+              .from_birth = std::exchange(saw_founding_, false) && state_.history().ids() == 0};
     may_lack_lines_ = true;
     rest_.reset();
     if (last_watched_) doubt_absence(steady() - *last_watched_);

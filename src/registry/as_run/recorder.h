@@ -15,7 +15,9 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
-  void note_earlier_run() { ran_before_ = true; }  // of this replica, which may have written no line
+  // The log's first entry is news to a replica that has caught up. Nothing else shows that the plant is new:
+  // an empty disk or history is also what a replica finds that joins a plant which has been playing.
+  void note_founding() { saw_founding_ = true; }
   void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
@@ -114,7 +116,7 @@ class Recorder {
   bool provisional_ = false;
   bool has_state_ = false;       // the first comes from this replica's own disk
   bool may_lack_moves_ = false;  // since a later one stood for entries
-  bool ran_before_ = false;
+  bool saw_founding_ = false;    // and has begun no watch since
   bool dropped_ = false;
 
   bool busy_ = false;

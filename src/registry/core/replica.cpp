@@ -76,7 +76,6 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     message.set_log(std::move(bytes));
     context.channel.send(to, message);
   });
-  if (context.log->synced() > 0) recorder->note_earlier_run();
   heartbeat_.add_to_report = [this](pb::Report& report) {
     add_to_report(report);
     report.set_open_for(tracker.open_for().count());

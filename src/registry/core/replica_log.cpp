@@ -25,6 +25,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     return lamps.note_change();
   }
   void_if_flawed(*entry, context.state);
+  if (context.state.revision() == 0 && context.log->serving()) recorder->note_founding();
   recorder->expect_entry(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   recorder->on_entry();
