@@ -393,6 +393,37 @@ TEST(Takes, AnOverriddenTakeExcusesOnePutBackAndNoLaterCut) {
   }
 }
 
+// As above, but "a" is withdrawn too. Its node gives it the audio on frame 70, and is put back on frame 110.
+TEST(Takes, APutBackMayRestoreAWithdrawnTakeOnlyWhileItsNodeMayStillHoldIt) {
+  struct Case {
+    std::int64_t cancel_answered = 105;
+    std::int64_t named = 70;
+    bool put_back_again = true;
+  };
+  const auto judged = [](Case run) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 15, 100);
+    stage.post("a", 8, "accepted", 30, kOne);
+    stage.post("b", 10, "accepted", 30, {{.destination = "mon1", .source = "cam3", .level = "audio"}});
+    stage.ask("DELETE", "b", 20, "accepted", 30, {{"mon1", "cam3", "cancelled"}});
+    stage.ask("DELETE", "a", run.cancel_answered, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.record("GET", std::string(kListPutBacks), "", 200, 200, R"([{"id": "back-1"}, {"id": "back-2"}])");
+    stage.ask("GET", "back-1", 200, "accepted", run.named, {{"mon1"}});
+    stage.ask("GET", "back-2", 200, "accepted", 110, {{"mon1"}});
+    const auto audio = [](Shot& shot) {
+      if (shot.destination == "mon1" && shot.number == 30) shot.sources[1] = "cam3";
+      if (shot.destination == "mon1" && shot.number == 70) shot.sources[1] = "cam2";
+    };
+    std::vector<CutAt> cuts{{30, "mon1", "cam2"}};
+    if (run.put_back_again) cuts.push_back({110, "mon1", "cam1"});
+    return kinds(play(stage, cuts, audio));
+  };
+  EXPECT_THAT(judged({}), IsEmpty());
+  EXPECT_THAT(judged({.cancel_answered = 50}), testing::Contains("wrong_source"));
+  EXPECT_THAT(judged({.named = 69}), ElementsAre("unnamed_cut"));
+  EXPECT_THAT(judged({.put_back_again = false}), testing::Contains("withdrawn_fired"));
+}
+
 TEST(Takes, ATakeOfWhatACancelledOnePlaysChangesWhatMustBePutBack) {
   const auto judged = [](bool second_cancelled_take, const std::vector<CutAt>& cuts) {
     Stage stage;

@@ -291,6 +291,19 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
 }
 
+// A put-back names no flows, so a withdrawal that comes after it and before its frame still counts.
+TEST_F(Takes, APutBackRestoresNoTakeThatHasBeenWithdrawnByItsFrame) {
+  const Take whole = take(1, 105, {2, 3});
+  push({whole, take(2, 105, {kKeep, 5})});
+  EXPECT_EQ(play_through(105), (Route{2, 5}));
+  Take back = take(3, 110, {kKeep, kKeep});
+  back.repair = true;
+  push({whole, back});
+  EXPECT_EQ(play_through(109), (Route{2, 5}));
+  push({back});
+  EXPECT_EQ(play_through(110), (Route{0, 1}));
+}
+
 TEST_F(Takes, ARescheduledTakeLeavesALevelThatALaterOneHadToTheRepair) {
   const Take missing = take(1, 105, {2, 3});
   const Take breakaway = take(2, 106, {kKeep, 5});

@@ -238,6 +238,29 @@ TEST_F(Life, ATakeThatACutOffNodeFiredIsPutBackAndBothAreOnRecord) {
   EXPECT_THAT(as_run(records[records.end() - 1]->result.id), ElementsAre("cam2>cam1", "cam2>cam1"));
 }
 
+// The later has one level, which the earlier has lost to it.
+TEST_F(Life, APutBackGivesALevelToTheOtherSalvoOfItsFrameOnlyIfThatStands) {
+  for (const bool both : {true, false}) {
+    std::vector salvos{by("ada", {route("mon1", "cam2")}), by("ada", {route("mon1", "cam3")})};
+    salvos[1].routes[0].flows[0] = kKeepFlow;
+    const FrameNumber frame = frame_in(500ms);
+    for (SalvoRequest& each : salvos) {
+      each.frame = frame;
+      submit(each);
+    }
+    run(20ms);
+    cut_off("out1");
+    cancel(salvos[1].id);
+    if (both) cancel(salvos[0].id);
+    run(1s);
+    ASSERT_EQ(playing("mon1"), "cam2 cam3");
+    tap = {};
+    std::set<std::string> played;
+    for (int look = 0; look < 400; ++look, run(5ms)) played.insert(playing("mon1"));
+    EXPECT_THAT(played, testing::UnorderedElementsAre("cam2 cam3", both ? "cam1 cam1" : "cam2 cam2"));
+  }
+}
+
 TEST_F(Life, UndoGoesBackToWhatPlayedHoweverSoonItIsAsked) {
   for (const Nanos wait : {0ms, 20ms, 60ms, 150ms, 1000ms}) {
     lose("cam3");
