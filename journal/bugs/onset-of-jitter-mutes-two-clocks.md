@@ -8,8 +8,8 @@ Found by the seeded search (881200001123). 0.8.0 has it too. Nothing plays out o
 mostly for a run of unexplained crossings or for a blip within what it took for a reroute. A slip was testified too, so playout suspected the venue's clocks, and wanted a firm confirmation.
 For about a link offset it had none. A real step in that noise would have to be muted, and nothing yet tells the two apart so soon.
 
-**Wrong guesses.** That the seed's two reroutes or its clock step had a part: the jitter alone fails 37 of 100 seeds, and 39 on 0.8.0. That it had become more common, since 30 of the first 60 seeds failed against 12 on 0.8.0:
-of the next 100, on a slightly later commit, 40 failed against 44.
+**Wrong guesses.** That the seed's two reroutes or its clock step had a part: the jitter alone fails 37 of 100 seeds, and 39 on 0.8.0. With all its faults the drill fails 30 of seeds 1 to 60 against 12 on 0.8.0,
+which looked like a regression. But of the next 100 it fails 40 against 44.
 
 **Not fixed.** It would take another rule in the step detector, and the result is a marked mute.
 
