@@ -10,6 +10,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
+constexpr std::size_t kHeaders = 104;  // of a JPEG XS segment
+
 Bytes bytes_of(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
@@ -40,7 +42,6 @@ std::optional<Reading> decode_h264(std::string_view frame) {
 }
 
 std::optional<Reading> decode_segment(std::string_view segment) {
-  constexpr std::size_t kHeaders = 104;
   if (segment.size() < kHeaders + 4 + 2 || !segment.ends_with("\xFF\x11")) return std::nullopt;
   const Bytes bytes = bytes_of(segment);
   boost::crc_32_type headers;
@@ -58,7 +59,13 @@ std::optional<Reading> decode_coded(Bytes bytes, const Format& format) {
   if (format.codec == Codec::h264) return decode_h264(frame);
   if (!format.interlaced) return decode_segment(frame);
   const std::string_view field = frame.substr(0, frame.size() / 2);
-  return frame.substr(field.size()) == field ? decode_segment(field) : std::nullopt;
+  const std::string_view other = frame.substr(field.size());
+  const auto first = decode_segment(field);
+  const auto second = decode_segment(other);
+  const bool is_twin = first && second && other.size() == field.size() &&
+                       other.starts_with(field.substr(0, kHeaders)) && second->identity == first->identity &&
+                       second->position == first->position && second->captured == TrueTime{};
+  return is_twin ? first : std::nullopt;
 }
 
 }  // namespace fabric::lab

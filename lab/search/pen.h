@@ -40,7 +40,7 @@ class Pen {
   void end_after_a_while(Nanos lingering = 0ns);
 
   std::string routes(int fewest = 1);
-  // What is asked then would go with the disks, or be undone by a restore, so no feature may be aimed there.
+  // What is asked then would go with the disks, or race a restore, so no feature may be aimed there.
   void keep_clear(Nanos from, Nanos until) { clear_.emplace_back(from, until); }
   bool is_kept_clear(const std::string& when) const;
   bool is_near_an_apply(const std::string& when) const;

@@ -95,7 +95,9 @@ class Author : Pen {
       add_lone_failure();
     } else {
       for (int count = roll(1, 4); count > 0; --count) add_fault();
-      if (dice.chance(0.25)) add_bad_disk();
+      // Beside that theme's own bad disks, it could leave no copy of an entry.
+      const bool may_spoil_disk = theme_.name != "bad-disks" || seed_ < kFirstMappedSeed;
+      if (dice.chance(0.25) && may_spoil_disk) add_bad_disk();
       if (dice.chance(0.25)) {
         add_clock_fault();
       } else if (dice.chance(0.2)) {

@@ -280,17 +280,21 @@ void Follower::cross_check(LocalTime now, const Offer& chosen) {
 
 void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool tenure_live) {
   // A root's time is exact by definition, so one that has only guessed it would carry the others off.
-  const bool guessing = trusted_ && flywheel_.line().error - timescale_.error_of_length > to_double(kGuess);
-  const Nanos own_turn = turn(ranking_.as_root(self_)) + (guessing ? turn(kLastTurn) + kTurn : 0ms);
+  const auto guesses = [&](double error) { return trusted_ && error > to_double(kGuess); };
+  const Nanos by_rank = turn(ranking_.as_root(self_));
   if (tenure_live) {
     waiting_.reset();
     // Stamps bridge one change of tenure at a time, so each tenure but the first is left to spread.
     const Nanos settle = timescale_.tenure.began == timescale_.tenure.founded ? 0s : 2s;
     const bool more_central =
         !timescale_.tenure.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.tenure.root);
-    if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_tenure(now, -1);
+    const bool guessing = guesses(flywheel_.line().error - timescale_.error_of_length);
+    if (more_central && !guessing && now - joined_ >= settle + by_rank) begin_tenure(now, -1);
     return;
   }
+  // The links' lengths count here: a root from across a long one would widen the bounds of every clock that
+  // was beside the last.
+  const Nanos own_turn = by_rank + (guesses(flywheel_.line().error) ? turn(kLastTurn) + kTurn : 0ms);
   // A neighbour that still has the time will make a better root, or soon offer one.
   const auto has_time = [now](const Neighbour& neighbour) { return neighbour.has_time(now); };
   if (!waiting_ || (!trusted_ && std::ranges::any_of(neighbours, has_time))) waiting_ = now;

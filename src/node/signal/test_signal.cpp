@@ -81,7 +81,11 @@ TestSignal::TestSignal(const Plant& plant, FlowId flow)
 }
 
 std::size_t TestSignal::picture(FrameNumber frame, TrueTime captured, MutableBytes out) {
-  const auto write = [&](MutableBytes block) { write_block(identity_, frame.value, captured, block); };
+  // A second field has no capture time. In a hand-over it may come from another process than the first, whose
+  // time differs by a hair.
+  const auto write = [&](MutableBytes block) {
+    write_block(identity_, frame.value, std::exchange(captured, {}), block);
+  };
   if (coded_) return coded_->write(frame, scramble(scramble(frame.value) + identity_), write, out);
   write(out);
   return out.size();

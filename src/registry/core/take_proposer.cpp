@@ -35,6 +35,20 @@ void add_setting(const Plant& plant, const SalvoRequest& request, const SalvoRes
     *entry.add_settings() = std::move(added);
 }
 
+// A take for an estranged node is rejected. If it is a resend of one that the node holds, the log must have
+// the node's copy first, which answers it.
+bool awaits_copy(const Context& context, const SalvoRequest& request) {
+  if (!nodes_are_estranged(context)) return false;
+  const SalvoKey key = digest(request.id);
+  return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
+    if (route.destination >= context.plant.destinations.size()) return false;
+    const ProcessId node = context.plant.destinations[route.destination].node;
+    if (!context.is_estranged(node)) return false;
+    const Gleanings::Of& of = context.gleanings.of(node);
+    return !of.is_current() || std::ranges::count(of.holdings->salvos(), key, &pb::Heading::key) != 0;
+  });
+}
+
 }  // namespace
 
 std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos waited, const Claims& ahead) {
@@ -45,6 +59,7 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   if (ahead.block(*forwarded.request, forwarded.via)) return wait(entry);
   if (awaits_reports(forwarded)) return wait(node);
   if (waited < timing::kOrderPatience && is_out_of_order(*forwarded.request)) return wait(node);
+  if (waited < timing::kContact && awaits_copy(context_, *forwarded.request)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
