@@ -15,7 +15,11 @@ Nanos lean_of(Nanos doubt) { return doubt <= 4ms ? 0ns : std::min<Nanos>(2 * (do
 bool hides_delay(const Link& link) { return link.injected.hidden_delay > 0ns; }
 
 // What crossing the link adds to a clock's doubt. Only a hidden delay excuses anything.
-Nanos doubt_across(const Link& link) { return hides_delay(link) ? link.max_asymmetry / 2 : 0ns; }
+Nanos doubt_across(const Link& link) {
+  if (!hides_delay(link)) return 0ns;
+  const Nanos half = link.max_asymmetry / 2;
+  return link.asymmetry_stated ? half : std::min(half, link.injected.hidden_delay);
+}
 
 // Each process's doubt, beyond the widest bound that is stated for a host clock.
 std::vector<Nanos> doubts(const Plant& plant) {

@@ -218,6 +218,10 @@ std::optional<Reading> Inspector::decode(const Frame& frame, std::size_t level, 
   return state.samples.decode(bytes, state.unit_bytes, frame.first_sample);
 }
 
+bool Inspector::is_mapped(std::size_t level, const SlotLevel& label) const {
+  return label.first_channel != 0 || levels_[level].picks || levels_[level].replaced != 0;
+}
+
 // The label says whose channels these are, and every byte must bear it out.
 std::optional<Reading> Inspector::decode_map(const Frame& frame, std::size_t level, const SlotLevel& label,
                                              Bytes bytes) const {
@@ -226,7 +230,9 @@ std::optional<Reading> Inspector::decode_map(const Frame& frame, std::size_t lev
   for (std::uint32_t place = 0; place < flows.size(); ++place) {
     const auto sound = map_of(plant_.flows[flows[place]].format, destination_.levels[level],
                               labelled_channels(label), levels_[level].replaced);
-    if (!sound) continue;
+    // Sound that is passed on as it came gets no second reading, since this one may skip a capture time.
+    if (!sound || (!is_mapped(level, label) && sound->flow.sample_bytes == sound->level.sample_bytes))
+      continue;
     if (auto reading = decode_mapped(bytes, *sound, label.source << 8 | place, frame.first_sample))
       return reading;
   }
@@ -246,8 +252,7 @@ bool Inspector::recognise(LevelState& level, std::uint32_t identity) const {
 
 void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
   LevelState& state = levels_[level];
-  const bool mapped = label.first_channel != 0 || state.picks || state.replaced != 0;
-  auto reading = mapped ? std::nullopt : decode(frame, level, bytes);
+  auto reading = is_mapped(level, label) ? std::nullopt : decode(frame, level, bytes);
   if (!reading) reading = decode_map(frame, level, label, bytes);
   if (!reading || !recognise(state, reading->identity)) {
     route_[level] = labelled_flow(level, label);

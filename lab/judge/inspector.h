@@ -55,6 +55,7 @@ class Inspector {
   void inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   void inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   std::optional<Reading> decode(const Frame& frame, std::size_t level, Bytes bytes);
+  bool is_mapped(std::size_t level, const SlotLevel& label) const;
   std::optional<Reading> decode_map(const Frame& frame, std::size_t level, const SlotLevel& label,
                                     Bytes bytes) const;
   void inspect_inserts(Frame& frame, Bytes slot);

@@ -40,6 +40,7 @@ TEST(AsBuilt, AClockLeansByWhatIsHiddenBeyondAStatedDelayBetweenItAndTheRoot) {
 TEST(AsBuilt, AStatedAsymmetryHoldsOnlyIfTheLinkIsNoLongerThanStated) {
   EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "1ms")"), 0ms);
   EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", latency = "20ms", max_asymmetry = "1ms")"), 10500us);
+  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", delay = "1ms", max_asymmetry = "20ms")"), 30ms);
 }
 
 TEST(AsBuilt, ALinkThatHidesNothingExcusesNothing) {

@@ -117,10 +117,10 @@ class OnAir(WithFile):
         self.addCleanup(done.set)
 
         def finish(via: str) -> None:
-            wait_until(lambda: len(runs) > 5, "six takes have been made")
             done.set()
             thread.join()
             self.assertEqual([run.stdout + run.stderr for run in runs if run.returncode != 0], [])
+            self.assertGreater(len(runs), 5)
             for number in range(len(runs)):
                 salvo = json.load(self.open(via, f"/api/v1/salvos/take-{number}"))
                 self.assertEqual(salvo["outcome"], "accepted")
