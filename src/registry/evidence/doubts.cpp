@@ -6,8 +6,6 @@
 namespace fabric::registry {
 namespace {
 
-// A fetch needs a few packets in turn to cross, so from here on it fails more often than margins aim at.
-constexpr double kDoubtfulLoss = kChanceOfMissing / 2;
 constexpr Nanos kDoubtfulReport = 15ms;  // later than the last few: more than a big salvo holds a replica up
 constexpr Nanos kTimeToCountLoss = 300ms;  // seven hellos
 

@@ -8,8 +8,12 @@
 #include "control/steady.h"
 #include "plant/paths.h"
 #include "registry/evidence/lateness.h"
+#include "registry/evidence/margin.h"
 
 namespace fabric::registry {
+
+// A fetch needs a few packets in turn to cross, so from here on it fails more often than margins aim at.
+inline constexpr double kDoubtfulLoss = kChanceOfMissing / 2;
 
 class Doubts {
  public:

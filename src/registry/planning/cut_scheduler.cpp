@@ -6,6 +6,7 @@
 #include "plant/readiness.h"
 #include "registry/planning/head_start.h"
 #include "registry/planning/timing.h"
+#include "registry/planning/trust.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -66,8 +67,7 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
     plan.hints_by = hints_by(steps, cut);
   if (request.frame) return {};
-  // Some media does not flow until the entry is applied: that of an input which it sets or wakes.
-  plan.armable = !plan.hintless && request.settings.empty() && plan.relayable == PlantTime{};
+  plan.armable = may_be_armed(request, plan);
   if (hints) plan.forecast.set_hint_at(epoch_ns(steps.hint));
   // Media with time to spare would only blur the measure of that which has none.
   if (steps.media + steps.media_margin.safe > steps.entry) plan.forecast.set_media_at(epoch_ns(steps.media));

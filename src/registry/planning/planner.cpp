@@ -6,6 +6,7 @@
 #include "control/timing.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/spare_streams.h"
+#include "registry/planning/trust.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -142,6 +143,9 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, co
   } else {
     const bool fresh = hinted && is_fresh(*hinted);
     if (armed != nullptr && !armed->covers(plan)) armed = nullptr;
+    // Arming waits out lost packets, and takes less time over it.
+    if (armed == nullptr && (plan.flooded || !may_be_armed(request, plan)))
+      allow_for_losses(context_, request, plan);
     const std::string too_soon = frames_.name_frame(request, fresh ? hinted : std::nullopt, armed, plan);
     if (!too_soon.empty()) reject_all(request, plan, Refusal::too_late, too_soon);
   }

@@ -56,6 +56,34 @@ bool leaves_its_site(Context& context, DestinationId destination, FlowId flow) {
                              [&](const Port& port) { return processes[port.peer].site != site; });
 }
 
+// Some media does not flow until the entry is applied: that of an input which it sets or wakes.
+bool may_be_armed(const SalvoRequest& request, const Plan& plan) {
+  return !request.frame && !plan.hintless && request.settings.empty() && plan.relayable == PlantTime{};
+}
+
+// A node asks for a lost packet once the fetch should have ended, and again every half round trip, since a
+// request or its answer may be lost too. This allows for four tries. No frame has more time than its link
+// offset.
+void allow_for_losses(Context& context, const SalvoRequest& request, Plan& plan) {
+  constexpr Nanos kBetweenTries = 5ms;  // at the least
+  context.doubts.follow(context.steady(), context.transit.paths());
+  if (!context.doubts.any_link(context.steady())) return;
+  const auto loses = [&](const Port& port) {
+    return context.transit.paths().figures_in(port).loss() >= kDoubtfulLoss;
+  };
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    if (plan.result.routes[i].state != TakeState::accepted || plan.fetch[i] == 0ns) continue;
+    const DestinationId id = request.routes[i].destination;
+    Nanos longest{0};
+    for (const FlowId flow : request.routes[i].flows) {
+      if (!is_flow(flow) || std::ranges::none_of(way_of_join(context, id, flow), loses)) continue;
+      const Nanos trip = time_for(*context.reservations.admission().fetch_time(id, flow));
+      longest = std::max(longest, kBetweenTries + trip + 3 * std::max(trip / 2, kBetweenTries));
+    }
+    plan.fetch[i] += std::min(longest, context.plant.destinations[id].times().longest_from(context.time()));
+  }
+}
+
 bool trusts_forecast(Context& context, const SalvoRequest& request, const Plan& plan) {
   context.doubts.follow(context.steady(), context.transit.paths());
   if (rests_on_a_long_guess(context, request, plan)) return false;
