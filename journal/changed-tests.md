@@ -1061,3 +1061,42 @@ A model that wrote none of these read the changes from 6efe4b58 to 2e75c023. It 
 | a drill's operator resends `apply` | Sound: only with no reply and no way to a replica, for 5 s. |
 | `Ports`, `AFrameWithNoMarker...`, PTP lengths, four seeds and `takes-as-venues-move` | As strict, or stricter. |
 | temporary files of three tests; the harness follows kept ports | No assertion changed. |
+
+## The reading of the merge
+
+A model that wrote none of the changes read every test, drill and rule of the judge that 99391646 has, against the merge of a124d363. It compared the names of all three's tests.
+No test that passed at 99391646 is now an expected failure. Old forms were run only where a row says so.
+
+### Looser, and made strict again
+
+| Change | Verdict |
+|---|---|
+| `RecurringLoss.*` went with the [time to mend a fetch](time-to-mend.md) | Its drill, `salvos-on-a-lossy-plane`, is unchanged: none of 591 big salvos failed on 12 seeds. But a cue is never armed, and at 5% loss one of 72 with 150 ms of notice split. **The time is back** for salvos that cannot be armed, and `cue-on-a-lossy-plane` holds it. |
+| judge: sound that failed its check was read again as if it were mapped | That reading can skip a capture time. Now only mapped or converted sound gets it. |
+| judge: the lean across a link that is longer than stated | It excused half the stated asymmetry more than before. It is the lesser of both rules now. |
+| `EndToEnd.Replicas` and `Secrets` waited for six takes | They must again have been made during the change. Three runs of each passed. |
+
+### Still looser
+
+| Change | Verdict |
+|---|---|
+| Salvos on a lossy link that is **full** | No test held it, and [it is worse](time-to-mend.md#beside-arming): `KnownIssue.salvos-on-a-full-lossy-link`. |
+| judge: a take replaced before a forced recovery; a put-back that restores a take whose cancel is undecided | Each is one new excuse, for a drill that the old rule failed wrongly. Both keep to P1 and P2 as written, and have forgeries. |
+| judge: three new grounds for a refusal | Each follows a documented refusal, and needs its cause. |
+| a drill's operator resends `apply`; the checker's `shed no_trace` passes over an overlapping look-up | The old forms were wrong, as read above. |
+| `clock-queues` need not fail without the flywheel | It was run so, and passes. Only `queues-at-a-room` shows the need. |
+| `RestoredDevice` and its kin | An unregistered device on a new source port had to play, and is now muted. It cannot be told from the later device, which `RestoredAndMoved` now requires to be muted. The old assertion is kept for the old port. Less plays, and less is wrong. |
+| `LossyPlane.KnownIssueItIsProtectionWhile...` starts 370 ms later | The time was picked so that its premise holds. It is an expected failure that 99391646 lacks. |
+| `.ci/run` | Most real plants under ASan, and `launch` under TSan, have moved to `scripts/soak`. The release build runs everything. |
+
+### Following a documented feature, as strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `Lead`, `LargeSalvo`, `Flood`, `Life`, `SpareStreams`, `Forwarder`, `LeftStream`, `BigStreams`, `Links`, `SmallBuffers`, `RealLinks`, `LinkMeter` | They follow arming, paced backfill, shards and one-way figures, as read above. |
+| `Library.HasLimits`, `QueryLimit`, the size of a body, `Ptp`, `Sdp`, `ReadSalvo`, `cli.AsTyped` | Exact at the new limits and formats. |
+| `ReplacedDestination`, `LoggedEdition`, `UpkeepOfRings`, `Stories`, `Stored` | Only the set-up changed. |
+| judge: moving offsets, `tolerance`, compressed frames, layout 2 | Each applies only where the plant has it. `shows_old_source` is stricter. |
+| the search | Seeds below 2,000,000,000,000 draw no new theme or feature. |
+| `LateSender`, `FreshPreview`, `Drift`, `LongSchedule`, `noise-on-a-long-link`, `replant` | The stricter form, that of 99391646, stands. The tests of locks in steps and unmarked slips went with those features. |
+| `RareBursts`, and the expected failures that became ordinary | Stricter. |
