@@ -22,21 +22,28 @@ constexpr std::size_t kMostCodings = 1 << 16;  // a stranger writes the tables
 constexpr std::uint8_t kSoundTypes[] = {0x1C, 0x2D, 0x2E};
 // DVB's descriptors for AC-3, E-AC-3, DTS and AAC, its extensions for DTS-HD, AC-4 and DTS-UHD, and "AC-4".
 constexpr std::uint32_t kSoundDetails[] = {0x6A, 0x7A, 0x7B, 0x7C, 0x7F0E, 0x7F15, 0x7F21, 0x41432D34};
+// Sound that has no type of its own, such as PCM or FLAC, is listed with a language and nothing else.
+// Subtitles and teletext may have one too, but also say what they are.
+constexpr std::uint32_t kLanguage = 0x0A;
 
 int pid_at(Bytes bytes, std::size_t at) { return load_big_u16(&bytes[at]) & 0x1FFF; }
 std::size_t length_at(Bytes bytes, std::size_t at) { return load_big_u16(&bytes[at]) & 0xFFF; }
 
-// The descriptor that names a sound codec, or else the registered name of the format.
+// The descriptor that names a sound codec, or else the registered name of the format, or else a lone
+// language.
 std::uint32_t detail_of(Bytes descriptors) {
-  constexpr std::uint8_t kRegistration = 5, kExtension = 0x7F;
+  constexpr std::uint8_t kRegistration = 5, kStreamTag = 0x52, kExtension = 0x7F;
   std::uint32_t registered = 0;
+  bool has_language = false, has_more = false;
   for (Bytes rest = descriptors; rest.size() >= 2 && rest.size() >= 2U + rest[1];
        rest = rest.subspan(2 + rest[1])) {
     const std::uint32_t tag = rest[0] == kExtension && rest[1] > 0 ? kExtension << 8 | rest[2] : rest[0];
     if (std::ranges::count(kSoundDetails, tag) != 0) return tag;
     if (tag == kRegistration && rest[1] >= 4) registered = load_big_u32(&rest[2]);
+    has_language = has_language || tag == kLanguage;
+    has_more = has_more || (tag != kLanguage && tag != kStreamTag);
   }
-  return registered;
+  return has_language && !has_more ? kLanguage : registered;
 }
 
 }  // namespace
@@ -93,8 +100,9 @@ void Tables::take_map(Bytes section) {
 
 bool Tables::is_sound(int programme, int pid) const {
   const auto found = codings_.find({programme, pid});
-  return found != codings_.end() && (std::ranges::count(kSoundTypes, found->second.type) != 0 ||
-                                     std::ranges::count(kSoundDetails, found->second.detail) != 0);
+  return found != codings_.end() &&
+         (std::ranges::count(kSoundTypes, found->second.type) != 0 ||
+          std::ranges::count(kSoundDetails, found->second.detail) != 0 || found->second.detail == kLanguage);
 }
 
 }  // namespace fabric::gateway

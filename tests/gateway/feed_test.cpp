@@ -153,6 +153,8 @@ TEST(Feed, ATrackThatCannotPlayIsNamedAndKeepsItsPlace) {
   const std::pair<Stream, std::string> rows[] = {
       {make({two.tracks, "-c:a:0 eac3"}), "track 1 is eac3, which it does not decode"},
       {whole + make({two.tracks, "-c:a:0 eac3", 4}), "track 1 is eac3, which it does not decode"},
+      {make({two.tracks, "-c:a:0 pcm_s16be -metadata:s:a:0 language=eng"}),
+       "track 1 is of a codec, which it does not decode"},
       {without(whole, kFirstTrack), "track 1 is listed, but is not sent"},
       {without(whole, kFirstTrack, 1.5), "track 1 has stopped, or has a gap"},
       {whole + make({{{500, 600}}, "-streamid 1:0x102", 4}), "track 1 has left the feed's tables"}};
@@ -210,6 +212,13 @@ TEST(Feed, AesPairsAreNotMixed) {
   EXPECT_EQ(feed.heard(3), Heard{"300 400"});
 }
 
+TEST(Feed, KnownIssueSoundThatIsListedAsBareDataKeepsItsPlace) {
+  const test::KnownIssue issue("the second track has moved");
+  const Feed feed(make({{{300, 400}, {500, 600}}, "-c:a:0 pcm_s16be"}), {2, 2});
+  ASSERT_TRUE(feed.at(3).picture);
+  EXPECT_EQ(feed.heard(3)[1], "500 600") << "the second track has moved";
+}
+
 TEST(Feed, KnownIssueHevcFieldsFillTheFrame) {
   const test::KnownIssue issue("the top is black");
   const Feed feed(make({.options = "-c:v libx265 -x265-params log-level=none:pools=1:interlace=tff",
@@ -228,10 +237,13 @@ TEST(Feed, KnownIssueAShortStepOfTimestampsCostsFewPictures) {
       << "pictures are missing";
 }
 
-// A programme's map that lists private data on PID 0x101, with one DVB extension descriptor.
-std::vector<std::uint8_t> map_packet(std::uint8_t extension) {
-  std::vector<std::uint8_t> packet{kTsSync, 0x50, 0,    0x10, 0, 2,    0xB0, 21,   0, 1,    0xC1, 0,        0,
-                                   0xE1,    0,    0xF0, 0,    6, 0xE1, 1,    0xF0, 3, 0x7F, 1,    extension};
+// A programme's map that lists private data on PID 0x101.
+std::vector<std::uint8_t> map_packet(std::initializer_list<std::uint8_t> descriptors) {
+  const auto size = static_cast<std::uint8_t>(descriptors.size());
+  const auto length = static_cast<std::uint8_t>(18 + size);
+  std::vector<std::uint8_t> packet{kTsSync, 0x50, 0,    0x10, 0,    2, 0xB0, length, 0, 1,    0xC1,
+                                   0,       0,    0xE1, 0,    0xF0, 0, 6,    0xE1,   1, 0xF0, size};
+  std::ranges::copy(descriptors, std::back_inserter(packet));
   const std::uint32_t crc =
       av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, &packet[5], packet.size() - 5);
   for (int shift = 0; shift < 32; shift += 8) packet.push_back(crc >> shift);
@@ -241,15 +253,23 @@ std::vector<std::uint8_t> map_packet(std::uint8_t extension) {
 
 TEST(Tables, KnowAc4ForSoundAndBelieveNoDamagedMap) {
   Tables tables;
-  for (const std::uint8_t byte : map_packet(0x15)) tables.take({&byte, 1});
+  for (const std::uint8_t byte : map_packet({0x7F, 1, 0x15})) tables.take({&byte, 1});
   EXPECT_TRUE(tables.is_sound(1, kFirstTrack));
-  std::vector<std::uint8_t> subtitles = map_packet(0x20), damaged = subtitles;
+  std::vector<std::uint8_t> subtitles = map_packet({0x7F, 1, 0x20}), damaged = subtitles;
   damaged[25] ^= 1;
   tables.take(damaged);
   EXPECT_THAT(tables.recoded(), testing::IsEmpty());
   tables.take(subtitles);
   EXPECT_FALSE(tables.is_sound(1, kFirstTrack));
   EXPECT_THAT(tables.recoded(), testing::ElementsAre(1));
+}
+
+TEST(Tables, ALanguageMeansSoundUnlessTheDataIsNamed) {
+  Tables tables;
+  tables.take(map_packet({0x52, 1, 7, 0x0A, 4, 'e', 'n', 'g', 0}));
+  EXPECT_TRUE(tables.is_sound(1, kFirstTrack));
+  tables.take(map_packet({0x0A, 4, 'e', 'n', 'g', 0, 0x56, 0}));  // teletext
+  EXPECT_FALSE(tables.is_sound(1, kFirstTrack));
 }
 
 }  // namespace

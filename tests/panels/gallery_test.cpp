@@ -182,6 +182,21 @@ TEST_F(Gallery, KnownIssueAVideohubTableCanBeSentBack) {
   EXPECT_THAT(session.outbox.bytes, testing::StartsWith("ACK"));
 }
 
+// A panel cannot be told `unknown`. It is sent the route as it stands, as for a refusal.
+TEST_F(Gallery, KnownIssueAPressThatLostItsQuorumDoesNotAirLater) {
+  const test::KnownIssue issue("it aired 20 s late");
+  const ProcessId leading = leader();
+  for (const ProcessId replica : plant.replicas) {
+    if (replica != leading) sim.process(replica)->stall_until(sim.now() + 20s);
+  }
+  const Answer answer = submit(leading, {.id = "panel-1", .routes = {route("mon2", "cam2")}});
+  ASSERT_EQ(answer->outcome, Outcome::unknown);
+  run(17s);
+  ASSERT_EQ(playing("mon2"), "cam1 cam1");
+  run(5s);
+  EXPECT_EQ(playing("mon2"), "cam1 cam1") << "it aired 20 s late";
+}
+
 TEST_F(Gallery, ADisplayFollowsItsSourceAndGoesDarkWithItsNode) {
   listen(leader());
   panels::TallyScreen screen(*matrix, plant.panels->outputs[0], {});
