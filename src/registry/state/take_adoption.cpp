@@ -59,7 +59,7 @@ class TakeChanges::Adoption {
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
         own_(changes.schedule_[id_]),
-        held_(decode(held)),
+        held_(at_their_instants(decode(held))),
         next_(held_) {}
 
   void apply() {
@@ -79,6 +79,23 @@ class TakeChanges::Adoption {
   }
 
  private:
+  // The link offset may have moved since the node was given its cues: see State::keep_instants. No log of a
+  // format before 5 has such a move.
+  Timeline at_their_instants(Timeline held) const {
+    const OutputTimes times = changes_.schedule_.catalog()->times_of(id_);
+    if (times.changes.empty()) return held;
+    FrameNumber last;
+    for (Take& take : held.takes) {
+      const bool waits = !take.immediate && !take.aired && take.reschedules == 0;
+      const Record* salvo = waits ? changes_.drafts_.record(take.key) : nullptr;
+      if (salvo != nullptr && salvo->result.time > now_)
+        take.frame = take.place = times.first_due(salvo->result.time);
+      last = take.place = std::max(take.place, last);  // they keep their order
+      take.frame = std::max(take.frame, take.place);
+    }
+    return held;
+  }
+
   PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
   PlantTime locked_at(const pb::Lock& lock) const { return dates_locks_ ? decode_time(lock.since()) : now_; }
 
