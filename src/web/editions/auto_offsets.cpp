@@ -8,6 +8,18 @@
 #include "web/editions/timing.h"
 
 namespace fabric::editions {
+namespace {
+
+// One that falls two editions behind can no longer read what the registry sends.
+bool is_any_behind(const StatusSnapshot& status) {
+  const Plant& plant = status.plant();
+  return std::ranges::any_of(present(plant.processes), [&](ProcessId id) {
+    return plant.processes[id].role != Role::registry && status.process(id).alive &&
+           status.contents().latest[id].edition < plant.edition.number();
+  });
+}
+
+}  // namespace
 
 std::optional<Nanos> OffsetGovernor::observe(SteadyTime now, Nanos offset, Nanos need, bool has_moved) {
   // Each move upsets whoever is timed to the output, so a small gain is not worth one.
@@ -51,7 +63,7 @@ void AutoOffsets::look(LocalTime now) {
     const auto move = std::make_shared<std::optional<Move>>();
     self->io_.aside(
         [self, move, seen = situation(self->registry_, context, status)] {
-          if (seen.status->confirmed()) *move = self->review(seen);
+          if (seen.status->confirmed() && !is_any_behind(*seen.status)) *move = self->review(seen);
         },
         [self, move](LocalTime later) {
           self->look_later(later);

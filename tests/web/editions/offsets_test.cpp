@@ -1,4 +1,5 @@
 // Link offsets that change on air, by an edit, on request, or by themselves.
+#include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
 #include "web/editions/auto_offsets.h"
 
@@ -34,6 +35,12 @@ class Offsets : public Apply {
   double offset_of(const std::string& name) { return row(name).at("link_offset_ms").to_number<double>(); }
   std::uint64_t spoiled() {
     return counter(process("out"), "frames_marked") + counter(process("out"), "frames_skipped_after_stall");
+  }
+  void keep_editions_from_out() {
+    tap = [this](ProcessId, ProcessId to, std::string_view bytes) {
+      pb::Control message;
+      return to != process("out") || !message.ParseFromString(std::string(bytes)) || !message.has_edition();
+    };
   }
   json::value cue_route() { return get("/api/v1/salvos/cue").at("routes").at(0); }
 };
@@ -102,6 +109,16 @@ TEST_F(Offsets, ANodeThatHearsLateCutsOnTheOldFrameAndThenFollows) {
   EXPECT_EQ(spoiled(), before);
 }
 
+TEST_F(Offsets, KnownIssueSoDoesOneThatCannotTakeTheChangeUp) {
+  const KnownIssue issue("it has the new frame and the old offset");
+  submit({.id = "cue", .frame = frame_in(6s), .routes = {route("pgm", "cam2")}});
+  const std::int64_t frame = cue_route().at("frame").as_int64();
+  keep_editions_from_out();
+  ASSERT_EQ(verdict(ask("pgm", "120ms")), "\"accepted\"");
+  run(8s);
+  EXPECT_EQ(cue_route().at("levels").at(0).at("frame"), frame) << "it has the new frame and the old offset";
+}
+
 TEST_F(Offsets, ALongerOneReachesFurtherAndIsNotShortenedUnderItsRoute) {
   EXPECT_EQ(await(take(leader(), "pgm", "remote")).at("rejected"), 1);
   ASSERT_EQ(verdict(ask("pgm", "100ms")), "\"accepted\"");
@@ -135,6 +152,19 @@ TEST_F(Offsets, AutoSettlesOnAnUnstatedDelayAndStays) {
   run(30s);
   EXPECT_EQ(get("/api/v1/plant").at("edition"), 1);
   EXPECT_EQ(spoiled(), before);
+}
+
+// A second edition would cut that node off from the registry.
+TEST_F(Offsets, AutoWaitsForANodeThatIsBehind) {
+  keep_editions_from_out();
+  ASSERT_EQ(apply({{"cam{1..2}", "cam{1..3}"}}), "\"accepted\"");
+  run(25s);
+  EXPECT_EQ(await(take(leader(), "mon", "cam2")).at("rejected"), 0);
+  run(1s);
+  EXPECT_EQ(shown("mon"), "live \"cam2\"");
+  tap = {};
+  run(25s);
+  EXPECT_EQ(offset_of("wall"), 95);
 }
 
 TEST(OffsetGovernor, RisesSoonFallsLateAndIgnoresABlip) {
