@@ -20,6 +20,10 @@ std::string unescaped_instance(std::string name) {
   return name;
 }
 
+void add_name(CLI::App& command, std::string& name) {
+  command.add_option("--name", name, "Its name in the plant file")->required()->transform(unescaped_instance);
+}
+
 void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("plant", options.plant_file, "The plant file")->required();
   command.add_option("--dir", options.dir, "The folder for stored routes, rings and logs")->required();
@@ -51,9 +55,7 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.footer("Example:\n  fabric " + command.get_name() +
                  " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
-  command.add_option("--name", options->name, "Its name in the plant file")
-      ->required()
-      ->transform(unescaped_instance);
+  add_name(command, options->name);
   command.add_flag("--as-kept", options->plant.as_kept,
                    "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
@@ -82,7 +84,7 @@ void add_gateway(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("gateway", "Run one gateway, for SRT or to convert a picture");
   command.footer("Example:\n  fabric gateway PLANT.toml --name NAME --dir run");
   add_plant_options(command, options->plant);
-  command.add_option("--name", options->name, "Its name in the plant file")->required();
+  add_name(command, options->name);
   command.callback([options] { become_gateway(options->plant, options->name); });
 }
 
