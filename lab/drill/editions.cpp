@@ -46,15 +46,12 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
     if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + part);
     return place;
   };
-  if (const auto after = fields.text("after")) {
-    const auto erased = fields.text("erase");
-    const std::size_t at = place_of(*after) + after->size();
-    if (erased && text.toml.compare(at, erased->size(), *erased) != 0)
-      throw std::invalid_argument("the plant file does not go on with: " + *erased);
-    erased ? text.toml.erase(at, erased->size())
-           : text.toml.insert(at, required(fields.text("insert"), "insert"));
-  } else if (const auto part = fields.text("remove")) {
-    text.toml.erase(place_of(*part), part->size());
+  const auto after = fields.text("after");
+  if (const auto erased = fields.text("erase")) {
+    const std::string lead = after.value_or("");
+    text.toml.erase(place_of(lead + *erased) + lead.size(), erased->size());
+  } else if (after) {
+    text.toml.insert(place_of(*after) + after->size(), required(fields.text("insert"), "insert"));
   } else {
     text = load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
   }

@@ -62,7 +62,7 @@ Call read_call(const Plant& plant, JsonFields& fields, Call::Kind kind) {
   call.id = kind == Call::Kind::other ? fields.text("id").value_or("") : required(fields.text("id"), "id");
   if (kind == Call::Kind::salvo) read_salvo(fields, call);
   if (kind == Call::Kind::apply) {  // Editions reads these
-    for (const auto* key : {"plant", "after", "insert", "erase", "remove"}) fields.text(key);
+    for (const auto* key : {"plant", "after", "insert", "erase"}) fields.text(key);
     fields.flag("force");
     call.expect = call.expect.value_or("accepted");
   }

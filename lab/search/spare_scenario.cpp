@@ -107,7 +107,7 @@ Scenario make_spare_scenario(std::uint64_t seed) {
   pen.add(R"(id = "add", after = "may follow.\n", insert = "{}")", spare);
   pen.end();
   pen.begin("apply", at_ms(removed));
-  pen.add(R"(id = "remove", remove = "{}")", spare);
+  pen.add(R"(id = "remove", erase = "{}")", spare);
   pen.end();
   trouble_the_spare(pen, removed);
 
