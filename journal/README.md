@@ -20,6 +20,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Running the remote match](remote-match.md)
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)
+- [Crossing the features in the seeded search](crossing-features.md)
 - [Sound without a proof of one sample](wider-bounds.md)
 - [Big flows in the kernel](kernel-forwarding.md)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
