@@ -5,6 +5,7 @@ Each page records a design decision: the problem, the options with their figures
 
 [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, the fix and its test. Those that are open are in
 [the known issues](../docs/known-issues.md). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
+[Merging the work that was set aside](merging-the-set-aside-work.md) says how 0.9.0 began.
 
 ## Media
 
