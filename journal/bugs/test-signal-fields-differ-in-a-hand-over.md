@@ -8,3 +8,5 @@ A real source's bytes are the same in both processes, and a progressive picture 
 **Fix.** The second field bears a time of zero. The judge requires that, so it still checks every byte.
 
 **Test.** `drills.seed-2100000010611`.
+
+**Still open.** A packet of a tiny H.264 picture can end inside the capture time and its check, with the same result: `drills.KnownIssue.seed-2100000041758`. The successor would have to inherit the times of the frames under way.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "lab/judge/slews.h"
 #include "plant/plant.h"
@@ -20,12 +21,15 @@ class Grid {
       : rate_(rate), link_offset_(link_offset), slews_(std::move(slews)) {}
 
   // It starts from where the offset is by then, whatever the plant says. False if it is no news. Two changes
-  // may begin on one frame, and a replica that lags may then tell of the first again.
+  // may begin on one frame, and the answers to two may come in either order.
   bool announce(std::int64_t frame, Nanos offset) const {
-    for (const Slew* slew = latest(); slew != nullptr && frame <= slew->frame; slew = slew->earlier) {
-      if (frame < slew->frame || offset == slew->to) return false;
+    std::map<std::int64_t, Nanos> later;
+    for (const Slew* slew = latest(); slew != nullptr; slew = slew->earlier) {
+      if (slew->frame == frame && slew->to == offset) return false;
+      if (slew->frame > frame) later.emplace(slew->frame, slew->to);
     }
     slews_->add(frame, offset_of(frame - 1), offset);
+    for (const auto& [from, to] : later) slews_->add(from, offset_of(from - 1), to);
     return true;
   }
 
