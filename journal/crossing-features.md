@@ -35,7 +35,8 @@ No feature is aimed at those moments now.
 - [An outage logged twice](bugs/outage-logged-twice-beside-an-offset-change.md), and [a gap that the log hid](bugs/lost-edition-hid-a-gap-in-the-as-run-log.md).
 - [A resend that was rejected after it had aired](bugs/resend-rejected-before-the-copy.md), and [a refusal for the wrong cause](bugs/refused-for-no-contact-behind-a-lost-edition.md).
 - [A root from across a long link](bugs/root-taken-from-across-a-long-link.md), and [a flaw of the test signal](bugs/test-signal-fields-differ-in-a-hand-over.md).
-- The judge ignored the second of two changes of an offset that began on one frame.
+- [A lock that stopped part of a cue](bugs/copied-heading-hid-a-lost-take.md).
+- The judge ignored the second of two changes of an offset that began on one frame, and the first if its answer came last.
 - Still open: [an offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which is most of the seeds that fail.
 
 A seed costs about 0.45 s of CPU.

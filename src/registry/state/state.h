@@ -110,7 +110,7 @@ class State {
   pb::Unadopted* unadopted_of(DestinationId destination);
   void note_relock(DestinationId destination, const pb::Lock& by, const pb::SalvoEntry& entry);
   void judge_relocks(pb::Unadopted& node, const pb::Timeline& held);
-  void note_lost_takes(const pb::Record& heading);
+  void note_lost_takes(const pb::Record& heading, bool notes_copied);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
   void redate(Record& record, const pb::Result& held) const;

@@ -77,13 +77,19 @@ void State::redate(Record& record, const pb::Result& held) const {
   }
 }
 
-void State::note_lost_takes(const pb::Record& heading) {
+void State::note_lost_takes(const pb::Record& heading, bool notes_copied) {
   const SalvoKey key = digest(heading.result().id());
-  if (history_.record(key)) return;
+  const auto known = history_.record(key);
+  if (known && !notes_copied) return;
   for (int place = 0; place < heading.needed_size(); ++place) {
     const DestinationId id = heading.needed(place) - 1;
     pb::Unadopted* node = id < destinations() ? unadopted_of(id) : nullptr;
-    if (node == nullptr) continue;
+    const bool is_lost =
+        !known || (place < std::ssize(known->result.routes) && is_blank(known->result.routes[place]));
+    const auto is_it = [&](const pb::Unadopted::LostTake& take) {
+      return take.key() == key && take.destination() == id;
+    };
+    if (node == nullptr || !is_lost || (known && std::ranges::any_of(node->takes(), is_it))) continue;
     pb::Unadopted::LostTake& take = *node->add_takes();
     take.set_key(key);
     take.set_destination(id);
@@ -173,7 +179,7 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     node = std::move(found.mapped());
   }
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
-  for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
+  for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading, entry.notes_copied());
   for (const pb::Record& heading : entry.salvos()) {
     Record& record = put_heading(heading);
     if (entry.redates_salvos() && record.entry <= entry.recovered()) redate(record, heading.result());
