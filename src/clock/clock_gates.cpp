@@ -16,10 +16,10 @@ constexpr Nanos kDeadLink = 50ms;
 // The blind spot of a link that only just shows one sample.
 constexpr Nanos kBluntest{kNanosPerSecond / kSampleRate};
 
-// No confirmation passes over a long gap whole. No proof rests on a blunt link.
+// No confirmation passes over a long gap whole.
 ClockStamp::Gate checked(LocalTime now, const Neighbour& neighbour, ClockStamp::Gate gate) {
   assert(gate.interrupts() || !neighbour.had_long_gap(now));
-  return gate.sparing_wide_stamps(neighbour.step_detector().blunt());
+  return gate;
 }
 
 }  // namespace
@@ -80,7 +80,8 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
 ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
   const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
+  if (!neighbour.is_router())
+    return ClockStamp::Gate(flaws, limit_after_gap(now)).sparing_wide_stamps(step_detector.blunt());
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
   if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, step_detector.objects(now));
   if (!neighbour.peer_watches() || !step_detector.can_vouch(now, neighbour.link()))
@@ -118,7 +119,8 @@ ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
   if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
   const bool vouches = best->step_detector().can_vouch(now, best->link());
   const auto limit = vouches ? std::optional(plant_time(best->link().confirmed())) : std::nullopt;
-  return checked(now, *best, ClockStamp::Gate(flaws_of(now, *best), limit));
+  return checked(now, *best, ClockStamp::Gate(flaws_of(now, *best), limit))
+      .sparing_wide_stamps(best->step_detector().blunt());
 }
 
 PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {

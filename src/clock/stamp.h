@@ -54,8 +54,9 @@ struct ClockStamp {
     // had no break.
     static Gate broken(bool outward, bool objects);
 
-    // The same gate, for a link whose noise could hide a step of one sample. A wide bound counts that noise
-    // and serves only tolerances, so the confirmation of such a stamp passes, as thin.
+    // The same gate, for a source's own link whose noise could hide a step of one sample. A wide bound counts
+    // that noise and serves only tolerances, so the confirmation of such a stamp passes, as thin. No bound
+    // counts the noise of a link between routers.
     Gate sparing_wide_stamps(bool spares) const {
       Gate gate = *this;
       gate.spares_wide_ = spares;

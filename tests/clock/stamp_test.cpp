@@ -234,6 +234,20 @@ TEST_F(StampConfirmations, ThatAreThinWillDoUntilALinkObjects) {
   EXPECT_FALSE(plays());
 }
 
+TEST_F(StampConfirmations, PassASourcesBluntLinkOnlyUnderAWideBound) {
+  const auto under_a_tolerance = [&](ProcessId clock, Nanos bound) {
+    ClockStamp stamp = ClockStamp::of(good(clock, bound));
+    StampSpan behind(clock);
+    behind.add(stamp);
+    Gate(ClockStamp::void_).sparing_wide_stamps(true).pass(stamp.bytes);
+    ledger.note(clock, stamp, Plane::red);
+    return ledger.judge(spans[0], behind, kEnd - 20ms, kEnd, false, 1ms);
+  };
+  hear(0, Plane::red);
+  EXPECT_EQ(under_a_tolerance(1, 5us), unconfirmed);
+  EXPECT_EQ(under_a_tolerance(2, 200us), proven);
+}
+
 TEST_F(Ledger, AForeignStreamIsNeverProven) {
   const StampSpan own = span({good(0)});
   StampSpan foreign;
