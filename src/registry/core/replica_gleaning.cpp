@@ -59,7 +59,9 @@ bool Replica::lacks_holdings(ProcessId process) const {
 
 void Replica::fetch_holdings() {
   for (const auto& [process, of] : context.gleanings.all()) {
-    if (lacks_holdings(process)) ask_holdings(process, false, 0);
+    // An epoch that began without a node's later edition would leave that node ignored for good.
+    const bool edition = of.ahead_since && of.has_routes() && !leaving_;
+    if (edition || lacks_holdings(process)) ask_holdings(process, edition, 0);
   }
 }
 
@@ -106,8 +108,8 @@ bool Replica::is_gleaning() const {
   return std::ranges::any_of(context.gleanings.all(), [&](const auto& each) {
     const auto& [process, of] = each;
     return lacks_holdings(process) ||
-           (recent(of.heard, timing::kContact) && (!has_quorum || context.is_estranged(process)) &&
-            of.ahead_since && recent(*of.ahead_since, kTimeToGlean));
+           (recent(of.heard, timing::kContact) && (!has_quorum || of.has_routes()) && of.ahead_since &&
+            recent(*of.ahead_since, kTimeToGlean));
   });
 }
 
