@@ -58,6 +58,9 @@ Plant as_built(Plant plant) {
     const Nanos back = link.injected.b_to_a.delay + link.injected.hidden_delay;
     if (there + back <= link.a_to_b.steady + link.b_to_a.steady) continue;
     link.asymmetry_stated = false;
+    // Where a delay is stated, the rest may be a queue.
+    if (std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns)
+      link.max_asymmetry += there + back - link.a_to_b.steady - link.b_to_a.steady;
     link.a_to_b.steady = there;
     link.b_to_a.steady = back;
   }
