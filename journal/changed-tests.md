@@ -1065,7 +1065,7 @@ A model that wrote none of these read the changes from 6efe4b58 to 2e75c023. It 
 ## The reading of the merge
 
 A model that wrote none of the changes read every test, drill and rule of the judge that 99391646 has, against the merge of a124d363. It compared the names of all three's tests.
-No test that passed at 99391646 is now an expected failure. Old forms were run only where a row says so.
+No test that passed at 99391646 was then an expected failure; [one seed has become one since](#after-bbde4509). Old forms were run only where a row says so.
 
 ### Looser, and made strict again
 
@@ -1100,3 +1100,25 @@ No test that passed at 99391646 is now an expected failure. Old forms were run o
 | the search | Seeds below 2,000,000,000,000 draw no new theme or feature. |
 | `LateSender`, `FreshPreview`, `Drift`, `LongSchedule`, `noise-on-a-long-link`, `replant` | The stricter form, that of 99391646, stands. The tests of locks in steps and unmarked slips went with those features. |
 | `RareBursts`, and the expected failures that became ordinary | Stricter. |
+
+### After bbde4509
+
+Another model that wrote none of them read the changes up to 980a6cca, and those to CI in a918ad0e and cff0eba7. It ran nothing, so the counts of seeds are their authors'.
+
+| Change | Verdict |
+|---|---|
+| `router-steps-far-away` has seed 2, and its seed 1 is `KnownIssue.router-steps-beside-noise` | **Looser.** That run passed at 99391646, and is now expected to fail. Of 20 seeds, 5 failed there and 6 here, so the bug is old and no rate is shown to have changed. |
+| `slow-room` has seed 2 | **Looser** than at a124d363: the seed was picked to pass. Seed 1 meets `KnownIssue.salvo-as-a-link-grows`. 99391646 lacks the drill. |
+| `noise-beside-a-cut`, `far-noise-after-a-fault`, `seed-905000003689` and `seed-1487` are ordinary | **Not shown to be cured.** They were rare before, and new noise may only hide them. Nothing now shows these bugs, so the manual lists them with no test. |
+| `saturated-host` | Unchanged, but it passes by chance: 24 of 60 seeds fail, against 16 at a124d363. |
+| `seed-905000002838`, `seed-61200000670` and `seed-83000003474` are ordinary | Stricter. At least 36 of 40 seeds failed before, and none now. |
+| eight expected failures have new seeds, and `must_show.sh` is gone | As strict, with the same patterns. Nothing tries other seeds. |
+| judge: a hidden delay beyond a stated one widens `max_asymmetry` (8f88a692, undone by 980a6cca) | As strict as 99391646, or stricter. The lean is capped at the hidden delay, which was the old excuse. Its only other reader excuses less for a wider figure. |
+| judge: answers to changes of a link offset in either order | It follows a documented feature. Each frame is still held to the offsets that were answered. |
+| `seed-2100000022428` expects 503 and asks again | As strict: both answers are exact, and the second is the old one. |
+| `erase` in place of `remove`; new tests and drills | No assertion changed. |
+| CI in the release build | Its two stages still cover every test, and no drill or named test of 99391646 has gone. |
+| lanes | No test skips for its lane: those that count CPUs need two, and have them. A plant in a lane of three no longer leaves a CPU free for its disk, which needs six. |
+| skips | A real drill that is inconclusive, and now `e2e.RemoteMatch` on a host that stalls, end as skipped. CI passes then, and its summary does not list them. |
+| sanitizers; tests at `-O1`; remembered passes of clang-tidy | Only real plants have moved to `scripts/soak`. A pass is remembered by its sources, headers, flags and checks. |
+| eight copies of scripts that showed bugs of earlier releases | Each keeps its verdict. Six name a frame, to pass the documented budget for big salvos, and one replaces its output by a new level, since a link offset now moves on air. The eighth cuts a node and a replica off separately: it follows no change in 0.9.0, since its original cannot run on 0.8.0 either. |
