@@ -139,6 +139,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Recording real machines, and replaying them](recorded-weather.md)
 - [Salvos between machines](salvos-between-machines.md), with [`starved-hosts`](../experiments/starved-hosts)
+- [Where the time goes](where-the-time-goes.md)
 - [What a stall costs on real machines](late-is-not-lost.md)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
