@@ -12,8 +12,8 @@ using pb::GatewayReport;
 constexpr std::string_view kGatewayRemedies[] = {
     "start it, with the same --dir as its node, and read its log",
     "raise its latency to four round trips or more, or lower the feed's bit rate",
-    "check that it is sent pictures, and every sound track that a feed has listed; a feed is MPEG-TS with "
-    "H.264 or HEVC, and AAC, MPEG audio, AC-3, Opus or SMPTE 302M",
+    ("check that it is sent pictures, and every sound track that a feed has listed; a feed is MPEG-TS with "
+     "H.264 or HEVC, and AAC, MPEG audio, AC-3, Opus or SMPTE 302M"),
     "have the other end call its address, with its passphrase",
     "check that the other end listens at that address, with the same passphrase; it keeps trying"};
 static_assert(std::size(kGatewayRemedies) == std::size(kGatewayWords));
