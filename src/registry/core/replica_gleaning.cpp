@@ -105,11 +105,12 @@ bool Replica::is_gleaning() const {
   const auto recent = [&](SteadyTime time, Nanos age) { return context.steady() - time < age; };
   if (gleaned_at_ && recent(*gleaned_at_, kTimeToReportAgain)) return true;
   const bool has_quorum = context.log->has_quorum(context.now, timing::kLease);
+  const bool may_lack_edition = !holds_later_edition();  // or a node that is ahead has nothing to teach it
   return std::ranges::any_of(context.gleanings.all(), [&](const auto& each) {
     const auto& [process, of] = each;
     return lacks_holdings(process) ||
-           (recent(of.heard, timing::kContact) && (!has_quorum || of.has_routes()) && of.ahead_since &&
-            recent(*of.ahead_since, kTimeToGlean));
+           (recent(of.heard, timing::kContact) && (!has_quorum || (may_lack_edition && of.has_routes())) &&
+            of.ahead_since && recent(*of.ahead_since, kTimeToGlean));
   });
 }
 
