@@ -126,6 +126,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.5](figures-0.5.md)
 - [What 0.8.0's fixes cost: earlier runs](figures-0.8.md)
 - [The figures of release 0.7, and why calm takes were slower](figures-0.7.md)
+- [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)
