@@ -9,4 +9,15 @@ A real source's bytes are the same in both processes, and a progressive picture 
 
 **Test.** `drills.seed-2100000010611`.
 
-**Still open.** A packet of a tiny H.264 picture can end inside the capture time and its check, with the same result: `drills.KnownIssue.seed-2100000041758`. The successor would have to inherit the times of the frames under way.
+## A packet that ended inside the time
+
+A tiny compressed picture has packets of about 100 bytes, so one could end inside the capture time and its check, with the same result.
+
+| Option | Outcome |
+|---|---|
+| The successor inherits the time of the picture under way. | Not built. Its backlog and its own feeds already hold that picture with its own time. |
+| The signal makes such a picture a little smaller, so that one packet holds all 16 bytes. | Chosen. The layout and the judge are as they were. |
+
+**Left.** An H.264 picture grows by an escape byte if its time's low bytes are 0 and at most 3. By calculation that is one picture in 16,000, and a hand-over during it would be called `corrupt`. No seed has shown it.
+
+**Tests.** `TestSignal.ACompressedPictureMayBeHandedOverAfterAnyPacket` and `drills.seed-2100000041758`.

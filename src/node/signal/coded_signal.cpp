@@ -8,6 +8,7 @@
 #include "base/wire/endian.h"
 #include "base/wire/h264.h"
 #include "base/wire/jpeg_xs.h"
+#include "plant/timing.h"
 
 namespace fabric {
 namespace {
@@ -84,9 +85,31 @@ std::vector<std::uint8_t> grey_slice(const Format& format, std::uint32_t id) {
   return unit;
 }
 
+// Whether a trunk's packet would end inside the capture time and its check, which are the second half of the
+// block's header. In a hand-over the next packet may come from another process, whose time differs by a hair.
+bool splits_time(const Format& format, std::size_t block_at, std::size_t frame_bytes) {
+  constexpr std::size_t kTimeBytes = kShortestBlock / 2;
+  const std::size_t packets = packets_per_frame(format);
+  const std::size_t packet = (kFrameLengthBytes + frame_bytes + packets - 1) / packets;
+  return (kFrameLengthBytes + block_at + kTimeBytes) % packet + kTimeBytes > packet;
+}
+
+// The largest block, up to `most` bytes, whose time is not split. If there is none, `most`.
+std::size_t fit_block(std::size_t most, std::predicate<std::size_t> auto splits) {
+  for (std::size_t block = most; block >= kShortestBlock; --block) {
+    if (!splits(block)) return block;
+  }
+  return most;
+}
+
 std::size_t segment_bytes(const Format& format) {
-  constexpr std::size_t kAroundBlock = 110;
-  return std::max(format.rated_frame_bytes() / (format.interlaced ? 2 : 1), kAroundBlock + kShortestBlock);
+  constexpr std::size_t kBeforeBlock = 108;
+  constexpr std::size_t kAroundBlock = kBeforeBlock + 2;
+  const std::size_t fields = format.interlaced ? 2 : 1;
+  const std::size_t most = std::max(format.rated_frame_bytes() / fields, kAroundBlock + kShortestBlock);
+  return kAroundBlock + fit_block(most - kAroundBlock, [&](std::size_t block) {
+           return splits_time(format, kBeforeBlock, fields * (kAroundBlock + block));
+         });
 }
 
 // The boxes, a codestream's headers as far as its components, and a check on them.
@@ -139,8 +162,18 @@ std::size_t CodedSignal::write(FrameNumber frame, std::uint64_t variety, const W
   // since a block's words differ by an odd step.
   const std::size_t most = format_.rated_frame_bytes() * 15 / 16;
   const std::size_t around = before_.size() + slice.size();
-  const std::size_t block = std::max(most - variety % (most * 2 / 5 + 1), around + kShortestBlock) - around;
-  const std::size_t length = kUserDataId.size() + 4 + block;
+  const std::size_t drawn = std::max(most - variety % (most * 2 / 5 + 1), around + kShortestBlock) - around;
+  const std::size_t label = kUserDataId.size() + 4;
+  const std::size_t block = fit_block(drawn, [&](std::size_t size) {
+    constexpr std::size_t kMostEscapes = 4;  // that write_unit() adds, for the zeros of identity and position
+    const std::size_t unescaped =
+        before_.size() + wire::h264::kStartCode.size() + 3 + (label + size) / 255 + label;
+    for (std::size_t at = unescaped; at <= unescaped + kMostEscapes; ++at) {
+      if (splits_time(format_, at, at + size + 1 + slice.size())) return true;
+    }
+    return false;
+  });
+  const std::size_t length = label + block;
   message_.assign({0x06, 5});  // an SEI of unregistered user data
   message_.insert(message_.end(), length / 255, 0xFF);
   message_.push_back(length % 255);

@@ -18,7 +18,7 @@ class CodedSignal {
 
   explicit CodedSignal(const Format& format);
 
-  // Returns the frame's size. Any `variety` gives one between half of the format's rate and all of it.
+  // Returns the frame's size. Any `variety` gives one between about half of the format's rate and all of it.
   std::size_t write(FrameNumber frame, std::uint64_t variety, const WriteBlock& write_block,
                     MutableBytes out);
 

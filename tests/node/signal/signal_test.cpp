@@ -5,6 +5,7 @@
 #include "lab/judge/decode.h"
 #include "node/signal/generator.h"
 #include "node/signal/timecode.h"
+#include "plant/timing.h"
 
 namespace fabric {
 namespace {
@@ -58,6 +59,32 @@ TEST(TestSignal, ACompressedPictureNamesItselfAndEveryByteCounts) {
     }
     EXPECT_EQ(sizes.size() > 1, format.codec == Codec::h264);
     EXPECT_LE(*sizes.rbegin(), format.rated_frame_bytes());
+  }
+}
+
+TEST(TestSignal, ACompressedPictureMayBeHandedOverAfterAnyPacket) {
+  for (int draw = 0; draw < 3600; ++draw) {
+    const Format format{.rate = {50, 1},
+                        .width = 32,
+                        .height = 16,
+                        .interlaced = draw % 3 == 2,
+                        .codec = draw % 3 == 0 ? Codec::h264 : Codec::jpeg_xs,
+                        .max_bit_rate = 400'000 + 333 * draw};
+    const auto picture = [&](TrueTime captured) {
+      Buffer bytes(format.max_frame_bytes());
+      bytes.resize(generator(format, Signal::test)->picture(kFrame + draw, captured, bytes));
+      return bytes;
+    };
+    const Buffer old = picture(kCaptured);
+    Buffer mixed = picture(kCaptured + 1ns);
+    ASSERT_EQ(mixed.size(), old.size());
+    ASSERT_GT(old.size(), format.rated_frame_bytes() / 3);
+    const std::size_t packets = packets_per_frame(format);
+    const std::size_t packet = (kFrameLengthBytes + old.size() + packets - 1) / packets;
+    for (std::size_t sent = packet - kFrameLengthBytes; sent < old.size(); sent += packet) {
+      std::copy_n(old.begin(), sent, mixed.begin());
+      ASSERT_TRUE(lab::decode_coded(mixed, format)) << "draw " << draw << ", byte " << sent;
+    }
   }
 }
 
