@@ -6,6 +6,6 @@ stayed `stale`, and no take was accepted. A `recover` at such a moment was told 
 **Cause.** A registry with a quorum waits 5 s before it fetches a later edition, and did not count itself as still learning meanwhile. The restore began an epoch, and an edition from before an epoch is never taken up.
 
 **Fix.** A node that has routes and is ahead holds up a recovery or restore, which asks for its edition at once. The operator is told to ask again, and that then works.
-The search's drills ask only once, so such a seed still fails there, as `unexpected`.
+The search's operator does so too (`asks_again`).
 
 **Test.** `drills.seed-2100000104803`.

@@ -16,6 +16,7 @@ namespace {
 constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request", "apply"};
 constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",   "start",
                                          "pause", "resume",     "save_disk", "hand_over"};
+constexpr int kMostRepeats = 10;
 constexpr std::string_view kDisks[] = {"old", "empty", "corrupt", "worn"};
 
 std::optional<std::size_t> position(std::span<const std::string_view> words, std::string_view word) {
@@ -71,6 +72,7 @@ Call read_call(const Plant& plant, JsonFields& fields, Call::Kind kind) {
     call.request.target = required(fields.text("path"), "path");
     if (const auto* body = fields.find("body")) call.request.body = serialize(*body);
     call.body_from = fields.text("body_from");
+    call.repeats = fields.flag("asks_again") ? kMostRepeats : 0;
   }
   return call;
 }

@@ -21,6 +21,9 @@ constexpr Nanos kAfterLastEvent = 3s;
 // A fault timed from the start is handed out this early, so that real processes all begin it together.
 constexpr Nanos kFaultNotice = 30ms;
 
+// For a request that `asks_again`.
+constexpr Nanos kBetweenAskings = 200ms;
+
 bool allowed(const boost::json::value& wanted, const boost::json::value& shown) {
   if (const auto* choices = wanted.if_array())
     return std::ranges::any_of(*choices, [&](const auto& choice) { return allowed(choice, shown); });
@@ -180,6 +183,12 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (call.body_from) call.request.body = replies_[*call.body_from];
 
   const auto done = [this, cue, call, posts, applies](const std::optional<web::Response>& response) {
+    if (response && response->status == 503 && call.repeats > 0) {
+      Call again = call;
+      --again.repeats;
+      const TrueTime then = harness_->now() + kBetweenAskings;
+      return harness_->at(then, [this, cue, again, then] { send(cue, again, then); });
+    }
     const std::string outcome = outcome_of(response);
     const std::string status = response ? std::to_string(response->status) : "no reply";
     if (response && call.kind == Call::Kind::other) replies_[call.id] = response->body;

@@ -214,8 +214,9 @@ void tell_recovery(Pen& pen, bool locks_whole_cue) {
   pen.keep_clear(restores ? 2600ms : 2800ms, kDisksLost * 1ms);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
   ask(kRecovered, left,
-      fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",
-                  restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
+      fmt::format(
+          R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", asks_again = true, expect = "accepted"{})",
+          restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
   add_takes(pen, kRecovered + 300, 10'000);
   post(pen, at_ms(10'500), "unlock", R"(id = "unlock", destinations = ["mon1", "mon2", "mon3", "mon4"])");
   add_takes(pen, 11'000, 11'500, kMustPass);
