@@ -38,6 +38,7 @@ No feature is aimed at those moments now.
 - [A lock that stopped part of a cue](bugs/copied-heading-hid-a-lost-take.md).
 - The judge ignored the second of two changes of an offset that began on one frame, and the first if its answer came last.
 - [A restore that stranded the nodes](bugs/restore-stranded-nodes-on-a-later-edition.md).
-- Still open: [two locks that split a salvo](bugs/locks-that-split-a-whole-salvo.md), and [an offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which is most of the seeds that fail.
+- [Two locks that split a salvo](bugs/locks-that-split-a-whole-salvo.md).
+- Still open: [an offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which is most of the seeds that fail.
 
 A seed costs about 0.45 s of CPU.

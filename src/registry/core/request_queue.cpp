@@ -88,6 +88,7 @@ void RequestQueue::hold(Place place, Queued& queued, const Wait& wait, SteadyTim
   claims_.add(request, queued.forwarded.via, wait.reason);
   if (!cue_may_pass(request, wait.reason)) claims_on_cues_.add(request, queued.forwarded.via, wait.reason);
   if (wait.reason == Awaits::reading) held_for_reading_[digest(request.id)] = place;
+  if (verb_of(request.intent) == Verb::lock) held_locks_.insert(place);
   const bool for_commit =
       (wait.reason == Awaits::entry || wait.reason == Awaits::routes) && !claims_.await_node();
   if (!queued.since || for_commit) queued.since = now;
@@ -110,6 +111,15 @@ bool RequestQueue::renew(const ForwardedRequest& read_again) {
   holder = {read_again};
   look_again();
   return true;
+}
+
+std::vector<DestinationId> RequestQueue::to_be_locked() const {
+  std::vector<DestinationId> destinations;
+  for (const Place place : held_locks_) {
+    for (const RouteRequest& route : queued_.at(place).forwarded.request->routes)
+      destinations.push_back(route.destination);
+  }
+  return destinations;
 }
 
 // Those that are judged end there. This is for the ones whose predecessor or turn never comes.
@@ -139,6 +149,7 @@ RequestQueue::Queued RequestQueue::remove(Line::iterator at) {
   const std::uint64_t call = at->second.forwarded.call;
   if (by_call_.at(call) == at->first) by_call_.erase(call);  // unless it has moved up to a place held for it
   if (at->second.awaits == Awaits::predecessor) by_predecessor_.erase(at->second.after);
+  held_locks_.erase(at->first);
   return std::move(queued_.extract(at).mapped());
 }
 

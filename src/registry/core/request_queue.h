@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "registry/core/claims.h"
 #include "registry/core/forwarded_request.h"
@@ -41,6 +42,9 @@ class RequestQueue {
   const Claims& claims_on_cues() const { return claims_on_cues_; }  // less the takes that name no frame
   bool renew(const ForwardedRequest& read_again);  // false if no request holds a place for it
 
+  bool holds_lock() const { return !held_locks_.empty(); }
+  std::vector<DestinationId> to_be_locked() const;  // by those
+
   void forget_expired(SteadyTime now);
   void clear();
 
@@ -72,8 +76,9 @@ class RequestQueue {
   std::size_t work_ = 0;  // in routes, this turn
 
   boost::unordered_flat_map<std::uint64_t, Place> by_call_;
-  std::map<std::uint64_t, Place> by_predecessor_;     // of those that await one
-  std::map<SalvoKey, Place> held_for_reading_;        // before next_
+  std::map<std::uint64_t, Place> by_predecessor_;  // of those that await one
+  std::map<SalvoKey, Place> held_for_reading_;     // before next_
+  std::set<Place> held_locks_;
   boost::unordered_flat_set<std::uint64_t> arrived_;  // recent calls, each with all that came before it
   std::deque<std::uint64_t> arrivals_;                // the same, oldest first
 };
