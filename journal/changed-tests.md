@@ -1107,8 +1107,8 @@ Another model that wrote none of them read the changes up to 980a6cca, and those
 
 | Change | Verdict |
 |---|---|
-| `router-steps-far-away` has seed 2, and its seed 1 is `KnownIssue.router-steps-beside-noise` | **Looser.** That run passed at 99391646, and is now expected to fail. Of 20 seeds, 5 failed there and 6 here, so the bug is old and no rate is shown to have changed. |
-| `slow-room` has seed 2 | **Looser** than at a124d363: the seed was picked to pass. Seed 1 meets `KnownIssue.salvo-as-a-link-grows`. 99391646 lacks the drill. |
+| `router-steps-far-away` has seed 2, and its seed 1 is `KnownIssue.router-steps-beside-noise` | **Looser.** That run passed at 99391646, and is now expected to fail. Of 20 seeds, 5 failed there and 6 here, so the bug is old and no rate is shown to have changed. [Since undone](#two-picked-seeds-taken-out). |
+| `slow-room` has seed 2 | **Looser** than at a124d363: the seed was picked to pass. Seed 1 meets `KnownIssue.salvo-as-a-link-grows`. 99391646 lacks the drill. [Since undone](#two-picked-seeds-taken-out). |
 | `noise-beside-a-cut`, `far-noise-after-a-fault`, `seed-905000003689` and `seed-1487` are ordinary | **Not shown to be cured.** They were rare before, and new noise may only hide them. Nothing now shows these bugs, so the manual lists them with no test. |
 | `saturated-host` | Unchanged, but it passes by chance: 24 of 60 seeds fail, against 16 at a124d363. |
 | `seed-905000002838`, `seed-61200000670` and `seed-83000003474` are ordinary | Stricter. At least 36 of 40 seeds failed before, and none now. |
@@ -1122,3 +1122,14 @@ Another model that wrote none of them read the changes up to 980a6cca, and those
 | skips | A real drill that is inconclusive, and now `e2e.RemoteMatch` on a host that stalls, end as skipped. CI passes then, and its summary does not list them. |
 | sanitizers; tests at `-O1`; remembered passes of clang-tidy | Only real plants have moved to `scripts/soak`. A pass is remembered by its sources, headers, flags and checks. |
 | eight copies of scripts that showed bugs of earlier releases | Each keeps its verdict. Six name a frame, to pass the documented budget for big salvos, and one replaces its output by a new level, since a link offset now moves on air. The eighth cuts a node and a replica off separately: it follows no change in 0.9.0, since its original cannot run on 0.8.0 either. |
+
+### Two picked seeds taken out
+
+No other model has read these changes.
+
+| Change | Verdict |
+|---|---|
+| `router-steps-far-away` has its own seed again | As strict as 99391646. [A rule was corrected](bugs/two-clock-audio-muted-by-noise.md#two-late-messages-beside-a-routers-step), and 9 of 100 seeds fail where 17 did. |
+| `KnownIssue.router-steps-beside-noise` has seed 7 | It is the first seed that shows what is left: noise as large as the step. |
+| `slow-room` has its own seed and limits again, as `KnownIssue.slow-room` | **Not fixed**, and it passed at a124d363. [The cause is open](bugs/salvos-miss-their-frames.md). |
+| `slow-room-1` to `slow-room-10` are new | Each asserts every promise. Their limits were set from these ten runs, and are **looser** than the drill's: one big salvo may fail, the others may take 260 ms, and the median 170. Eight of the ten meet the drill's own. |

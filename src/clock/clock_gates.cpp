@@ -92,11 +92,13 @@ ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) con
   // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
   const Nanos trip = to_nanos(2 * neighbour.link().one_way());
   const std::optional<Nanos> slip = partitions_.least_slip_heard(now - trip - kShortTrip);
-  const bool wary = trip < kShortTrip || step_detector.long_late() || slip;
-  // A message that was plainly less late than that slip is not the same step. Each link may be out by its
-  // blind spot.
+  // A message that was plainly less late than that slip is not the same step, however those beside it came.
+  // Each link may be out by its blind spot. Two in a row that were plainly late may be another step.
   const Nanos size = slip.value_or(0ns);
-  const Nanos negligible = std::max({ClockStamp::budget(), size / 2, size - 2 * kBluntest});
+  const Nanos smaller = std::max(size / 2, size - 2 * kBluntest);
+  const bool wary = trip < kShortTrip || step_detector.long_late() ||
+                    (slip && (step_detector.most_late() >= smaller || step_detector.saw_a_step(now)));
+  const Nanos negligible = std::max(ClockStamp::budget(), smaller);
   const LocalTime sure = wary ? step_detector.surely_through(negligible) : step_detector.through();
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);

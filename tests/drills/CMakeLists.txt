@@ -69,8 +69,11 @@ add_test(NAME drills.KnownIssue.advised-offset COMMAND ${must_fail} "which lost 
 foreach(name lossy-long-link lossy-planes stalling-nodes)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds 24)
 endforeach()
-# With this seed no salvo comes between the links' growth and the next report: see known/salvo-as-a-link-grows.toml.
-add_test(NAME drills.slow-room COMMAND fabric-lab drill slow-room --simulate --seconds 24 --seed 2)
+add_test(NAME drills.KnownIssue.slow-room
+         COMMAND ${must_fail} "limit[^\n]*take_ms.salvo.failed" $<TARGET_FILE:fabric-lab> drill slow-room --simulate --seconds 24)
+foreach(seed RANGE 1 10)
+  add_test(NAME drills.slow-room-${seed} COMMAND fabric-lab drill ${here}/any-seed/slow-room.toml --seed ${seed} --simulate)
+endforeach()
 add_test(NAME drills.KnownIssue.slow-venues
          COMMAND ${must_fail} "limit[^\n]*take_ms.salvo" $<TARGET_FILE:fabric-lab> drill slow-venues --simulate --seconds 24)
 
