@@ -17,6 +17,9 @@ if(FABRIC_SANITIZE)
   add_compile_options(-fsanitize=${FABRIC_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FABRIC_SANITIZE})
   add_link_options(-no-pie)  # or relocations of the sanitizers' tables are a quarter of each program
+  if(FABRIC_SANITIZE MATCHES address)  # GCC defines this itself, and code that ASan cannot see into looks for it
+    add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-D__SANITIZE_ADDRESS__>")
+  endif()
   # ThreadSanitizer ignores Asio's fences, which can only make it report more.
   add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
 else()

@@ -16,6 +16,13 @@ add_library(slow_memory MODULE mock_kernel/slow_memory.cpp)
 add_library(small_buffers MODULE mock_kernel/small_buffers.cpp)
 target_compile_definitions(launch_test PRIVATE FABRIC_SMALL_BUFFERS_LIBRARY="$<TARGET_FILE:small_buffers>")
 add_dependencies(launch_test small_buffers)
+
+# These are also loaded into programs that have no sanitizer's runtime.
+foreach(preloaded mock_kernel slow_memory small_buffers)
+  target_compile_options(${preloaded} PRIVATE -fno-sanitize=all)
+  target_link_options(${preloaded} PRIVATE -fno-sanitize=all)
+endforeach()
+
 add_test(NAME launch.two_networks
          COMMAND ${own_cpus} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/two_networks.py $<TARGET_FILE:fabric> $<TARGET_FILE:small_buffers>)
 set_tests_properties(launch.two_networks PROPERTIES SKIP_RETURN_CODE 77)
