@@ -174,6 +174,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
 - [What CI costs](ci-cost.md)
+- [CI in lanes](ci-lanes.md)
 - [Ten folders, and six files to a compiler](layout.md)
 
 Two scripts serve the experiments. [`compare-designs`](../experiments/compare-designs) builds a commit with a patch and runs each of its designs in turn.
