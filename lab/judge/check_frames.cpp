@@ -35,6 +35,7 @@ class FrameCheck {
         wrong_frames_(hearing.wrong_frames[id]),
         destination_(hearing.plant.destinations[id]),
         tape_(hearing.tapes[id]),
+        kept_(hearing.ledger.kept_offsets[id]),
         stay_(time_on_duty(hearing, id)) {}
 
   void run() {
@@ -202,7 +203,8 @@ class FrameCheck {
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       const TrueTime due = due_of(run, frame);
-      if (due < measured_.from || due >= stay_.until || excuses.cover(due)) continue;
+      if (due < measured_.from || due >= stay_.until || excuses.cover(due) || kept_.overtakes(run, frame))
+        continue;
       if (frames++ == 0) first = due;
       if (frame >= first_ && frame < end_ && !is_idle(run)) {  // as for the total
         ++counted;
@@ -234,6 +236,7 @@ class FrameCheck {
   std::int64_t wrong_frames_;
   const Destination& destination_;
   const Tape& tape_;
+  const KeptOffsets& kept_;
   Window stay_;
   Window measured_{std::max(hearing_.measured.from, stay_.from),
                    std::min(hearing_.measured.until, stay_.until)};

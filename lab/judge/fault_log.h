@@ -72,6 +72,9 @@ class FaultLog {
   // Whether faults may have kept an entry from the node: by hitting it, a replica or its way to one.
   bool may_hold_up(ProcessId node, Window window) const;
 
+  // The same, but that trouble with fewer than half of the replicas does not count.
+  bool may_cut_off(ProcessId node, Window window) const;
+
   // Whether nothing was wrong then, but that the node was partitioned from some or all of the rest.
   bool spare_all_but(ProcessId node, Window window) const;
 
@@ -101,6 +104,7 @@ class FaultLog {
 
  private:
   bool spoils(LinkId link, Window window, Through through) const;
+  std::ptrdiff_t replicas_kept_from(ProcessId node, Window window) const;
   std::vector<ProcessId> replicas_in(Changes changes) const;
   bool separated(ProcessId a, ProcessId b, Window window) const;
 

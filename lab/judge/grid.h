@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <map>
+#include <optional>
 
 #include "lab/judge/slews.h"
 #include "plant/plant.h"
@@ -11,6 +13,7 @@ namespace fabric::lab {
 
 inline constexpr double kSampleNanos = 1e9 / 48'000;
 inline constexpr Nanos kLateAfter = 5ms;
+inline constexpr Nanos kLongestOffset = 2s;
 
 // The frames of one destination, numbered from the epoch. Times here are nominal: true time differs from
 // them by an offset that the judge learns from the test signal.
@@ -28,25 +31,49 @@ class Grid {
       if (slew->frame == frame && slew->to == offset) return false;
       if (slew->frame > frame) later.emplace(slew->frame, slew->to);
     }
-    slews_->add(frame, offset_of(frame - 1), offset);
-    for (const auto& [from, to] : later) slews_->add(from, offset_of(from - 1), to);
+    slews_->add(frame, offset_by(latest(), frame - 1), offset);
+    for (const auto& [from, to] : later) slews_->add(from, offset_by(latest(), from - 1), to);
     return true;
   }
 
   bool has_changes() const { return latest() != nullptr; }
-  Nanos offset_of(std::int64_t frame) const { return offset_by(latest(), frame); }
 
-  // These are true if it would have been so, but for some of the latest changes.
-  bool was_due(std::int64_t frame, Nanos time) const {
-    return before_some_change([&](const Slew* slew) { return due_by(slew, frame) == time; });
+  // The first frame of the first change that a node lacks, if it gives a frame a certain offset. Changes may
+  // agree on a frame, so that is known only within bounds.
+  struct Lack {
+    static constexpr std::int64_t kNothing = std::numeric_limits<std::int64_t>::max();
+    std::int64_t earliest = kNothing;
+    std::int64_t latest = kNothing;
+  };
+
+  // Nothing, if the frame never had that offset.
+  std::optional<Lack> lack_shown_by(std::int64_t frame, Nanos offset) const {
+    std::optional<Lack> lack;
+    std::int64_t first = Lack::kNothing;
+    for (const Slew* slew = latest();; slew = slew->earlier) {
+      if (offset_by(slew, frame) == offset) lack = Lack{first, lack ? lack->latest : first};
+      if (slew == nullptr) return lack;
+      first = std::min(first, slew->frame);
+    }
   }
+
+  // From now on the frame is due as its node had it.
+  void note_outdated(std::int64_t frame, Nanos offset) const { slews_->outdated[frame] = offset; }
+
+  // True if it would have been so, but for some of the latest changes.
   bool was_first_due_at(std::int64_t frame, Nanos time) const {
-    return before_some_change(
-        [&](const Slew* slew) { return due_by(slew, frame - 1) < time && time <= due_by(slew, frame); });
+    for (const Slew* slew = latest(); slew != nullptr; slew = slew->earlier) {
+      if (due_by(slew->earlier, frame - 1) < time && time <= due_by(slew->earlier, frame)) return true;
+    }
+    return false;
   }
 
   Nanos start(std::int64_t frame) const { return Nanos{units_before(frame, 1'000'000'000)}; }
-  Nanos due(std::int64_t frame) const { return due_by(latest(), frame); }
+  Nanos due(std::int64_t frame) const {
+    const Slew* slew = latest();
+    if (slew == nullptr || !slews_->outdated.contains(frame)) return due_by(slew, frame);
+    return start(frame + 1) + slews_->outdated.at(frame);
+  }
   std::int64_t first_sample(std::int64_t frame) const { return units_before(frame, 48'000); }
   Nanos period() const { return start(1); }
   std::int64_t whole_rate() const { return (rate_.num - 1) / rate_.den + 1; }
@@ -79,14 +106,6 @@ class Grid {
     if (slew == nullptr) return link_offset_;
     const Nanos most = period() / 16 * (frame + 1 - slew->frame);
     return std::clamp(slew->to, slew->from - most, slew->from + most);
-  }
-
-  template <class Test>
-  bool before_some_change(const Test& holds) const {
-    for (const Slew* slew = latest(); slew != nullptr; slew = slew->earlier) {
-      if (holds(slew->earlier)) return true;
-    }
-    return false;
   }
 
   // Every `num` frames last exactly `den` seconds, and the rest fits in 64 bits. Rounded up.

@@ -81,6 +81,7 @@ std::optional<MappedSound> map_of(const Format& flow, const Level& level, std::o
 }  // namespace
 
 struct Inspector::Frame : Finding {
+  Nanos ends{0};  // its capture, in nominal time
   std::int64_t first_sample = 0;
   std::size_t samples = 0;
   Range starts;  // when each level says that the frame's capture began
@@ -127,9 +128,15 @@ Finding Inspector::inspect(Bytes slot, Sighting sighting, std::span<const Bytes>
   Frame frame{{.frame = std::clamp<std::int64_t>(header.frame, 0, kLastFrame), .seen = sighting.seen}};
   frame.first_sample = grid_.first_sample(frame.frame);
   frame.samples = grid_.first_sample(frame.frame + 1) - frame.first_sample;
-  // A node that has missed a change of link offset is not on time, which only a fault can excuse.
-  if (header.due_ns != grid_.due(frame.frame).count())
-    frame.blame(grid_.was_due(frame.frame, Nanos{header.due_ns}) ? Flaw::late : Flaw::mislabelled);
+  // The node may hear of a change of link offset before the judge does. So the frame is held to the time that
+  // it states, and settle_offsets holds that to the changes.
+  frame.ends = grid_.start(frame.frame + 1);
+  Nanos due{header.due_ns};
+  if (due < frame.ends || due > frame.ends + kLongestOffset) {
+    frame.blame(Flaw::mislabelled);
+    due = grid_.due(frame.frame);
+  }
+  frame.offset = due - frame.ends;
   const auto alignment = static_cast<Alignment>(header.alignment);
   if (alignment == Alignment::bounded) frame.allowed_ns = header.within_ns;
   if (alignment == Alignment::bounded ? destination_.tolerance < std::max(Nanos{header.within_ns}, 1ns)
@@ -285,7 +292,7 @@ void Inspector::judge_timing(Frame& frame, Sighting sighting) {
   }
 
   Nanos lead = true_lead_->load(std::memory_order_relaxed);
-  const auto due_by = [&](Nanos some_lead) { return TrueTime{grid_.due(frame.frame) + some_lead}; };
+  const auto due_by = [&](Nanos some_lead) { return TrueTime{frame.ends + frame.offset + some_lead}; };
   Nanos decoded = lead;
   if (!frame.starts.empty() && (frame.flaw == Flaw::none || frame.flaw == Flaw::marked)) {
     decoded = frame.starts.low.time_since_epoch() - grid_.start(frame.frame);

@@ -322,7 +322,11 @@ Verdict Judge::finish(TrueTime now) {
   State& state = *state_;
   state.stop_reading();
   const std::lock_guard held(state.mutex);
-  state.ledger.close();
+  std::vector<KeptOffsets> kept;
+  kept.reserve(state.tapes.size());
+  for (DestinationId id = 0; id < state.tapes.size(); ++id)
+    kept.push_back(settle_offsets(state.tapes[id], state.plant.destinations[id].node, state.faults));
+  state.ledger.close(std::move(kept));
   for (Tape& tape : state.tapes) tape.close(now - 100ms);
 
   const Window measured{std::min(state.measured.from, now), std::min(state.measured.until, now)};

@@ -9,6 +9,7 @@
 #include "base/media/mark.h"
 #include "lab/judge/evidence.h"
 #include "lab/judge/holds.h"
+#include "lab/judge/offsets.h"
 #include "lab/judge/tape.h"
 
 namespace fabric::lab {
@@ -149,7 +150,7 @@ class Ledger {
         last_wanted_(plant.destinations.size()) {}
 
   void record(const Exchange& exchange, const boost::json::value& reply);
-  void close();  // once all is recorded
+  void close(std::vector<KeptOffsets> kept);  // once all is recorded
 
   std::deque<Salvo> salvos;
   std::vector<StatusAnswer> destination_answers;
@@ -157,9 +158,10 @@ class Ledger {
   std::vector<Refused> refusals;
   std::vector<AsRun> as_run;
   Holds holds;
-  std::vector<Window> changes;           // when each request that was no read was under way
-  std::vector<TrueTime> editions_asked;  // when each change to the plant was asked for
-  std::vector<TrueTime> recoveries;      // when each forced one was accepted
+  std::vector<KeptOffsets> kept_offsets;  // by destination
+  std::vector<Window> changes;            // when each request that was no read was under way
+  std::vector<TrueTime> editions_asked;   // when each change to the plant was asked for
+  std::vector<TrueTime> recoveries;       // when each forced one was accepted
 
   Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }

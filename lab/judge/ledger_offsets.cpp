@@ -26,7 +26,21 @@ void Ledger::record_offset(const Exchange& exchange, const boost::json::value& r
   }
 }
 
-void Ledger::close() {
+// A node that kept an old offset kept its takes' old frames too, and so must have cut at the same instants.
+void Ledger::close(std::vector<KeptOffsets> kept) {
+  kept_offsets = std::move(kept);
+  for (DestinationId id = 0; id < timelines_.size(); ++id) {
+    for (Take* take : timelines_[id]) {
+      if (take->named.empty()) continue;
+      const Nanos instant = Grid(plant_.house_rate, 0ns).start(take->salvo->frame);
+      const std::int64_t frame = kept_offsets[id].frame_for(instant, take->planned);
+      if (frame == take->planned) continue;
+      if (take->withdrawn_on == take->planned) take->withdrawn_on = frame;
+      std::erase_if(take->named,
+                    [&](std::int64_t named) { return named == take->planned || named <= frame; });
+      take->named.insert(take->named.begin(), take->planned = frame);
+    }
+  }
   for (const auto& [take, frame] : unexplained_frames_) salvo_named(take->salvo->id).misnamed = true;
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <forward_list>
+#include <map>
 
 #include "base/time/instant.h"
 
@@ -22,6 +23,10 @@ class Slews {
   void add(std::int64_t frame, Nanos from, Nanos to) {
     latest_.store(&all_.emplace_front(Slew{frame, from, to, latest()}), std::memory_order_release);
   }
+
+  // By frame, the offset that its node gave it for want of a change. Filled once the last frame has been
+  // read.
+  std::map<std::int64_t, Nanos> outdated;
 
  private:
   std::atomic<const Slew*> latest_ = nullptr;
