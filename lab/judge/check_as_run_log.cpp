@@ -71,6 +71,10 @@ class Audit {
     const FrameSpan& run = runs.front();
     if (line.result == "marked") return run.marked_levels == 0;
     if (line.result == "clear") return run.marked_levels != 0;
+    // A node that heard late of a change of link offset cut at the time that the old one gave.
+    const Grid& grid = tape_.grid();
+    if (line.result == "cut" && grid.has_changes() && abs(line.time - grid.due(line.frame)) >= grid.period())
+      return true;
     const auto level =
         std::ranges::find_if(destination_.levels, [&](const auto& each) { return each.name == line.level; });
     return plays(line) && level != destination_.levels.end() &&

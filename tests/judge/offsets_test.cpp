@@ -1,6 +1,7 @@
 // A link offset that changes on air, heard of late by the judge or by the node.
 #include <fmt/format.h>
 
+#include "lab/judge/as_run_log.h"
 #include "tests/judge/stage.h"
 
 namespace fabric::lab {
@@ -117,6 +118,21 @@ TEST(OffsetChanges, ACueKeepsItsInstantOnEitherOffset) {
   EXPECT_THAT(with_cue_cut_on(167, 0), IsEmpty());
   EXPECT_THAT(with_cue_cut_on(167, 210), Contains("unnamed_cut"));
   EXPECT_THAT(with_cue_cut_on(170, 0), Contains("unnamed_cut"));
+}
+
+TEST(OffsetChanges, TheLogMustDateACutByTheOffsetThatItWasMadeOn) {
+  for (const Nanos offset : {40ms, 100ms}) {
+    Stage stage;
+    announce_offset(stage, kFirstSlewed, 100ms);
+    stage.fault(Kind::partition, {"out"}, 5, 200);
+    stage.play(350, rise_heard_on(210, on("mon1", 170, 171, [](Shot& shot) { shot.show("cam2"); })));
+    stage.finish();
+    LogAsRead log{"reg1"};
+    for (const char* level : {"video", "audio", "data"})
+      log.lines.push_back(
+          {stage.absolute(171) * 20ms + offset, "mon1", level, "cut", "cue", "cam2", stage.absolute(170)});
+    EXPECT_EQ(stage.judge().audit(log, stage.due(300)).size(), offset == 40ms ? 0U : 3U);
+  }
 }
 
 // The offset rises to `longer`. The node hears on frame 355 that it has fallen back to 40 ms.

@@ -18,6 +18,7 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     append_flows(*to.mutable_from(), run.from);
     append_flows(*to.mutable_to(), run.to);
     to.set_frame(run.frame.value);
+    to.set_due(epoch_ns(run.due));
   };
   encode(id_, timeline_, *out.mutable_timeline());
   for (std::size_t i = 0; i < timeline_.takes.size(); ++i)
@@ -46,6 +47,7 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
     run.from = decode_flows(from.from());
     run.to = decode_flows(from.to());
     run.frame = {from.frame()};
+    run.due = decode_time(from.due());
     return run;
   };
   timeline_ = decode(old.timeline());

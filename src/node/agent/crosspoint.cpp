@@ -409,6 +409,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       credited[level] = true;
     }
     run.frame = frame;
+    run.due = due_at(spec_, frame);
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
     run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
     ++counts_.fired;

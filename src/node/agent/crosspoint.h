@@ -89,6 +89,7 @@ class Crosspoint {
     Flows from;  // also kKeepFlow where nobody can say what played; if it was skipped, all that did
     Flows to;
     FrameNumber frame;
+    PlantTime due;  // if it cut: a change of link offset that comes late gives that frame another time
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };

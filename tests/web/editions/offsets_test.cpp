@@ -1,6 +1,7 @@
 // Link offsets that change on air, by an edit, on request, or by themselves.
 #include "tests/known_issue.h"
 #include "tests/web/editions/apply.h"
+#include "web/api/words.h"
 #include "web/editions/auto_offsets.h"
 
 namespace fabric::test {
@@ -41,6 +42,14 @@ class Offsets : public Apply {
       pb::Control message;
       return to != process("out") || !message.ParseFromString(std::string(bytes)) || !message.has_edition();
     };
+  }
+  void expect_cue_logged_at(PlantTime time) {
+    const json::array log = get("/api/v1/as-run?destination=pgm").as_array();
+    const auto line =
+        std::ranges::find_if(log, [](const json::value& each) { return each.at("salvo") == "cue"; });
+    ASSERT_NE(line, log.end());
+    EXPECT_EQ(line->at("result"), "cut");
+    EXPECT_EQ(serialize(line->at("time")), '"' + api::time_text(time) + '"');
   }
   json::value cue_route() { return get("/api/v1/salvos/cue").at("routes").at(0); }
 };
@@ -91,6 +100,7 @@ TEST_F(Offsets, ACueKeepsItsInstant) {
   run(9s);
   EXPECT_EQ(cue_route().at("frame"), frame - 5);
   EXPECT_EQ(cue_route().at("levels").at(0).at("frame"), frame - 5);
+  expect_cue_logged_at(frame_due(FrameNumber{frame - 5}, plant.house_rate, 120ms));
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
 }
 
@@ -107,6 +117,7 @@ TEST_F(Offsets, ANodeThatHearsLateCutsOnTheOldFrameAndThenFollows) {
   EXPECT_EQ(cue_route().at("levels").at(0).at("frame"), frame) << cue_route();
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
   EXPECT_EQ(spoiled(), before);
+  expect_cue_logged_at(frame_due(FrameNumber{frame}, plant.house_rate, 20ms));
 }
 
 TEST_F(Offsets, KnownIssueSoDoesOneThatCannotTakeTheChangeUp) {
