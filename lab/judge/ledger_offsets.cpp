@@ -20,6 +20,7 @@ void Ledger::record_offset(const Exchange& exchange, const boost::json::value& r
   for (Take* take : timelines_[*id]) {
     if (take->named.empty() || take->named.front() < *frame) continue;
     const std::int64_t planned = grid.first_due_at(Grid(plant_.house_rate, 0ns).start(take->salvo->frame));
+    take->planned = planned;
     take->named = {planned};
     if (take->withdrawn_on) take->withdrawn_on = planned;
     std::erase(unexplained_frames_, std::pair(take, planned));
