@@ -39,6 +39,6 @@ No feature is aimed at those moments now.
 - The judge ignored the second of two changes of an offset that began on one frame, and the first if its answer came last.
 - [A restore that stranded the nodes](bugs/restore-stranded-nodes-on-a-later-edition.md).
 - [Two locks that split a salvo](bugs/locks-that-split-a-whole-salvo.md).
-- Still open: [an offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which is most of the seeds that fail.
+- [An offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which was most of the seeds that failed.
 
 A seed costs about 0.45 s of CPU.
