@@ -1125,7 +1125,7 @@ Another model that wrote none of them read the changes up to 980a6cca, and those
 
 ### Two picked seeds taken out
 
-No other model has read these changes.
+These are their author's verdicts. [A second reading](#after-9f9e89b3) follows.
 
 | Change | Verdict |
 |---|---|
@@ -1133,3 +1133,23 @@ No other model has read these changes.
 | `KnownIssue.router-steps-beside-noise` has seed 7 | It is the first seed that shows what is left: noise as large as the step. |
 | `slow-room` has its own seed and limits again, as `KnownIssue.slow-room` | **Not fixed**, and it passed at a124d363. [The cause is open](bugs/salvos-miss-their-frames.md). |
 | `slow-room-1` to `slow-room-10` are new | Each asserts every promise. Their limits were set from these ten runs, and are **looser** than the drill's: one big salvo may fail, the others may take 260 ms, and the median 170. Eight of the ten meet the drill's own. |
+
+### After 9f9e89b3
+
+Another model that wrote none of them read the changes up to 573b3422. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| judge: a frame is timed by the due time that it states | As strict. At the end, each stated time must be exactly one that the announced changes give. With no change of offset the rule is that of 99391646. |
+| judge: an old offset on a node that may not have heard; the frames that a jump down overtakes | **Looser** than before. 99391646 has no such change. The judge does not know when the node heard: it infers that from the faults, and any fault that aims at the node or touches all its ways counts, however mild. So a node that ignores a change passes until 2 s after such a fault. Its frames must still be whole and on time by the old offset, its takes must keep their instants, and it may not go back. Each limit has a forgery. |
+| `seed-2100000001435` and `seed-2100000020264` are ordinary | The judge and the manual changed, and the nodes did not. The jump has left the known issues for [the feature's page](../docs/link-offset.md#changing-it-on-air), which now also admits a slow registry, and late frames after a fall. |
+| judge: the time of a logged cut; `Offsets`; `cue-on-an-old-offset` | Stricter. The judge allows under a frame period, and the unit tests are exact. |
+| the search's operator `asks_again` | **Looser** than before, but it follows [a documented answer](../docs/recovery.md). It repeats on any 503, whatever the reason, so a recovery that is wrongly refused for up to 2 s now passes. Only one theme's last recovery or restore does so, and it must still be accepted. |
+| `slow-room` | **Looser** than before, and 99391646 lacks it. Ten seeds run where one did, but no passing test holds the drill's own limits. One failed big salvo and 260 ms on every seed would pass, though eight seeds do better. |
+| `router-steps-far-away`; `router-steps-beside-noise` with seed 7 | The first is as strict as 99391646 again. The second shows less, since less is left. The clock's rule is less wary than it was, and has no unit test of its own. |
+| smaller compressed test pictures; `seed-2100000041758` | As strict. The judge is unchanged and checks every byte. The false alarm came from the signal, and a new test cuts it after every packet. |
+| `seed-2100000046350` and `seed-2100000048175` are ordinary | Stricter, with the same events. Only these two seeds hold the fixes. |
+| ASan and UBSan with Clang | As strict for the product: the same flags, and its SIMD copies stay off. Three preloaded mocks are no longer instrumented, under TSan too. No build now has GCC's ASan or UBSan. |
+| `scripts/soak` goes on after a failure; `Floods.KnownIssue` | The first is stricter. The second is a new test, which replaces none. |
+
+The changes to locks and to a restore's refusal act before an entry is proposed. A cut's time is a new field that old entries lack. So no stored log replays differently.
