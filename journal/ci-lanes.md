@@ -3,7 +3,16 @@
 **Problem.** A cold `.ci/run` took 47 minutes on 32 cores, and panels, gateways and codecs added a third more code. For over 30 of those minutes about three
 cores worked: five plants ran at once, seven more ran alone, and nearly all ran again under ASan. About 430 suites ran in real time, and any could fail by chance.
 
-Every figure here is from a 32-thread machine that others were using, at load averages of 30 to 90. **No cold run on an idle machine has been timed for this page.**
+**Result.** A cold run with lanes, and ASan still built by GCC, took 1,599 s. Another build shared the machine for its first five minutes. That was too near 25 minutes, so ASan moved to Clang.
+
+| Stage of that run | From second | To second |
+|---|---|---|
+| style, then tidy | 0 | 512 |
+| release: build; simulations | 0; 522 | 522; 700 |
+| ASan: build; simulations | 0; 673 | 673; 933 |
+| real time: release; ASan; TSan | 933; 1,360; 1,544 | 1,360; 1,544; 1,599 |
+
+The other figures here are from a 32-thread machine that other work was using, at load averages of 30 to 90.
 
 ## Real time
 
