@@ -42,3 +42,17 @@ No feature is aimed at those moments now.
 - [An offset that jumps](bugs/offset-jumps-when-it-is-heard-late.md), which was most of the seeds that failed.
 
 A seed costs about 0.45 s of CPU.
+
+## Twenty thousand fresh seeds
+
+`fabric-lab search --first 3100000000000 --seeds 20000` took 320 s on 32 cores, at 573b3422. 36 seeds failed. Before the fixes above, 82 of about 15,550 had, and 17 of those gave a wrong answer.
+
+| First violation | Seeds | Traced |
+|---|---|---|
+| `lost_frames` | 18 | no |
+| `protection_not_restored`, `not_healed` | 7, 4 | no |
+| `muted` | 5 | no |
+| `not_live`: outputs that play show `stale` for 5 s | 1 | `KnownIssue.old-disks-lack-an-edition` |
+| `mislabelled`: the judge never saw one change of offset | 1 | `KnownIssue.unseen-change-of-offset` |
+
+Two seeds of a search of the recovery themes alone gave a cue's frame one late. That was fixed after this run.
