@@ -33,7 +33,10 @@ function(give_lanes)
     lane_of(${cpus})
     set_tests_properties(${test} PROPERTIES ${lane})
     # Wider lanes go first. Later, narrow ones would take each CPU as it came free, and leave these to the very end.
-    if(cpus GREATER plant_cpus)
+    # One with RUN_SERIAL waits for the end: a lane does not keep out a stall of the whole machine, which a neighbour
+    # can cause by filling fresh memory.
+    get_test_property(${test} RUN_SERIAL alone)
+    if(cpus GREATER plant_cpus AND NOT alone)
       set_tests_properties(${test} PROPERTIES COST ${cpus}000)
     endif()
   endforeach()

@@ -25,7 +25,7 @@ The other figures here are from a 32-thread machine that other work was using, a
 | **Resource groups and `taskset`** | 0.8.0's 1,440 unit and real-time tests took 462 s, where the release stage had taken 17 minutes. None failed, in one run. |
 
 Those suites took 3,000 s between them, and a plant kept 0.6 CPUs busy on average, counting only the processes that were waited for. Lanes of two CPUs would save about 100 s more. We kept three, since one
-chance failure costs a whole run. The suites that ran alone now have eight CPUs, and none needs the machine.
+chance failure costs a whole run. The suites that ran alone now have eight CPUs, and seven short ones still run alone.
 
 The product sizes itself by its affinity mask, so a lane changes what a test covers:
 

@@ -9,6 +9,7 @@ add_test(NAME e2e.RemoteMatch COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/matc
 set_tests_properties(e2e.ThirdParties e2e.FirstShow e2e.Senders e2e.Compressed e2e.ChannelMaps e2e.RemoteMatch
                      PROPERTIES TIMEOUT 300 PROCESSORS ${wide_cpus}
                      ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+set_tests_properties(e2e.ThirdParties e2e.FirstShow e2e.Senders e2e.RemoteMatch PROPERTIES RUN_SERIAL ON)
 set_tests_properties(e2e.RemoteMatch PROPERTIES SKIP_REGULAR_EXPRESSION "OK \\(skipped=1\\)")
 
 add_test(NAME e2e.LongShow COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/long_show.py)

@@ -19,7 +19,7 @@ add_test(NAME cli.Levels COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/levels.py
 set_tests_properties(cli.Levels PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
 add_test(NAME cli.HandOver COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
-set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 PROCESSORS ${wide_cpus}
+set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 RUN_SERIAL ON PROCESSORS ${wide_cpus}
   ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;SLOW_MEMORY=$<TARGET_FILE:slow_memory>")
 
 foreach(suite Scripted OnAPlant WithAReplicaDown)
@@ -35,7 +35,7 @@ foreach(suite Uploads Exports)
   set_tests_properties(cli.Limits.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
 # Its plant of 21,000 destinations keeps a CPU busy in each of its processes, which is more than a plant's lane has.
-set_tests_properties(cli.Limits.Exports PROPERTIES PROCESSORS ${wide_cpus})
+set_tests_properties(cli.Limits.Exports PROPERTIES RUN_SERIAL ON PROCESSORS ${wide_cpus})
 
 add_test(NAME cli.Pipelining COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/pipelining.py)
 set_tests_properties(cli.Pipelining PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
