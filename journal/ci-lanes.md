@@ -77,3 +77,11 @@ They do nothing for a cold run, but much for a second checkout.
 ## Wrong guesses
 
 - That the sanitizers' time went on allocation, or on the optimiser's level. The profile is flat, and only the compiler mattered.
+- That CPUs of its own shield a test. A virtual machine also stalls as a whole, and two runs failed so:
+
+| Run | Time withheld | What failed |
+|---|---|---|
+| cold, ASan by Clang: 687 s for the stages that need only CPU, and 468 s for the release build's real time | not noted | `cli.HandOver`, whose processes were all held up by over 90 ms beside suites that fill fresh memory. Two more runs beside them had 1.2 and 0.4 s withheld, against none alone, but passed |
+| warm, with seven short suites run alone: 1,014 s | 451 s in the release build's real time, and 82 s in ASan's | `nmos_node.Pairs`, by a 504 in its clean-up; `launch.two_hosts` under ASan, whose drill was inconclusive |
+
+The stalls are the likely cause of all three, but that is not proved. Whether full lanes make the host withhold more was not measured.
