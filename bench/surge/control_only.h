@@ -2,7 +2,6 @@
 #pragma once
 
 #include "clock/clock.h"
-#include "host/faults/dice.h"
 #include "plant/load.h"
 #include "plant/seeded.h"
 #include "registry/core/registry.h"
@@ -49,7 +48,7 @@ class ControlOnlyIo : public Io {
 };
 
 // The product's registry, with every link up.
-struct BareReplica : Machine {
+struct BareReplica final : Machine {
   BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now,
               as_run::Options as_run = {})
       : clock(io, now),

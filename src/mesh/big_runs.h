@@ -7,8 +7,7 @@
 
 namespace fabric {
 
-// A router does not keep them for its slot, since they fill batches without, and would only leave the cache
-// meanwhile.
+// They wait for no slot, since they fill batches without, and would only leave the cache meanwhile.
 class BigRuns {
  public:
   struct Way {

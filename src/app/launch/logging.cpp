@@ -12,7 +12,6 @@
 #include <mutex>
 
 #include "app/launch/line_queue.h"
-#include "base/io/lending_mutex.h"
 #include "base/io/printable.h"
 
 namespace fabric::launch {
@@ -87,7 +86,7 @@ class QueuedSink final : public spdlog::sinks::sink {
   void set_formatter(std::unique_ptr<spdlog::formatter>) override {}
 
  private:
-  LendingMutex mutex_;
+  std::mutex mutex_;
   std::unique_ptr<spdlog::formatter> formatter_;
   LineQueue queue_;
 };

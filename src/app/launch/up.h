@@ -7,9 +7,8 @@ namespace fabric::launch {
 
 struct UpOptions {
   PlantOptions plant;
-  std::string host;      // starts only the processes on this machine; empty means all
-  double seconds = 0;    // how long to play; 0 means until SIGINT or SIGTERM
-  bool restart = false;  // a process that dies
+  std::string host;    // starts only the processes on this machine; empty means all
+  double seconds = 0;  // how long to play; 0 means until SIGINT or SIGTERM
 };
 
 // Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the

@@ -18,11 +18,7 @@ class Input {
  public:
   virtual ~Input() = default;
 
-  // Returns its size. Only a compressed one may leave some of `out` unused.
-  virtual std::size_t picture(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) {
-    return 0;
-  }
-
+  virtual bool picture(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
   virtual bool samples(SampleNumber /*first*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
 
   // Writes a whole RFC 8331 payload, with its 8-byte header, and returns its size.

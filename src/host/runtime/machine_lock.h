@@ -4,7 +4,6 @@
 #include <atomic>
 #include <mutex>
 
-#include "base/io/lending_mutex.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
@@ -32,7 +31,7 @@ class MachineLock {
     mutex_.lock();
   }
 
-  LendingMutex mutex_;
+  std::mutex mutex_;
   std::atomic<bool> taken_ = false;
 };
 

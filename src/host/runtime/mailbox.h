@@ -5,7 +5,6 @@
 #include <mutex>
 #include <vector>
 
-#include "base/io/lending_mutex.h"
 #include "host/runtime/system.h"
 
 namespace fabric::runtime {
@@ -29,7 +28,7 @@ class Mailbox {
   Descriptor bell_;
   std::vector<Task> running_;
 
-  LendingMutex mutex_;
+  std::mutex mutex_;
   std::vector<Task> waiting_;
   TrueTime wake_by_ = TrueTime::max();
   TrueTime asleep_until_ = TrueTime::min();

@@ -8,7 +8,6 @@
 #include <deque>
 #include <thread>
 
-#include "base/io/lending_mutex.h"
 #include "host/runtime/edges.h"
 #include "host/runtime/footing.h"
 
@@ -42,7 +41,7 @@ class Metronomes {
     void unlock() { mutex_.unlock(); }
 
    private:
-    LendingMutex mutex_;
+    std::mutex mutex_;
     std::atomic<bool> wanted_ = false;
   };
 
@@ -53,7 +52,7 @@ class Metronomes {
     std::int64_t packet_rate = 0;
     Gate gate;  // of `beats`
     std::vector<Beat*> beats;
-    LendingMutex mutex;
+    std::mutex mutex;
     std::condition_variable_any changed;
     bool woken = false;
     std::jthread thread;

@@ -1,7 +1,5 @@
 #include "node/agent/lost_frames.h"
 
-#include <utility>
-
 #include "control/timing.h"
 
 namespace fabric {

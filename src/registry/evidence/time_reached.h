@@ -2,8 +2,6 @@
 // the time goes back while no replica is running.
 #pragma once
 
-#include <utility>
-
 #include "control/timeline.h"
 #include "control/timing.h"
 

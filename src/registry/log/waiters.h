@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "registry/log/progress.h"
+#include "registry/log/feed.h"
 
 namespace fabric::log {
 

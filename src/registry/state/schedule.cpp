@@ -1,11 +1,19 @@
 #include "registry/state/schedule.h"
 
+#include "control/digest.h"
+#include "registry/state/translation.h"
+
 namespace fabric::registry {
 
 void Schedule::set_catalog(const std::string& bytes) {
-  std::optional<Catalog> catalog = Catalog::read(bytes);
-  if (!catalog) throw FormatError();
-  set_catalog(std::move(*catalog));
+  auto catalog = std::make_shared<pb::Catalog>();
+  if (!catalog->ParseFromString(bytes) || !is_consistent(*catalog)) throw FormatError();
+  catalog_ = std::move(catalog);
+  flows_ = 0;
+  for (const auto& source : catalog_->sources()) flows_ += source.flows_size();
+  shapes_.clear();
+  for (const auto& destination : catalog_->destinations()) shapes_.push_back(destination.shape());
+  catalog_digest_ = bytes.empty() ? 0 : digest(bytes);
 }
 
 const std::string& Schedule::name_of(const RouteResult& route) const {
@@ -13,11 +21,12 @@ const std::string& Schedule::name_of(const RouteResult& route) const {
 }
 
 PlantTime Schedule::due(DestinationId destination, FrameNumber frame) const {
-  return catalog_->times_of(destination).due(frame);
+  return due_in(shape_of(destination), frame);
 }
 
 FrameNumber Schedule::first_due(DestinationId destination, PlantTime time) const {
-  return catalog_->times_of(destination).first_due(time);
+  const pb::Catalog::Shape& shape = shape_of(destination);
+  return first_frame_due(time, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }
 
 void Schedule::append(Timeline timeline) {

@@ -129,10 +129,8 @@ class Restoring {
 
  private:
   static std::optional<FlowId> first_of(const std::set<FlowId>& flows, const Route& route) {
-    for (const FlowId flow : whole_flows(route)) {
-      if (flows.contains(flow)) return flow;
-    }
-    return std::nullopt;
+    const auto found = std::ranges::find_if(route, [&](FlowId flow) { return flows.contains(flow); });
+    return found == route.end() ? std::nullopt : std::optional(*found);
   }
 
   SettingName input_of(FlowId flow) const {
@@ -168,7 +166,7 @@ class Restoring {
     for (const Level& level : destination.levels)
       kept_.emplace(plant_.processes[destination.node].name,
                     setting_key::receiver(destination.name, level.name));
-    for (const FlowId flow : held_.routes[id]) keep_stream(whole_flow(flow));
+    for (const FlowId flow : held_.routes[id]) keep_stream(flow);
   }
 
   const Plant& plant_;
@@ -253,7 +251,7 @@ std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapsho
     for (std::size_t level = 0; level < after[id].size(); ++level) {
       const FlowId flow = after[id][level];
       if (!is_flow(flow) || flow == before[id][level]) continue;
-      if (std::string trouble = trouble_with(plant, status, whole_flow(flow)); !trouble.empty())
+      if (std::string trouble = trouble_with(plant, status, flow); !trouble.empty())
         destinations[std::move(trouble)].insert(plant.destinations[id].name);
     }
   }

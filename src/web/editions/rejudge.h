@@ -3,10 +3,9 @@
 #pragma once
 
 #include "registry/core/registry.h"
-#include "web/editions/drafts.h"
 
 namespace fabric::editions {
 
-void rejudge_changes(Registry& registry, Io& io, Drafts& drafts, LocalTime now);
+void rejudge_changes(Registry& registry, Io& io, LocalTime now);
 
 }  // namespace fabric::editions

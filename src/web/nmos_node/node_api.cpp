@@ -8,7 +8,6 @@
 #include "web/nmos_node/activation.h"
 #include "web/nmos_node/routes.h"
 #include "web/nmos_node/staging.h"
-#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -17,6 +16,8 @@ namespace json = boost::json;
 using api::BadRequest;
 using api::Call;
 using nmos::Kind;
+
+constexpr Nanos kStarting = 2s;  // how long a read waits for a node that has just started
 
 void show_all(Kind kind, Service& service, const Call& /*call*/, const web::Reply& reply) {
   api::JsonText text;
@@ -106,7 +107,7 @@ api::Action with_connections(Service& service, MirrorAction action) {
   };
   return with_mirror(service, [if_current](Service& of, const Call& call, const web::Reply& reply) {
     if (of.mirror().current() || call.request.method != "GET") return if_current(of, call, reply);
-    of.await([&of] { return of.mirror().current(); }, timing::kNodeStarting,
+    of.await([&of] { return of.mirror().current(); }, kStarting,
              [if_current, &of, call, reply] { run(if_current, of, call, reply); });
   });
 }

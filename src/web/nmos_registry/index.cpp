@@ -1,7 +1,24 @@
 #include "web/nmos_registry/index.h"
 
+#include <boost/json.hpp>
+
 namespace fabric::nmos {
 namespace {
+
+namespace json = boost::json;
+
+// Most resources fit on the stack.
+class Parsed {
+ public:
+  explicit Parsed(const stored::Resource& resource) : value(json::parse(resource.json(), &memory_)) {}
+
+ private:
+  unsigned char room_[8192];
+  json::monotonic_resource memory_{room_};
+
+ public:
+  json::value value;
+};
 
 // Takes the first `limit` that fit, and returns the stamp of the next one, if there is one.
 template <class Iterator, class Fits>
@@ -17,48 +34,53 @@ std::optional<Stamp> gather(Iterator at, Iterator end, const Fits& fits, std::si
 
 }  // namespace
 
-// Stamps mostly grow, so each is tried at the end first.
-void Index::put(const ItemPtr& item) {
-  const Item::Place& place = item->place;
-  const ItemPtr before = find(item->id());
-  if (before && before->place.updated == place.updated) return;
-  if (before) take(item->id());
-  Table& table = tables_[static_cast<std::size_t>(place.kind)];
-  table.by_creation.insert_or_assign(table.by_creation.end(), place.created, item);
-  table.by_update.insert_or_assign(table.by_update.end(), place.updated, item);
-  by_id_.emplace(item->id(), item);
-  if (before && before->place.kind != place.kind) {
+Item::Item(Record stored) : record(std::move(stored)), leaves(Parsed(*record).value, record->json()) {}
+
+bool Item::fits(const Query& query) const {
+  return query.filter.matches(leaves) && record->minor() >= query.oldest;
+}
+
+void Item::append_to(std::string& text, Minor minor) const {
+  if (record->minor() <= minor) {
+    text += record->json();
+    return;
+  }
+  Parsed parsed(*record);
+  downgrade(kind_of(*record), minor, parsed.value.as_object());
+  text += json::serialize(parsed.value);
+}
+
+void Index::put(Record record) {
+  if (const ItemPtr held = find(record->id()); held && held->record->updated() == record->updated()) return;
+  const ItemPtr before = take(record->id());
+  const auto after = std::make_shared<const Item>(std::move(record));
+  Table& table = tables_[after->record->kind()];
+  table.by_creation[after->record->created()] = after;
+  table.by_update[after->record->updated()] = after;
+  by_id_[after->record->id()] = after;
+  if (before && before->record->kind() != after->record->kind()) {
     on_change_(before, nullptr);
-    on_change_(nullptr, item);
+    on_change_(nullptr, after);
   } else {
-    on_change_(before, item);
+    on_change_(before, after);
   }
 }
 
-void Index::replace(const std::vector<ItemPtr>& items) {
-  by_id_.reserve(items.size());
-  for (const ItemPtr& item : items) put(item);
-  if (by_id_.size() == items.size()) return;
-  auto left_over = by_id_;
-  for (const ItemPtr& item : items) left_over.erase(item->id());
-  for (const auto& [id, item] : left_over) remove(id);
-}
-
-void Index::remove(std::string_view id) {
+void Index::remove(const std::string& id) {
   if (const ItemPtr before = take(id)) on_change_(before, nullptr);
 }
 
-ItemPtr Index::take(std::string_view id) {
+ItemPtr Index::take(const std::string& id) {
   ItemPtr item = find(id);
   if (!item) return nullptr;
-  Table& table = tables_[static_cast<std::size_t>(item->place.kind)];
-  table.by_creation.erase(item->place.created);
-  table.by_update.erase(item->place.updated);
+  Table& table = tables_[item->record->kind()];
+  table.by_creation.erase(item->record->created());
+  table.by_update.erase(item->record->updated());
   by_id_.erase(id);
   return item;
 }
 
-ItemPtr Index::find(std::string_view id) const {
+ItemPtr Index::find(const std::string& id) const {
   const auto found = by_id_.find(id);
   return found == by_id_.end() ? nullptr : found->second;
 }
@@ -74,7 +96,7 @@ Page Index::page(const Query& query) const {
   }
   const std::set<std::string> family = relatives(query);
   const auto fits = [&](const Item& item) {
-    return (query.ancestry.id.empty() || family.contains(std::string(item.id()))) && item.fits(query);
+    return (query.ancestry.id.empty() || family.contains(item.record->id())) && item.fits(query);
   };
   const Table& table = tables_[static_cast<std::size_t>(query.kind)];
   const Ordered& order = paging.by_creation ? table.by_creation : table.by_update;
@@ -87,8 +109,8 @@ Page Index::page(const Query& query) const {
     return page;
   }
   if (gather(first, end, fits, paging.limit, page.items)) {
-    const Item::Place& last = page.items.back()->place;
-    page.until = paging.by_creation ? last.created : last.updated;
+    const stored::Resource& last = *page.items.back()->record;
+    page.until = paging.by_creation ? last.created() : last.updated();
   }
   std::ranges::reverse(page.items);
   return page;
@@ -99,8 +121,8 @@ std::set<std::string> Index::relatives(const Query& query) const {
   const PathKey parents = path_key("parents");
   std::multimap<std::string, std::string> steps;
   for (const auto& [stamp, item] : all(query.kind)) {
-    const std::string_view child = item->id();
-    item->leaves().any_at(parents, [&](std::string_view parent, Leaves::Type) {
+    const std::string& child = item->record->id();
+    item->leaves.any_at(parents, [&](std::string_view parent, Leaves::Type) {
       query.ancestry.type == "children" ? steps.emplace(parent, child) : steps.emplace(child, parent);
       return false;
     });

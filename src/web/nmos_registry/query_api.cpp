@@ -16,8 +16,9 @@ std::string stamp_text(Stamp stamp) { return tai_text(PlantTime{Nanos{stamp}}); 
 
 web::Response write_page(const Page& page, const Query& query, const std::string& url) {
   web::Response response;
-  constexpr std::size_t kUsualBytes = 1024;
-  response.body.reserve(kUsualBytes * page.items.size());
+  std::size_t bytes = 2;
+  for (const Item* item : page.items) bytes += item->record->json().size() + 1;
+  response.body.reserve(bytes);
   for (const Item* item : page.items)
     item->append_to(response.body += response.body.empty() ? '[' : ',', query.minor);
   response.body += page.items.empty() ? "[]" : "]";
@@ -36,14 +37,15 @@ web::Response write_page(const Page& page, const Query& query, const std::string
 std::string base_of(Minor minor) { return "/x-nmos/query/" + version_name(minor); }
 
 web::Response write_item(const ItemPtr& item, const Query& query) {
-  if (!item || item->place.kind != query.kind)
+  if (!item || kind_of(*item->record) != query.kind)
     return error_response(404, fmt::format("there is no such {}", singular(query.kind)));
-  const Minor held = item->place.minor;
+  const stored::Resource& held = *item->record;
   web::Response response;
-  if (held < query.oldest) {
+  if (held.minor() < query.oldest) {
     response = error_response(
-        409, fmt::format("it is registered under {}; add query.downgrade", version_name(held)));
-    response.headers["location"] = fmt::format("{}/{}/{}", base_of(held), plural(query.kind), item->id());
+        409, fmt::format("it is registered under {}; add query.downgrade", version_name(held.minor())));
+    response.headers["location"] =
+        fmt::format("{}/{}/{}", base_of(held.minor()), plural(query.kind), held.id());
   } else {
     item->append_to(response.body, query.minor);
   }

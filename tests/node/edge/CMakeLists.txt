@@ -1,1 +1,1 @@
-fabric_test(edge fabric_edge fabric_signal)
+fabric_test(edge fabric_edge)

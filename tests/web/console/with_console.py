@@ -35,8 +35,7 @@ class WithConsole(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        # Chromium's helpers may still be writing as its folder is removed.
-        cls.page = Browser(cls.enterClassContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        cls.page = Browser()
         cls.addClassCleanup(cls.page.driver.quit)
         cls.plant = cls.start_plant()
         cls.addClassCleanup(cls.plant.stop)

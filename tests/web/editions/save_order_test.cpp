@@ -4,8 +4,6 @@
 namespace fabric::test {
 namespace {
 
-using testing::HasSubstr;
-
 class SavedOrder : public Apply {
  protected:
   Reply save_mon1() {

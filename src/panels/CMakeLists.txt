@@ -1,1 +1,0 @@
-fabric_library(panels fabric_routing Boost::headers Threads::Threads spdlog::spdlog)

@@ -1,1 +1,0 @@
-fabric_library(routing fabric_registry)
